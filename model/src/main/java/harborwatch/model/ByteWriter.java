@@ -1,0 +1,117 @@
+package harborwatch.model;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/** A growing little-endian buffer. {@link ByteReader} reads what it writes. */
+public final class ByteWriter {
+    private ByteBuffer buffer;
+
+    public ByteWriter() {
+        this(256);
+    }
+
+    public ByteWriter(int expectedBytes) {
+        buffer = ByteBuffer.allocate(expectedBytes).order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    public ByteWriter putByte(int value) {
+        room(1).put((byte) value);
+        return this;
+    }
+
+    public ByteWriter putInt(int value) {
+        room(Integer.BYTES).putInt(value);
+        return this;
+    }
+
+    public ByteWriter putLong(long value) {
+        room(Long.BYTES).putLong(value);
+        return this;
+    }
+
+    public ByteWriter putFloat(float value) {
+        room(Float.BYTES).putFloat(value);
+        return this;
+    }
+
+    /** Unsigned LEB128: short for small values, ten bytes for negative ones. */
+    public ByteWriter putVarint(long value) {
+        ByteBuffer out = room(10);
+        while ((value & ~0x7fL) != 0) {
+            out.put((byte) (value | 0x80));
+            value >>>= 7;
+        }
+        out.put((byte) value);
+        return this;
+    }
+
+    /** Zigzag LEB128: short for values near zero. */
+    public ByteWriter putSignedVarint(long value) {
+        return putVarint((value << 1) ^ (value >> 63));
+    }
+
+    public ByteWriter putString(String value) {
+        return putBlob(value.getBytes(UTF_8));
+    }
+
+    /** The length, then the bytes. */
+    public ByteWriter putBlob(byte[] value) {
+        return putVarint(value.length).putBytes(value, value.length);
+    }
+
+    public ByteWriter putBytes(byte[] values, int count) {
+        room(count).put(values, 0, count);
+        return this;
+    }
+
+    public ByteWriter putInts(int[] values, int count) {
+        claim(count * Integer.BYTES).asIntBuffer().put(values, 0, count);
+        return this;
+    }
+
+    public ByteWriter putLongs(long[] values, int count) {
+        claim(count * Long.BYTES).asLongBuffer().put(values, 0, count);
+        return this;
+    }
+
+    public ByteWriter putFloats(float[] values, int count) {
+        claim(count * Float.BYTES).asFloatBuffer().put(values, 0, count);
+        return this;
+    }
+
+    public int size() {
+        return buffer.position();
+    }
+
+    public void clear() {
+        buffer.clear();
+    }
+
+    public byte[] toBytes() {
+        return Arrays.copyOf(buffer.array(), buffer.position());
+    }
+
+    /** What was written so far, without a copy; valid until the next write. */
+    public ByteBuffer view() {
+        return buffer.slice(0, buffer.position());
+    }
+
+    private ByteBuffer claim(int bytes) {
+        int start = room(bytes).position();
+        buffer.position(start + bytes);
+        return buffer.slice(start, bytes).order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    private ByteBuffer room(int bytes) {
+        if (buffer.remaining() < bytes) {
+            int capacity = Math.max(buffer.capacity() * 2, buffer.position() + bytes);
+            buffer =
+                    ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN).put(buffer.flip());
+        }
+        return buffer;
+    }
+}

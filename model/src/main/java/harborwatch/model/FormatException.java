@@ -1,0 +1,10 @@
+package harborwatch.model;
+
+/** Bytes or text that do not follow their format. The message is fit to show to whoever sent them. */
+public final class FormatException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    public FormatException(String message) {
+        super(message);
+    }
+}

@@ -1,0 +1,81 @@
+package harborwatch.model;
+
+import java.util.Arrays;
+
+/** Which observations went into which rows of a {@link TrackRows}, in the order that they were applied. */
+public final class Lineage {
+    private int[] trackRow;
+    private String[] sensor;
+    private long[] seq;
+    private int size;
+
+    public Lineage() {
+        this(16);
+    }
+
+    private Lineage(int capacity) {
+        trackRow = new int[capacity];
+        sensor = new String[capacity];
+        seq = new long[capacity];
+    }
+
+    public void add(int row, String sensorName, long sequence) {
+        if (size == seq.length) {
+            int capacity = Math.max(16, size * 2);
+            trackRow = Arrays.copyOf(trackRow, capacity);
+            sensor = Arrays.copyOf(sensor, capacity);
+            seq = Arrays.copyOf(seq, capacity);
+        }
+        trackRow[size] = row;
+        sensor[size] = sensorName;
+        seq[size++] = sequence;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    public void clear() {
+        size = 0;
+    }
+
+    public int trackRow(int entry) {
+        return trackRow[entry];
+    }
+
+    public String sensor(int entry) {
+        return sensor[entry];
+    }
+
+    public long seq(int entry) {
+        return seq[entry];
+    }
+
+    public void write(ByteWriter out) {
+        out.putVarint(size);
+        TextColumn.writeRuns(out, sensor, size);
+        int previousRow = 0;
+        long previousSeq = 0;
+        for (int entry = 0; entry < size; entry++) {
+            out.putSignedVarint(trackRow[entry] - previousRow).putSignedVarint(seq[entry] - previousSeq);
+            previousRow = trackRow[entry];
+            previousSeq = seq[entry];
+        }
+    }
+
+    public static Lineage read(ByteReader in) {
+        int size = in.getCount();
+        var lineage = new Lineage(size);
+        lineage.size = size;
+        TextColumn.readRuns(in, lineage.sensor, size);
+        int row = 0;
+        long sequence = 0;
+        for (int entry = 0; entry < size; entry++) {
+            row += (int) in.getSignedVarint();
+            sequence += in.getSignedVarint();
+            lineage.trackRow[entry] = row;
+            lineage.seq[entry] = sequence;
+        }
+        return lineage;
+    }
+}

@@ -1,0 +1,175 @@
+package harborwatch.model;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A growing batch of observations, one array a field. Absent floats are NaN. Growing replaces the arrays, so
+ * read a column again after an add.
+ */
+public final class Observations {
+    public static final long NO_SCAN = -1;
+
+    public String[] sensor;
+    public long[] seq;
+    /** Milliseconds since 1970. */
+    public long[] time;
+
+    public int[] latE7;
+    public int[] lonE7;
+    /** One standard deviation, along the major axis if the next two are given. */
+    public float[] errM;
+
+    public float[] errMinorM;
+    public float[] errAxisDeg;
+    public float[] altM;
+    public float[] errAltM;
+    public float[] speedMps;
+    public float[] courseDeg;
+    public long[] scan;
+    /** {@link Kind} codes. */
+    public byte[] kind;
+    /** {@link Identity} keys. */
+    public long[] identity;
+    /** Set only where {@link Identity#needsText} holds. */
+    public @Nullable String[] identityText;
+
+    private int size;
+
+    public Observations() {
+        this(16);
+    }
+
+    public Observations(int capacity) {
+        sensor = new String[capacity];
+        seq = new long[capacity];
+        time = new long[capacity];
+        latE7 = new int[capacity];
+        lonE7 = new int[capacity];
+        errM = new float[capacity];
+        errMinorM = new float[capacity];
+        errAxisDeg = new float[capacity];
+        altM = new float[capacity];
+        errAltM = new float[capacity];
+        speedMps = new float[capacity];
+        courseDeg = new float[capacity];
+        scan = new long[capacity];
+        kind = new byte[capacity];
+        identity = new long[capacity];
+        identityText = new String[capacity];
+    }
+
+    public int size() {
+        return size;
+    }
+
+    /** Adds an observation with no optional field set, and returns its row. */
+    public int add(String sensorName, long sequence, long timeMs, int latitudeE7, int longitudeE7) {
+        int row = nextRow();
+        sensor[row] = sensorName;
+        seq[row] = sequence;
+        time[row] = timeMs;
+        latE7[row] = latitudeE7;
+        lonE7[row] = longitudeE7;
+        errM[row] = Float.NaN;
+        errMinorM[row] = Float.NaN;
+        errAxisDeg[row] = Float.NaN;
+        altM[row] = Float.NaN;
+        errAltM[row] = Float.NaN;
+        speedMps[row] = Float.NaN;
+        courseDeg[row] = Float.NaN;
+        scan[row] = NO_SCAN;
+        kind[row] = Kind.UNKNOWN.code();
+        identity[row] = Identity.NONE;
+        identityText[row] = null;
+        return row;
+    }
+
+    /** Adds a copy of another batch's row, and returns the new row. */
+    public int add(Observations source, int sourceRow) {
+        int row = nextRow();
+        sensor[row] = source.sensor[sourceRow];
+        seq[row] = source.seq[sourceRow];
+        time[row] = source.time[sourceRow];
+        latE7[row] = source.latE7[sourceRow];
+        lonE7[row] = source.lonE7[sourceRow];
+        errM[row] = source.errM[sourceRow];
+        errMinorM[row] = source.errMinorM[sourceRow];
+        errAxisDeg[row] = source.errAxisDeg[sourceRow];
+        altM[row] = source.altM[sourceRow];
+        errAltM[row] = source.errAltM[sourceRow];
+        speedMps[row] = source.speedMps[sourceRow];
+        courseDeg[row] = source.courseDeg[sourceRow];
+        scan[row] = source.scan[sourceRow];
+        kind[row] = source.kind[sourceRow];
+        identity[row] = source.identity[sourceRow];
+        identityText[row] = source.identityText[sourceRow];
+        return row;
+    }
+
+    public void addAll(Observations source) {
+        reserve(size + source.size);
+        System.arraycopy(source.sensor, 0, sensor, size, source.size);
+        System.arraycopy(source.seq, 0, seq, size, source.size);
+        System.arraycopy(source.time, 0, time, size, source.size);
+        System.arraycopy(source.latE7, 0, latE7, size, source.size);
+        System.arraycopy(source.lonE7, 0, lonE7, size, source.size);
+        System.arraycopy(source.errM, 0, errM, size, source.size);
+        System.arraycopy(source.errMinorM, 0, errMinorM, size, source.size);
+        System.arraycopy(source.errAxisDeg, 0, errAxisDeg, size, source.size);
+        System.arraycopy(source.altM, 0, altM, size, source.size);
+        System.arraycopy(source.errAltM, 0, errAltM, size, source.size);
+        System.arraycopy(source.speedMps, 0, speedMps, size, source.size);
+        System.arraycopy(source.courseDeg, 0, courseDeg, size, source.size);
+        System.arraycopy(source.scan, 0, scan, size, source.size);
+        System.arraycopy(source.kind, 0, kind, size, source.size);
+        System.arraycopy(source.identity, 0, identity, size, source.size);
+        System.arraycopy(source.identityText, 0, identityText, size, source.size);
+        size += source.size;
+    }
+
+    public void setIdentity(int row, String text) {
+        identity[row] = Identity.keyOf(text);
+        identityText[row] = Identity.needsText(identity[row]) ? text : null;
+    }
+
+    /** Sets the number of rows. The caller fills every column of any rows that this adds. */
+    public void resize(int rows) {
+        reserve(rows);
+        size = rows;
+    }
+
+    public void clear() {
+        size = 0;
+    }
+
+    private int nextRow() {
+        reserve(size + 1);
+        return size++;
+    }
+
+    private void reserve(int rows) {
+        if (rows > seq.length) {
+            grow(Math.max(rows, seq.length * 2));
+        }
+    }
+
+    private void grow(int capacity) {
+        sensor = Arrays.copyOf(sensor, capacity);
+        seq = Arrays.copyOf(seq, capacity);
+        time = Arrays.copyOf(time, capacity);
+        latE7 = Arrays.copyOf(latE7, capacity);
+        lonE7 = Arrays.copyOf(lonE7, capacity);
+        errM = Arrays.copyOf(errM, capacity);
+        errMinorM = Arrays.copyOf(errMinorM, capacity);
+        errAxisDeg = Arrays.copyOf(errAxisDeg, capacity);
+        altM = Arrays.copyOf(altM, capacity);
+        errAltM = Arrays.copyOf(errAltM, capacity);
+        speedMps = Arrays.copyOf(speedMps, capacity);
+        courseDeg = Arrays.copyOf(courseDeg, capacity);
+        scan = Arrays.copyOf(scan, capacity);
+        kind = Arrays.copyOf(kind, capacity);
+        identity = Arrays.copyOf(identity, capacity);
+        identityText = Arrays.copyOf(identityText, capacity);
+    }
+}

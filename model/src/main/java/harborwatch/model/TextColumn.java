@@ -1,0 +1,69 @@
+package harborwatch.model;
+
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Encodings for columns of strings. */
+final class TextColumn {
+    private TextColumn() {}
+
+    /** For a column in which few values repeat in runs: (run length, dictionary index, the text if it is new). */
+    static void writeRuns(ByteWriter out, String[] column, int rows) {
+        var dictionary = new Object2IntOpenHashMap<String>();
+        int row = 0;
+        while (row < rows) {
+            String value = column[row];
+            int start = row;
+            while (row < rows && value.equals(column[row])) {
+                row++;
+            }
+            int known = dictionary.size();
+            int index = dictionary.getOrDefault(value, known);
+            out.putVarint(row - start).putVarint(index);
+            if (index == known) {
+                dictionary.put(value, index);
+                out.putString(value);
+            }
+        }
+    }
+
+    static void readRuns(ByteReader in, String[] column, int rows) {
+        String[] dictionary = new String[16];
+        int known = 0;
+        int row = 0;
+        while (row < rows) {
+            int length = in.getVarintAsInt();
+            int index = in.getVarintAsInt();
+            if (length < 1 || length > rows - row || index < 0 || index > known) {
+                throw new FormatException("a run of sensor names does not fit the batch, at row " + (row + 1));
+            }
+            if (index == known) {
+                dictionary = known < dictionary.length ? dictionary : Arrays.copyOf(dictionary, known * 2);
+                dictionary[known++] = in.getString();
+            }
+            Arrays.fill(column, row, row + length, dictionary[index]);
+            row += length;
+        }
+    }
+
+    /** For a column that is mostly null: (row + 1, text) for each value, then 0. */
+    static void writeSparse(ByteWriter out, @Nullable String[] column, int rows) {
+        for (int row = 0; row < rows; row++) {
+            String value = column[row];
+            if (value != null) {
+                out.putVarint(row + 1).putString(value);
+            }
+        }
+        out.putVarint(0);
+    }
+
+    static void readSparse(ByteReader in, @Nullable String[] column, int rows) {
+        for (int line = in.getVarintAsInt(); line != 0; line = in.getVarintAsInt()) {
+            if (line < 0 || line > rows) {
+                throw new FormatException("an identity names row " + line + " of " + rows);
+            }
+            column[line - 1] = in.getString();
+        }
+    }
+}

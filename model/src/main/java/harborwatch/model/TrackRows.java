@@ -1,0 +1,233 @@
+package harborwatch.model;
+
+import java.util.Arrays;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A growing table of track states, one fixed-size row each in one flat array. A row is at once the published
+ * update, the changelog entry and all that a new worker needs to carry the track on.
+ *
+ * <pre>
+ * word 0      id
+ *      1      version (40 bits), status (8), kind (8), flags (8)
+ *      2      time
+ *      3      latitude, longitude
+ *      4      velocity east, velocity north
+ *      5      position error, altitude
+ *      6      identity key
+ *      7..10  the tracker's memo; word 7 of a merged track is the surviving track
+ * </pre>
+ */
+public final class TrackRows {
+    public static final int MEMO_WORDS = 4;
+    /** Another track claims the same identity. */
+    public static final int FLAG_IDENTITY_CONFLICT = 1;
+    /** Reports that were due have not come: the position is a prediction. */
+    public static final int FLAG_COASTING = 2;
+
+    private static final int ID = 0;
+    private static final int HEAD = 1;
+    private static final int TIME = 2;
+    private static final int POSITION = 3;
+    private static final int VELOCITY = 4;
+    private static final int ERROR_AND_ALTITUDE = 5;
+    private static final int IDENTITY = 6;
+    private static final int MEMO = 7;
+    private static final int WORDS = MEMO + MEMO_WORDS;
+
+    private long[] words;
+    private @Nullable String[] identityText;
+    private int size;
+
+    public TrackRows() {
+        this(16);
+    }
+
+    public TrackRows(int capacity) {
+        words = new long[capacity * WORDS];
+        identityText = new String[capacity];
+    }
+
+    /** A track id as clients see it. */
+    public static String idText(long id) {
+        return Long.toHexString(id);
+    }
+
+    /** The inverse of {@link #idText}; throws {@link IllegalArgumentException} for any other text. */
+    public static long parseId(String text) {
+        return HexFormat.fromHexDigitsToLong(text);
+    }
+
+    public int size() {
+        return size;
+    }
+
+    public void clear() {
+        size = 0;
+    }
+
+    /** Adds a row whose other fields are zero, and returns it. */
+    public int add(long id) {
+        int row = nextRow();
+        Arrays.fill(words, row * WORDS, (row + 1) * WORDS, 0);
+        words[row * WORDS + ID] = id;
+        identityText[row] = null;
+        return row;
+    }
+
+    /** Adds a copy of another table's row, and returns the new row. */
+    public int add(TrackRows source, int sourceRow) {
+        int row = nextRow();
+        set(row, source, sourceRow);
+        return row;
+    }
+
+    public void set(int row, TrackRows source, int sourceRow) {
+        System.arraycopy(source.words, sourceRow * WORDS, words, row * WORDS, WORDS);
+        identityText[row] = source.identityText[sourceRow];
+    }
+
+    /** Removes a row by moving the last row into its place. */
+    public void removeBySwap(int row) {
+        set(row, this, --size);
+    }
+
+    public TrackRows copy() {
+        var copy = new TrackRows(0);
+        copy.words = Arrays.copyOf(words, size * WORDS);
+        copy.identityText = Arrays.copyOf(identityText, size);
+        copy.size = size;
+        return copy;
+    }
+
+    public void setHead(int row, long version, Status status, Kind kind, int flags) {
+        words[row * WORDS + HEAD] = version << 24 | (long) status.ordinal() << 16 | (long) kind.ordinal() << 8 | flags;
+    }
+
+    public void setPosition(int row, long timeMs, int latE7, int lonE7, float errM, float altM) {
+        words[row * WORDS + TIME] = timeMs;
+        words[row * WORDS + POSITION] = pair(latE7, lonE7);
+        words[row * WORDS + ERROR_AND_ALTITUDE] = pair(Float.floatToRawIntBits(errM), Float.floatToRawIntBits(altM));
+    }
+
+    public void setVelocity(int row, float eastMps, float northMps) {
+        words[row * WORDS + VELOCITY] = pair(Float.floatToRawIntBits(eastMps), Float.floatToRawIntBits(northMps));
+    }
+
+    public void setIdentity(int row, long key, @Nullable String unpackedText) {
+        words[row * WORDS + IDENTITY] = key;
+        identityText[row] = unpackedText;
+    }
+
+    public void setMemo(int row, int word, long value) {
+        words[row * WORDS + MEMO + word] = value;
+    }
+
+    public void setMergedInto(int row, long survivor) {
+        setMemo(row, 0, survivor);
+    }
+
+    public long id(int row) {
+        return words[row * WORDS + ID];
+    }
+
+    public long version(int row) {
+        return words[row * WORDS + HEAD] >>> 24;
+    }
+
+    public Status status(int row) {
+        return Status.of((int) (words[row * WORDS + HEAD] >>> 16) & 0xff);
+    }
+
+    public Kind kind(int row) {
+        return Kind.of((int) (words[row * WORDS + HEAD] >>> 8) & 0xff);
+    }
+
+    public int flags(int row) {
+        return (int) words[row * WORDS + HEAD] & 0xff;
+    }
+
+    /** The moment that the position and velocity describe. */
+    public long time(int row) {
+        return words[row * WORDS + TIME];
+    }
+
+    public int latE7(int row) {
+        return high(row, POSITION);
+    }
+
+    public int lonE7(int row) {
+        return low(row, POSITION);
+    }
+
+    public float eastMps(int row) {
+        return Float.intBitsToFloat(high(row, VELOCITY));
+    }
+
+    public float northMps(int row) {
+        return Float.intBitsToFloat(low(row, VELOCITY));
+    }
+
+    public float errM(int row) {
+        return Float.intBitsToFloat(high(row, ERROR_AND_ALTITUDE));
+    }
+
+    /** NaN if unknown. */
+    public float altM(int row) {
+        return Float.intBitsToFloat(low(row, ERROR_AND_ALTITUDE));
+    }
+
+    /** An {@link Identity} key. */
+    public long identity(int row) {
+        return words[row * WORDS + IDENTITY];
+    }
+
+    /** Set only where {@link Identity#needsText} holds. */
+    public @Nullable String identityText(int row) {
+        return identityText[row];
+    }
+
+    public long memo(int row, int word) {
+        return words[row * WORDS + MEMO + word];
+    }
+
+    public long mergedInto(int row) {
+        return memo(row, 0);
+    }
+
+    public void write(ByteWriter out) {
+        out.putVarint(size).putLongs(words, size * WORDS);
+        TextColumn.writeSparse(out, identityText, size);
+    }
+
+    public static TrackRows read(ByteReader in) {
+        int size = in.getCount();
+        var rows = new TrackRows(size);
+        rows.size = size;
+        in.getLongs(rows.words, size * WORDS);
+        TextColumn.readSparse(in, rows.identityText, size);
+        return rows;
+    }
+
+    private int nextRow() {
+        if (size == identityText.length) {
+            int capacity = Math.max(16, size * 2);
+            words = Arrays.copyOf(words, capacity * WORDS);
+            identityText = Arrays.copyOf(identityText, capacity);
+        }
+        return size++;
+    }
+
+    private int high(int row, int word) {
+        return (int) (words[row * WORDS + word] >> 32);
+    }
+
+    private int low(int row, int word) {
+        return (int) words[row * WORDS + word];
+    }
+
+    private static long pair(int high, int low) {
+        return (long) high << 32 | Integer.toUnsignedLong(low);
+    }
+}

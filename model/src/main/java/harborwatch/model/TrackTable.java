@@ -1,0 +1,44 @@
+package harborwatch.model;
+
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+
+/** The newest row of each track, by id. */
+public final class TrackTable {
+    public static final int ABSENT = -1;
+
+    private final TrackRows rows = new TrackRows();
+    private final Long2IntOpenHashMap rowById = new Long2IntOpenHashMap(16, 0.5f);
+
+    public TrackTable() {
+        rowById.defaultReturnValue(ABSENT);
+    }
+
+    /** The table itself, not a copy. A removal moves rows. */
+    public TrackRows rows() {
+        return rows;
+    }
+
+    public int rowOf(long id) {
+        return rowById.get(id);
+    }
+
+    public void put(TrackRows source, int sourceRow) {
+        long id = source.id(sourceRow);
+        int row = rowById.get(id);
+        if (row == ABSENT) {
+            rowById.put(id, rows.add(source, sourceRow));
+        } else {
+            rows.set(row, source, sourceRow);
+        }
+    }
+
+    public void remove(long id) {
+        int row = rowById.remove(id);
+        if (row != ABSENT) {
+            rows.removeBySwap(row);
+            if (row < rows.size()) {
+                rowById.put(rows.id(row), row);
+            }
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package harborwatch.model;
+
+import java.util.Locale;
+
+/** The cluster's answer for one observation. The ordinals are sent over the wire. */
+public enum Verdict {
+    SAVED,
+    LATE,
+    FUTURE,
+    INVALID,
+    FORBIDDEN,
+    OVERLOAD;
+
+    /** A report older than this, by the cluster's clock, is late. */
+    public static final long LATE_AFTER_MS = 30_000;
+    /** A report further ahead of the cluster's clock than this is from the future. */
+    public static final long FUTURE_AFTER_MS = 5_000;
+    /** A saved report is known as a repeat until this long after its time. */
+    public static final long REPEAT_WINDOW_MS = 60_000;
+
+    private static final Verdict[] BY_CODE = values();
+
+    private final String label = name().toLowerCase(Locale.ROOT);
+
+    public static Verdict of(int code) {
+        return BY_CODE[code];
+    }
+
+    public byte code() {
+        return (byte) ordinal();
+    }
+
+    /** The name in the public interface. */
+    public String label() {
+        return label;
+    }
+}

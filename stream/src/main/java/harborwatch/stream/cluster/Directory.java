@@ -1,0 +1,22 @@
+package harborwatch.stream.cluster;
+
+import harborwatch.model.CellMap;
+import java.util.List;
+
+/** What this node has heard about the cluster. All of it is a hint that may be out of date. Thread-safe. */
+public interface Directory {
+    /** A shard's newest known worker. */
+    record Leader(int node, long epoch) {
+        public static final Leader UNKNOWN = new Leader(0, 0);
+    }
+
+    CellMap cells();
+
+    /** Shards are numbered from 0, and are never removed. */
+    int shardCount();
+
+    /** The nodes that hold a shard. */
+    List<Integer> replicas(int shard);
+
+    Leader leader(int shard);
+}

@@ -1,0 +1,33 @@
+package harborwatch.stream.cluster;
+
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Authenticated links to the cluster's nodes, this one included. Thread-safe, and no call blocks. Each subsystem
+ * uses its own named channel. Bytes that are passed in or handed out are never changed afterwards.
+ */
+public interface Peers {
+    /** Runs on a network thread, so it must not block. */
+    interface Listener {
+        void onMessage(int fromNode, ByteBuffer message);
+    }
+
+    /** Runs on a network thread, so it must not block. */
+    interface Responder {
+        CompletableFuture<ByteBuffer> onRequest(int fromNode, ByteBuffer request);
+    }
+
+    /** This node's id. Nodes are numbered from 1. */
+    int self();
+
+    /** Best effort: the message is dropped if the link is down or its bounded queue is full. */
+    void send(int node, String channel, ByteBuffer message);
+
+    void listen(String channel, Listener listener);
+
+    /** Fails if the link is down, the responder fails or the time runs out. */
+    CompletableFuture<ByteBuffer> request(int node, String channel, ByteBuffer request, long timeoutMs);
+
+    void respond(String channel, Responder responder);
+}

@@ -1,0 +1,21 @@
+package harborwatch.stream.log;
+
+import java.util.function.BiPredicate;
+
+/**
+ * A replica's sorted store on disk, for state too large for {@link LogMachine#checkpoint}. What was written before
+ * a checkpoint is part of it, and is copied to new replicas with it. Later writes may or may not survive a crash,
+ * so replaying entries must write the same keys again.
+ */
+public interface KeyValueStore {
+    /** On the machine's thread. */
+    void put(byte[] key, byte[] value);
+
+    /** On the machine's thread. The end is exclusive. */
+    void deleteRange(byte[] from, byte[] to);
+
+    /** On any thread: visits keys in unsigned order, the end excluded, until the visitor returns false. */
+    void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor);
+
+    long bytesOnDisk();
+}

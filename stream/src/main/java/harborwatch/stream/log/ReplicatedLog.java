@@ -1,0 +1,19 @@
+package harborwatch.stream.log;
+
+import java.nio.ByteBuffer;
+
+/** One replica's handle on a consensus log. Results come back through its {@link LogMachine}. */
+public interface ReplicatedLog {
+    /** The largest entry that a log must take. */
+    int MAX_ENTRY_BYTES = 32 << 20;
+
+    /**
+     * Tries to append an entry, which the log may keep. Never blocks. Entries that land do so in the order of the
+     * calls, but any may be lost, or land in a later term: the machine must fence. After a failure the log resigns
+     * the term and calls {@link LogMachine#onFollower}.
+     */
+    void append(long term, ByteBuffer entry);
+
+    /** Gives up leading in this term, to an up-to-date peer if there is one. The term is never led again. */
+    void resign(long term);
+}

@@ -1,0 +1,18 @@
+package harborwatch.tracking;
+
+import harborwatch.model.Lineage;
+import harborwatch.model.TrackRows;
+import java.util.SortedMap;
+
+/**
+ * All that a tracker did since the step before. The rows and the lineage are valid until the next call to the
+ * tracker; the parcels and ghosts belong to the caller.
+ *
+ * @param changes one row for each track that changed, with a version above any that it had before, here or at
+ *     another tracker. Every adopted track has a row. A track that is in a parcel may have one too.
+ * @param lineage every observation that was applied, once. An observation is here or in a parcel, never both.
+ * @param parcels by neighbour
+ * @param ghosts by neighbour: soft state, which may be lost, delayed or repeated on the way
+ */
+public record Step(
+        TrackRows changes, Lineage lineage, SortedMap<Integer, Parcel> parcels, SortedMap<Integer, byte[]> ghosts) {}

@@ -1,0 +1,39 @@
+package harborwatch.tracking;
+
+/** How the world is divided between this tracker and its neighbours, which are known by number. */
+public interface Territory {
+    /** The whole Earth, for a tracker with no neighbours. */
+    Territory EVERYWHERE = new Territory() {
+        @Override
+        public int self() {
+            return 0;
+        }
+
+        @Override
+        public int ownerAt(int latE7, int lonE7) {
+            return 0;
+        }
+
+        @Override
+        public boolean isReachable(int neighbour) {
+            return false;
+        }
+
+        @Override
+        public long revision() {
+            return 0;
+        }
+    };
+
+    /** This tracker's own number. */
+    int self();
+
+    /** Whether the answer is {@link #self} is exact. Which neighbour it is can be out of date. */
+    int ownerAt(int latE7, int lonE7);
+
+    /** False while parcels to the neighbour are not being taken. They would wait, and their tracks with them. */
+    boolean isReachable(int neighbour);
+
+    /** Changes whenever an answer of {@link #ownerAt} does, so that answers can be cached. */
+    long revision();
+}

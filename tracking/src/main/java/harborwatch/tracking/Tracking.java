@@ -1,0 +1,32 @@
+package harborwatch.tracking;
+
+import harborwatch.model.Observations;
+import harborwatch.model.TrackRows;
+import java.util.List;
+
+/**
+ * Turns observations into tracks, for one territory. Single-threaded and deterministic. Every {@code nowMs} comes
+ * from the caller and never goes back. No observation that passed validation may make a call throw.
+ */
+public interface Tracking {
+    /** Carries on from the newest row of each track that an earlier tracker owned. Called first, if at all. */
+    void restore(TrackRows tracks, long nowMs);
+
+    /** Applies or forwards each observation by the end of the step. The batch is not kept. */
+    void observe(Observations batch, long nowMs);
+
+    void acceptParcel(int neighbour, Parcel parcel, long nowMs);
+
+    void acceptGhosts(int neighbour, byte[] ghosts, long nowMs);
+
+    /**
+     * Puts every track whose published position lies in an S2 cell into this step's parcel for the neighbour. The
+     * territory already names the neighbour as the cell's owner.
+     */
+    void releaseCell(long cell, int neighbour, long nowMs);
+
+    /** Does the upkeep that is due, and ends the step. */
+    Step finishStep(long nowMs);
+
+    List<SensorEstimate> sensorEstimates();
+}
