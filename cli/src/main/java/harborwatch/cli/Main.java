@@ -1,0 +1,70 @@
+package harborwatch.cli;
+
+import harborwatch.cli.cluster.ClusterCommands;
+import harborwatch.model.FormatException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code harbor-watch} command. */
+@Command(
+        name = "harbor-watch",
+        description = "One deduplicated live picture of every vessel, aircraft and drone on a coast.",
+        footer = {"", "Start with: harbor-watch demo"},
+        mixinStandardHelpOptions = true,
+        versionProvider = Main.Version.class,
+        usageHelpAutoWidth = true,
+        scope = ScopeType.INHERIT)
+public final class Main {
+    private Main() {}
+
+    public static void main(String[] args) {
+        System.exit(commandLine().execute(args));
+    }
+
+    public static CommandLine commandLine() {
+        var commandLine = new CommandLine(new Main());
+        Stream.of(ClusterCommands.all()).flatMap(List::stream).forEach(commandLine::addSubcommand);
+        return commandLine.setCaseInsensitiveEnumValuesAllowed(true).setExecutionExceptionHandler(Main::report);
+    }
+
+    private static int report(Exception failure, CommandLine command, ParseResult parsed) throws Exception {
+        String message = explain(failure);
+        if (message == null) {
+            throw failure;
+        }
+        command.getErr().println("harbor-watch: " + message);
+        return 1;
+    }
+
+    /** Null for a failure that is our own bug, whose stack trace is worth showing. */
+    private static @Nullable String explain(Throwable failure) {
+        return switch (failure) {
+            case NoSuchFileException e -> e.getFile() + " does not exist";
+            case AccessDeniedException e -> "no permission for " + e.getFile();
+            case FileAlreadyExistsException e -> e.getFile() + " exists already";
+            case UncheckedIOException e -> explain(Objects.requireNonNull(e.getCause()));
+            case UserError _, FormatException _, IOException _ ->
+                Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+            default -> null;
+        };
+    }
+
+    static final class Version implements IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {"Harbor Watch " + Main.class.getPackage().getImplementationVersion()};
+        }
+    }
+}

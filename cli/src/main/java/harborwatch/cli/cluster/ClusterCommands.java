@@ -1,0 +1,12 @@
+package harborwatch.cli.cluster;
+
+import java.util.List;
+
+/** The commands that run and manage nodes. */
+public final class ClusterCommands {
+    private ClusterCommands() {}
+
+    public static List<Class<?>> all() {
+        return List.of();
+    }
+}
