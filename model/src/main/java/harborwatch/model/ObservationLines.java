@@ -1,0 +1,99 @@
+package harborwatch.model;
+
+import java.util.Arrays;
+
+/**
+ * Reads observations from JSON Lines that arrive in pieces of any size, in bounded memory. A bad line costs only
+ * itself. Blank lines are skipped but counted, so line numbers match what an editor shows.
+ */
+public final class ObservationLines {
+    public static final int MAX_LINE_BYTES = 16 << 10;
+
+    private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
+
+    /** Lines count from 1. The listener may clear the batch. */
+    public interface Listener {
+        /** The line is now the batch's last row. */
+        void onObservation(long line);
+
+        void onInvalid(long line, String detail);
+    }
+
+    private final Observations batch;
+    private final Listener listener;
+    private long line;
+    // The start of a line whose end has not come. Only its length is kept once it is over the limit.
+    private byte[] pending = new byte[0];
+    private long pendingLength;
+
+    public ObservationLines(Observations into, Listener listener) {
+        this.batch = into;
+        this.listener = listener;
+    }
+
+    /** Reads {@code bytes[from, to)}, which the caller may reuse afterwards. */
+    public void feed(byte[] bytes, int from, int to) {
+        int start = from;
+        for (int end = from; end < to; end++) {
+            if (bytes[end] == '\n') {
+                if (pendingLength == 0) {
+                    readLine(bytes, start, end - start);
+                } else {
+                    keep(bytes, start, end);
+                    finish();
+                }
+                start = end + 1;
+            }
+        }
+        keep(bytes, start, to);
+    }
+
+    /** Reads a last line that has no line break. */
+    public void finish() {
+        long length = pendingLength;
+        pendingLength = 0;
+        if (length > 0) {
+            readLine(pending, 0, length);
+        }
+    }
+
+    private void keep(byte[] bytes, int from, int to) {
+        long length = pendingLength + to - from;
+        if (length <= MAX_LINE_BYTES) {
+            if (length > pending.length) {
+                pending = Arrays.copyOf(pending, (int) length * 2);
+            }
+            System.arraycopy(bytes, from, pending, (int) pendingLength, to - from);
+        }
+        pendingLength = length;
+    }
+
+    private void readLine(byte[] bytes, int from, long length) {
+        line++;
+        if (length > MAX_LINE_BYTES) {
+            listener.onInvalid(line, "the line has " + length + " bytes; the limit is " + MAX_LINE_BYTES);
+            return;
+        }
+        int to = from + (int) length;
+        int start = skipBlanks(bytes, from, to);
+        if (start == to) {
+            return;
+        }
+        try {
+            ObservationJson.read(bytes, start, to, batch);
+        } catch (FormatException e) {
+            listener.onInvalid(line, String.valueOf(e.getMessage()));
+            return;
+        }
+        listener.onObservation(line);
+    }
+
+    private static int skipBlanks(byte[] bytes, int from, int to) {
+        int marked = Math.min(to, from + BYTE_ORDER_MARK.length);
+        int start = Arrays.equals(bytes, from, marked, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length) ? marked : from;
+        while (start < to && (bytes[start] == ' ' || bytes[start] == '\t' || bytes[start] == '\r')) {
+            start++;
+        }
+        return start;
+    }
+}

@@ -1,0 +1,118 @@
+package harborwatch.model;
+
+import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
+
+/** Which values an observation may hold, however it arrived. Nothing that fails these rules reaches a worker. */
+public final class ObservationRules {
+    /** The longest sensor name or identity, in UTF-16 units. */
+    public static final int MAX_TEXT_LENGTH = 128;
+
+    static final Range LAT = new Range("lat", -90, 90);
+    static final Range LON = new Range("lon", -180, 180);
+
+    private static final Range SEQ = new Range("seq", 0, 1L << 53);
+    private static final Range SCAN = new Range("scan", 0, 1L << 53);
+    // Up to the end of the year 9999.
+    private static final Range TIME = new Range("time", 0, 253_402_300_799_999L);
+    private static final Range ERR = new Range("err_m", 0, 1_000_000);
+    private static final Range ERR_MINOR = new Range("err_minor_m", 0, 1_000_000);
+    private static final Range ERR_AXIS = new Range("err_axis_deg", -360, 360);
+    private static final Range ALT = new Range("alt_m", -12_000, 1_000_000);
+    private static final Range ERR_ALT = new Range("err_alt_m", 0, 1_000_000);
+    private static final Range SPEED = new Range("speed_mps", 0, 10_000);
+    private static final Range COURSE = new Range("course_deg", -360, 360);
+    private static final int KINDS = Kind.values().length;
+
+    record Range(String field, long min, long max) {
+        /** NaN, which stands for an absent value, passes. */
+        void check(double value) {
+            if (value < min || value > max) {
+                throw outside(plain(Double.toString(value)));
+            }
+        }
+
+        void check(float value) {
+            if (value < min || value > max) {
+                throw outside(plain(Float.toString(value)));
+            }
+        }
+
+        void check(long value) {
+            if (value < min || value > max) {
+                throw outside(Long.toString(value));
+            }
+        }
+
+        private FormatException outside(String value) {
+            return new FormatException(field + " " + value + " is outside " + min + ".." + max);
+        }
+
+        private static String plain(String number) {
+            return number.endsWith("Infinity") || number.contains("E")
+                    ? number
+                    : new BigDecimal(number).stripTrailingZeros().toPlainString();
+        }
+    }
+
+    private ObservationRules() {}
+
+    /**
+     * Checks a row and puts it in its normal form: an error ellipse is whole or absent, and an identity's key
+     * matches its text.
+     *
+     * @throws FormatException with a detail for the sender, if the row is invalid
+     */
+    public static void enforce(Observations batch, int row) {
+        checkText("sensor", batch.sensor[row]);
+        SEQ.check(batch.seq[row]);
+        TIME.check(batch.time[row]);
+        LAT.check(Degrees.fromE7(batch.latE7[row]));
+        LON.check(Degrees.fromE7(batch.lonE7[row]));
+        ERR.check(batch.errM[row]);
+        ERR_MINOR.check(batch.errMinorM[row]);
+        ERR_AXIS.check(batch.errAxisDeg[row]);
+        ALT.check(batch.altM[row]);
+        ERR_ALT.check(batch.errAltM[row]);
+        SPEED.check(batch.speedMps[row]);
+        COURSE.check(batch.courseDeg[row]);
+        if (batch.scan[row] != Observations.NO_SCAN) {
+            SCAN.check(batch.scan[row]);
+        }
+        if (batch.kind[row] < 0 || batch.kind[row] >= KINDS) {
+            throw new FormatException("kind code " + batch.kind[row] + " is not known");
+        }
+        enforceIdentity(batch, row, batch.identityText[row]);
+        if (Float.isNaN(batch.errM[row] + batch.errMinorM[row] + batch.errAxisDeg[row])) {
+            batch.errMinorM[row] = Float.NaN;
+            batch.errAxisDeg[row] = Float.NaN;
+        }
+    }
+
+    private static void enforceIdentity(Observations batch, int row, @Nullable String text) {
+        if (text != null) {
+            checkText("identity", text);
+            batch.setIdentity(row, text);
+        } else if (!Identity.isPacked(batch.identity[row])) {
+            throw new FormatException("identity key " + batch.identity[row] + " is not an MMSI or an ICAO address");
+        }
+    }
+
+    private static void checkText(String field, String text) {
+        if (text.isEmpty() || text.length() > MAX_TEXT_LENGTH) {
+            throw new FormatException(
+                    "%s has %d characters; it must have 1 to %d".formatted(field, text.length(), MAX_TEXT_LENGTH));
+        }
+        int index = 0;
+        while (index < text.length()) {
+            int point = text.codePointAt(index);
+            // Half a surrogate pair has no UTF-8 form, so two different names would be stored as one.
+            if (Character.isISOControl(point)
+                    || (point >= Character.MIN_SURROGATE && point <= Character.MAX_SURROGATE)) {
+                throw new FormatException(
+                        "%s holds U+%04X, which is not a printable character".formatted(field, point));
+            }
+            index += Character.charCount(point);
+        }
+    }
+}
