@@ -1,0 +1,152 @@
+package harborwatch.model;
+
+import static harborwatch.model.JsonBytes.literal;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Updates as JSON. It runs for every update of every track, so it formats straight into bytes. */
+public final class UpdateJson {
+    private static final byte[] TRACK = literal("{\"track\":");
+    private static final byte[] VERSION = key("version");
+    private static final byte[][] STATUS = Arrays.stream(Status.values())
+            .map(status -> literal(",\"status\":\"" + status.label() + '"'))
+            .toArray(byte[][]::new);
+    private static final byte[][] KIND = Arrays.stream(Kind.values())
+            .map(kind -> literal(kind == Kind.UNKNOWN ? "" : ",\"kind\":\"" + kind.label() + '"'))
+            .toArray(byte[][]::new);
+    private static final byte[] INTO = key("into");
+    private static final byte[] TIME = key("time");
+    private static final byte[] LAT = key("lat");
+    private static final byte[] LON = key("lon");
+    private static final byte[] ALTITUDE = key("alt_m");
+    private static final byte[] SPEED = key("speed_mps");
+    private static final byte[] COURSE = key("course_deg");
+    private static final byte[] ERROR = key("err_m");
+    private static final byte[] IDENTITY = key("identity");
+    private static final byte[] NAME = key("name");
+    private static final byte[] CALLSIGN = key("callsign");
+    private static final byte[] COASTING = literal(",\"coasting\":true");
+    private static final byte[] CONFLICT = literal(",\"identity_conflict\":true");
+    private static final byte[] SHARD = key("shard");
+    private static final byte[] EPOCH = key("epoch");
+    private static final byte[] APPLIED = literal(",\"applied\":{");
+    private static final int DEGREE_DECIMALS = 7;
+    private static final int TENTHS_IN_A_CIRCLE = 3600;
+    private static final int END = -1;
+
+    private UpdateJson() {}
+
+    /** Writes a line for each row, with {@code applied} if there is a lineage. */
+    public static void writeLines(
+            JsonBytes out, TrackRows rows, @Nullable Lineage lineage, int shard, long epoch, Names names) {
+        EntriesByRow applied = lineage == null ? null : new EntriesByRow(lineage, rows.size());
+        for (int row = 0; row < rows.size(); row++) {
+            long identity = rows.identity(row);
+            openObject(out, rows, row, shard, epoch, identity == Identity.NONE ? null : names.find(identity));
+            if (applied != null) {
+                applied.write(out, row);
+            }
+            out.put('}').put('\n');
+        }
+    }
+
+    /** Writes one update without its closing brace, so that the caller can add fields. */
+    public static void openObject(JsonBytes out, TrackRows rows, int row, int shard, long epoch, @Nullable Name name) {
+        Status status = rows.status(row);
+        out.put(TRACK).putId(rows.id(row));
+        out.put(VERSION).putNumber(rows.version(row));
+        out.put(STATUS[status.ordinal()]);
+        if (status == Status.MERGED) {
+            out.put(INTO).putId(rows.mergedInto(row));
+        }
+        writeMotion(out, rows, row);
+        out.put(KIND[rows.kind(row).ordinal()]);
+        writeIfPresent(out, IDENTITY, Identity.text(rows.identity(row), rows.identityText(row)));
+        if (name != null) {
+            writeIfPresent(out, NAME, name.name());
+            writeIfPresent(out, CALLSIGN, name.callsign());
+        }
+        if ((rows.flags(row) & TrackRows.FLAG_COASTING) != 0) {
+            out.put(COASTING);
+        }
+        if ((rows.flags(row) & TrackRows.FLAG_IDENTITY_CONFLICT) != 0) {
+            out.put(CONFLICT);
+        }
+        out.put(SHARD).putNumber(shard);
+        out.put(EPOCH).putNumber(epoch);
+    }
+
+    private static void writeMotion(JsonBytes out, TrackRows rows, int row) {
+        out.put(TIME).putNumber(rows.time(row));
+        out.put(LAT).putFixed(rows.latE7(row), DEGREE_DECIMALS);
+        out.put(LON).putFixed(rows.lonE7(row), DEGREE_DECIMALS);
+        writeTenths(out, ALTITUDE, rows.altM(row));
+        double east = rows.eastMps(row);
+        double north = rows.northMps(row);
+        double speed = Math.sqrt(east * east + north * north);
+        if (Double.isFinite(speed)) {
+            out.put(SPEED).putFixed(Math.round(speed * 100), 2);
+            long course = Math.round(Math.toDegrees(Math.atan2(east, north)) * 10);
+            out.put(COURSE).putFixed(Math.floorMod(course, TENTHS_IN_A_CIRCLE), 1);
+        }
+        writeTenths(out, ERROR, rows.errM(row));
+    }
+
+    private static void writeTenths(JsonBytes out, byte[] key, float value) {
+        if (Float.isFinite(value)) {
+            out.put(key).putFixed(Math.round(value * 10), 1);
+        }
+    }
+
+    private static void writeIfPresent(JsonBytes out, byte[] key, @Nullable String text) {
+        if (text != null) {
+            out.put(key).putString(text);
+        }
+    }
+
+    private static byte[] key(String name) {
+        return literal(",\"" + name + "\":");
+    }
+
+    /** A lineage as one linked list for each row. */
+    private static final class EntriesByRow {
+        private final Lineage lineage;
+        private final int[] first;
+        private final int[] next;
+
+        EntriesByRow(Lineage lineage, int rows) {
+            this.lineage = lineage;
+            first = new int[rows];
+            next = new int[lineage.size()];
+            Arrays.fill(first, END);
+            for (int entry = lineage.size() - 1; entry >= 0; entry--) {
+                next[entry] = first[lineage.trackRow(entry)];
+                first[lineage.trackRow(entry)] = entry;
+            }
+        }
+
+        /** Takes each sensor's entries out of the row's list as it writes them. */
+        void write(JsonBytes out, int row) {
+            out.put(APPLIED);
+            for (int head = first[row]; head != END; head = next[head]) {
+                String sensor = lineage.sensor(head);
+                out.putString(sensor).put(':').put('[').putNumber(lineage.seq(head));
+                int kept = head;
+                for (int entry = next[head]; entry != END; entry = next[entry]) {
+                    if (lineage.sensor(entry).equals(sensor)) {
+                        out.put(',').putNumber(lineage.seq(entry));
+                        next[kept] = next[entry];
+                    } else {
+                        kept = entry;
+                    }
+                }
+                out.put(']');
+                if (next[head] != END) {
+                    out.put(',');
+                }
+            }
+            out.put('}');
+        }
+    }
+}
