@@ -50,12 +50,12 @@
       <dependency>
         <groupId>io.vertx</groupId>
         <artifactId>vertx-core</artifactId>
-        <version>5.2.5</version>
+        <version>5.2.3</version>
       </dependency>
       <dependency>
         <groupId>io.vertx</groupId>
         <artifactId>vertx-web</artifactId>
-        <version>5.2.5</version>
+        <version>5.2.3</version>
       </dependency>
       <dependency>
         <groupId>com.google.geometry</groupId>
