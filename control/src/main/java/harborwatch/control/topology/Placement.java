@@ -1,0 +1,49 @@
+package harborwatch.control.topology;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * The nodes that hold one replicated log, in order of id.
+ *
+ * @param replicas those that held it when it was last settled
+ * @param target those that are to hold it
+ */
+public record Placement(List<Integer> replicas, List<Integer> target) {
+    public Placement {
+        replicas = replicas.stream().sorted().toList();
+        target = target.stream().sorted().toList();
+    }
+
+    public static Placement on(Collection<Integer> nodes) {
+        return new Placement(List.copyOf(nodes), List.copyOf(nodes));
+    }
+
+    public Placement toward(Collection<Integer> nodes) {
+        return new Placement(replicas, List.copyOf(nodes));
+    }
+
+    public boolean settled() {
+        return replicas.equals(target);
+    }
+
+    public boolean includes(int node) {
+        return replicas.contains(node) || target.contains(node);
+    }
+
+    /** The nodes that are still being given a copy. */
+    public List<Integer> joining() {
+        return target.stream().filter(node -> !replicas.contains(node)).toList();
+    }
+
+    void write(ByteWriter out) {
+        Lists.writeInts(out, replicas);
+        Lists.writeInts(out, target);
+    }
+
+    static Placement read(ByteReader in) {
+        return new Placement(Lists.readInts(in), Lists.readInts(in));
+    }
+}

@@ -1,0 +1,58 @@
+package harborwatch.node.link;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+
+/**
+ * One unit on a link, after its length.
+ *
+ * @param request pairs a reply or a failure with its request
+ */
+record Frame(Kind kind, long request, String channel, ByteBuffer body) {
+    static final int MAX_BYTES = 128 << 20;
+    static final Frame PING = new Frame(Kind.PING, 0, "", ByteBuffer.allocate(0));
+
+    private static final int VERSION = 1;
+
+    /** The ordinals are sent. */
+    enum Kind {
+        /** Opens a link. The channel is the dialler's own address. */
+        HELLO,
+        PING,
+        MESSAGE,
+        REQUEST,
+        REPLY,
+        /** The channel is the reason. */
+        FAILURE
+    }
+
+    static Frame failure(long request, Throwable failure) {
+        Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
+        String reason = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+        return new Frame(Kind.FAILURE, request, reason, ByteBuffer.allocate(0));
+    }
+
+    ByteBuf encode() {
+        var header = new ByteWriter(48)
+                .putByte(VERSION)
+                .putByte(kind.ordinal())
+                .putVarint(request)
+                .putString(channel);
+        ByteBuffer length = ByteBuffer.allocate(Integer.BYTES).putInt(0, header.size() + body.remaining());
+        return Unpooled.wrappedBuffer(length, header.view(), body.slice());
+    }
+
+    static Frame decode(ByteBuf bytes) {
+        var in = new ByteReader(ByteBufUtil.getBytes(bytes)).expectVersion("a peer's frame", VERSION);
+        return new Frame(
+                Kind.values()[in.getByte()],
+                in.getVarint(),
+                in.getString(),
+                in.take(in.remaining()).slice());
+    }
+}

@@ -1,0 +1,235 @@
+package harborwatch.node.link;
+
+import harborwatch.node.tls.Credentials;
+import harborwatch.stream.cluster.Peers;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * {@link Peers} over TCP with mutual TLS. A node sends on the connections that it dialled, and only replies on those
+ * that it accepted. It dials back any node of the cluster that it has not heard of, which is how newcomers get in.
+ */
+public final class PeerLinks implements Peers, AutoCloseable {
+    private static final Logger log = LoggerFactory.getLogger(PeerLinks.class);
+    private static final int CONNECT_TIMEOUT_MS = 1000;
+
+    private final int self;
+    private final Address advertised;
+    private final SslContext clientTls;
+    private final SslContext serverTls;
+    private final EventLoopGroup threads;
+    private final Executor localDelivery;
+    private final Bootstrap dialler;
+    private final Map<Integer, List<Link>> links = new ConcurrentHashMap<>();
+    private final Set<Integer> shutOut = ConcurrentHashMap.newKeySet();
+    private final Map<String, Listener> listeners = new ConcurrentHashMap<>();
+    private final Map<String, Responder> responders = new ConcurrentHashMap<>();
+    private final LongAdder dropped = new LongAdder();
+    private boolean closed;
+
+    public PeerLinks(Credentials credentials, Address advertised, int threadCount) throws IOException {
+        self = Credentials.nodeOf(credentials.certificate());
+        this.advertised = advertised;
+        // A peer is known by the node id in its certificate, not by its host name.
+        clientTls = SslContextBuilder.forClient()
+                .keyManager(credentials.key(), credentials.certificate())
+                .trustManager(credentials.authority())
+                .endpointIdentificationAlgorithm(null)
+                .protocols("TLSv1.3")
+                .build();
+        serverTls = SslContextBuilder.forServer(credentials.key(), credentials.certificate())
+                .trustManager(credentials.authority())
+                .clientAuth(ClientAuth.REQUIRE)
+                .protocols("TLSv1.3")
+                .build();
+        threads = new MultiThreadIoEventLoopGroup(
+                threadCount, new DefaultThreadFactory("peers", true), NioIoHandler.newFactory());
+        localDelivery = threads.next();
+        dialler = new Bootstrap()
+                .group(threads)
+                .channel(NioSocketChannel.class)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS);
+    }
+
+    public void bind(Address address) throws IOException {
+        var inbound = new Inbound();
+        ChannelFuture bound = new ServerBootstrap()
+                .group(threads)
+                .channel(NioServerSocketChannel.class)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        Connection.attach(channel, serverTls, inbound);
+                    }
+                })
+                .bind(address.resolve())
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            throw new IOException("cannot listen for peers on " + address + ": " + bound.cause(), bound.cause());
+        }
+    }
+
+    /** Keeps links to a node open from now on, in place of any to another address. */
+    public synchronized void connect(int node, Address address) {
+        List<Link> old = links.get(node);
+        boolean unchanged = old != null && old.getFirst().address().equals(address);
+        if (closed || node == self || unchanged || shutOut.contains(node)) {
+            return;
+        }
+        disconnect(node);
+        var hello = new Frame(Frame.Kind.HELLO, 0, advertised.toString(), ByteBuffer.allocate(0));
+        links.put(
+                node,
+                Arrays.stream(Lane.values())
+                        .map(_ -> new Link(node, address, hello, dialler, clientTls))
+                        .toList());
+    }
+
+    /** Ignores a node for good, although its certificate is valid. */
+    public synchronized void shutOut(int node) {
+        shutOut.add(node);
+        disconnect(node);
+    }
+
+    /** The other nodes that this one keeps links to. */
+    public Set<Integer> nodes() {
+        return Set.copyOf(links.keySet());
+    }
+
+    public boolean isConnected(int node) {
+        Connection connection = connection(node, Lane.HEARTBEAT.channel());
+        return node == self || (connection != null && connection.isOpen());
+    }
+
+    /** How many messages met a link that was down or full. */
+    public long dropped() {
+        return dropped.sum();
+    }
+
+    @Override
+    public int self() {
+        return self;
+    }
+
+    @Override
+    public void send(int node, String channel, ByteBuffer message) {
+        if (node == self) {
+            localDelivery.execute(() -> deliver(self, channel, message.slice()));
+            return;
+        }
+        Connection connection = connection(node, channel);
+        if (connection == null || !connection.send(new Frame(Frame.Kind.MESSAGE, 0, channel, message))) {
+            dropped.increment();
+        }
+    }
+
+    @Override
+    public void listen(String channel, Listener listener) {
+        listeners.put(channel, listener);
+    }
+
+    @Override
+    public CompletableFuture<ByteBuffer> request(int node, String channel, ByteBuffer request, long timeoutMs) {
+        if (node == self) {
+            return CompletableFuture.supplyAsync(request::slice, localDelivery)
+                    .thenCompose(body -> answer(self, channel, body))
+                    .orTimeout(timeoutMs, TimeUnit.MILLISECONDS);
+        }
+        Connection connection = connection(node, channel);
+        return connection == null
+                ? CompletableFuture.failedFuture(new IOException("the link to node " + node + " is down"))
+                : connection.request(channel, request, timeoutMs);
+    }
+
+    @Override
+    public void respond(String channel, Responder responder) {
+        responders.put(channel, responder);
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        nodes().forEach(this::disconnect);
+        var _ = threads.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    }
+
+    private void disconnect(int node) {
+        List<Link> old = links.remove(node);
+        if (old != null) {
+            old.forEach(Link::close);
+        }
+    }
+
+    private @Nullable Connection connection(int node, String channel) {
+        List<Link> lanes = links.get(node);
+        return lanes == null ? null : lanes.get(Lane.of(channel).ordinal()).connection();
+    }
+
+    private void deliver(int from, String channel, ByteBuffer message) {
+        Listener listener = listeners.get(channel);
+        try {
+            if (listener != null) {
+                listener.onMessage(from, message);
+            }
+        } catch (RuntimeException e) {
+            log.error("message-failed from={} channel={}", from, channel, e);
+        }
+    }
+
+    private CompletableFuture<ByteBuffer> answer(int from, String channel, ByteBuffer request) {
+        Responder responder = responders.get(channel);
+        if (responder == null) {
+            return CompletableFuture.failedFuture(new IOException("not ready for " + channel));
+        }
+        return CompletableFuture.completedFuture(request).thenCompose(body -> responder.onRequest(from, body));
+    }
+
+    private final class Inbound implements Connection.Owner {
+        @Override
+        public void onOpen(Connection connection) {}
+
+        @Override
+        public void onFrame(Connection connection, Frame frame) {
+            int from = connection.peer();
+            if (shutOut.contains(from)) {
+                connection.close();
+            } else if (frame.kind() == Frame.Kind.MESSAGE) {
+                deliver(from, frame.channel(), frame.body());
+            } else if (frame.kind() == Frame.Kind.REQUEST) {
+                var _ = answer(from, frame.channel(), frame.body())
+                        .thenApply(reply -> new Frame(Frame.Kind.REPLY, frame.request(), "", reply))
+                        .exceptionally(failure -> Frame.failure(frame.request(), failure))
+                        .thenAccept(connection::send);
+            } else if (!links.containsKey(from)) {
+                connect(from, Address.parse(frame.channel()));
+            }
+        }
+    }
+}
