@@ -1,0 +1,202 @@
+package harborwatch.simulator.sensor;
+
+import harborwatch.model.Kind;
+import harborwatch.model.Observations;
+import harborwatch.simulator.scenario.Quirks;
+import harborwatch.simulator.world.Coast;
+import harborwatch.simulator.world.Craft;
+import harborwatch.simulator.world.Plane;
+import harborwatch.simulator.world.Plane.Point;
+import harborwatch.simulator.world.Truth;
+import harborwatch.simulator.world.World;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** A rotating two-dimensional radar. It sends its plots a sector at a time, and knows neither height nor kind. */
+final class Radar implements Sensor {
+    private static final double SURFACE_RANGE_M = 18_500;
+    private static final double AIR_RANGE_M = 28_000;
+    private static final double BLIND_RANGE_M = 200;
+    private static final double DETECTION = 0.9;
+    private static final double RANGE_ERROR_M = 10;
+    private static final double RANGE_RESOLUTION_M = 20;
+    private static final double BEAM_WIDTH_RAD = Math.toRadians(0.35);
+    private static final double TURN_RAD = 2 * Math.PI;
+    private static final double USUAL_PERIOD_MS = 2_500;
+    private static final double SECTOR_MS = 100;
+
+    private final World world;
+    private final Plane plane;
+    private final List<Craft> aircraft;
+    private final RandomGenerator random;
+    private final Feed feed;
+    private final Point site;
+    private final double periodMs;
+    private final double bearingErrorRad;
+    private final double rangeBiasM;
+    private final double bearingBiasRad;
+    private final double clutterShare;
+    private final boolean numbersScans;
+    private final List<List<Echo>> sectors;
+    private final Int2ObjectOpenHashMap<Echo> byResolutionCell = new Int2ObjectOpenHashMap<>();
+    private final List<Echo> plots = new ArrayList<>();
+    private double scanStartMs;
+    private long scan;
+    private int sector;
+
+    /** An object in this scan. Its bearing, clockwise from the y axis, is from the scan's start until it is lit. */
+    private static final class Echo {
+        final Craft craft;
+        final double bearingAtStart;
+        long timeMs;
+        double range;
+        double bearing;
+
+        Echo(Craft craft, double bearingAtStart) {
+            this.craft = craft;
+            this.bearingAtStart = bearingAtStart;
+        }
+    }
+
+    Radar(String name, Point site, World world, List<Craft> aircraft, Feed.Context context) {
+        Quirks quirks = context.scenario().quirks();
+        this.world = world;
+        this.aircraft = aircraft;
+        this.site = site;
+        plane = context.plane();
+        random = context.random();
+        feed = new Feed(name, random.nextDouble() < quirks.shuffledShare(), context);
+        periodMs = USUAL_PERIOD_MS
+                * random.nextDouble(0.9, 1.1)
+                / context.scenario().sensors().tempo();
+        bearingErrorRad = Math.toRadians(random.nextDouble(0.1, 0.2));
+        rangeBiasM = quirks.biasM() * random.nextDouble(-1, 1);
+        bearingBiasRad = Math.toRadians(quirks.biasM() / 100 * random.nextDouble(-1, 1));
+        clutterShare = quirks.clutter() * random.nextDouble();
+        numbersScans = random.nextDouble() >= quirks.noScanShare();
+        sectors = Stream.<List<Echo>>generate(ArrayList::new)
+                .limit(Math.max(4, Math.round(periodMs / SECTOR_MS)))
+                .toList();
+        scan = (long) (context.startMs() % 1_000_000_000 / periodMs);
+        sector = random.nextInt(sectors.size());
+        scanStartMs = context.startMs() - periodMs * sector / sectors.size();
+        findEchoes(context.startMs());
+    }
+
+    RadarSite site() {
+        Point north = plane.north(site.x(), site.y());
+        double northMs = scanStartMs + periodMs * Math.atan2(north.x(), north.y()) / TURN_RAD;
+        return new RadarSite(
+                feed.name(), plane.latE7(site.x(), site.y()), plane.lonE7(site.x(), site.y()), periodMs, northMs);
+    }
+
+    @Override
+    public void observe(long nowMs) {
+        while (nowMs >= scanStartMs + periodMs * (sector + 1) / sectors.size()) {
+            sweep(sectors.get(sector));
+            feed.send(nowMs);
+            if (++sector == sectors.size()) {
+                sector = 0;
+                scan++;
+                scanStartMs += periodMs;
+                findEchoes(nowMs);
+            }
+        }
+    }
+
+    /** Fixing each object's sector once a scan keeps it from being seen twice in that scan. */
+    private void findEchoes(long nowMs) {
+        sectors.forEach(List::clear);
+        world.forEachNear(site.x(), site.y(), SURFACE_RANGE_M, craft -> {
+            if (craft.kind() != Kind.AIRCRAFT) {
+                findEcho(craft, SURFACE_RANGE_M, nowMs);
+            }
+        });
+        aircraft.forEach(craft -> findEcho(craft, AIR_RANGE_M, nowMs));
+    }
+
+    private void findEcho(Craft craft, double reachM, long nowMs) {
+        double dx = craft.xAt(nowMs) - site.x();
+        double dy = craft.yAt(nowMs) - site.y();
+        double rangeSquared = dx * dx + dy * dy;
+        if (rangeSquared < reachM * reachM
+                && rangeSquared > BLIND_RANGE_M * BLIND_RANGE_M
+                && random.nextDouble() < DETECTION) {
+            double bearing = Math.atan2(-dx, -dy) + Math.PI;
+            int index = Math.min((int) (bearing / TURN_RAD * sectors.size()), sectors.size() - 1);
+            sectors.get(index).add(new Echo(craft, bearing));
+        }
+    }
+
+    private void sweep(List<Echo> echoes) {
+        echoes.sort(Comparator.comparingDouble(echo -> echo.bearingAtStart));
+        byResolutionCell.clear();
+        plots.clear();
+        for (Echo echo : echoes) {
+            echo.timeMs = beamTime(echo.bearingAtStart);
+            if (echo.craft.isPresent(echo.timeMs)) {
+                resolve(echo);
+            }
+        }
+        for (Echo echo : plots) {
+            double range = echo.range + rangeBiasM + RANGE_ERROR_M * random.nextGaussian();
+            double bearing = echo.bearing + bearingBiasRad + bearingErrorRad * random.nextGaussian();
+            double x = site.x() + range * Math.sin(bearing);
+            double y = site.y() + range * Math.cos(bearing);
+            double dx = x - echo.craft.xAt(echo.timeMs);
+            double dy = y - echo.craft.yAt(echo.timeMs);
+            describe(feed.report(echo.timeMs, x, y, echo.craft.id(), Math.sqrt(dx * dx + dy * dy)), range, x, y);
+            if (random.nextDouble() < clutterShare) {
+                falsePlot(echo.bearingAtStart);
+            }
+        }
+    }
+
+    /** Two echoes from one resolution cell give one plot, between them. */
+    private void resolve(Echo echo) {
+        double dx = echo.craft.xAt(echo.timeMs) - site.x();
+        double dy = echo.craft.yAt(echo.timeMs) - site.y();
+        echo.range = Math.sqrt(dx * dx + dy * dy);
+        echo.bearing = Math.atan2(-dx, -dy) + Math.PI;
+        int cell = (int) (echo.range / RANGE_RESOLUTION_M) << 12 | (int) (echo.bearing / BEAM_WIDTH_RAD);
+        Echo first = byResolutionCell.putIfAbsent(cell, echo);
+        if (first == null) {
+            plots.add(echo);
+        } else {
+            first.range = (first.range + echo.range) / 2;
+            first.bearing = (first.bearing + echo.bearing) / 2;
+        }
+    }
+
+    /** Sea clutter lies anywhere on the water along the beam. */
+    private void falsePlot(double nearBearing) {
+        double sectorRad = TURN_RAD / sectors.size();
+        double bearing = (Math.floor(nearBearing / sectorRad) + random.nextDouble()) * sectorRad;
+        double range = random.nextDouble(BLIND_RANGE_M, SURFACE_RANGE_M);
+        double x = site.x() + range * Math.sin(bearing);
+        double y = site.y() + range * Math.cos(bearing);
+        if (y > Coast.NEAR_SIDE_Y && y < Coast.FAR_SIDE_Y) {
+            describe(feed.report(beamTime(bearing), x, y, Truth.NOBODY, Double.NaN), range, x, y);
+        }
+    }
+
+    private long beamTime(double bearing) {
+        return (long) (scanStartMs + periodMs * bearing / TURN_RAD);
+    }
+
+    private void describe(int row, double range, double x, double y) {
+        Observations rows = feed.rows();
+        rows.scan[row] = numbersScans ? scan : Observations.NO_SCAN;
+        if (feed.statesErrors()) {
+            double acrossM = range * bearingErrorRad;
+            float alongDeg = plane.bearingDeg(x, y, x - site.x(), y - site.y());
+            feed.stateError(row, Math.max(acrossM, RANGE_ERROR_M));
+            rows.errMinorM[row] = Math.round(Math.min(acrossM, RANGE_ERROR_M) * 10) / 10f;
+            rows.errAxisDeg[row] = Math.round((acrossM > RANGE_ERROR_M ? alongDeg + 90 : alongDeg) * 10) % 1800 / 10f;
+        }
+    }
+}

@@ -1,0 +1,138 @@
+package harborwatch.simulator.sensor;
+
+import harborwatch.model.Identity;
+import harborwatch.model.Kind;
+import harborwatch.model.Observations;
+import harborwatch.simulator.scenario.Scenario;
+import harborwatch.simulator.world.Coast;
+import harborwatch.simulator.world.Craft;
+import harborwatch.simulator.world.Plane;
+import harborwatch.simulator.world.Plane.Point;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.random.RandomGenerator;
+
+/** The objects that report themselves, and the receivers that hear them: about three for each transmission. */
+final class Transponders implements Sensor {
+    private static final long SEND_EVERY_MS = 100;
+    private static final double RANGE_M = 24_000;
+    private static final double RECEPTION = 0.92;
+    private static final double FIX_ERROR_M = 5;
+    private static final float ALTITUDE_ERROR_M = 15;
+    private static final int IDENTITIES_PER_COAST = 500_000;
+
+    private final Scenario scenario;
+    private final Plane plane;
+    private final RandomGenerator random;
+    private final List<Receiver> receivers = new ArrayList<>();
+    private final Craft[] carriers;
+    private final long[] nextFixMs;
+    /** The carrier whose identity each one uses: nearly always itself. */
+    private final int[] namesake;
+
+    private long nextSendMs;
+
+    private record Receiver(Feed feed, double x) {}
+
+    private record Fix(long timeMs, double x, double y, double errorM, float speedMps, float courseDeg, float altM) {}
+
+    Transponders(List<Craft> fleet, Feed.Context context) {
+        scenario = context.scenario();
+        plane = context.plane();
+        random = context.random();
+        int count = scenario.sensors().receivers();
+        for (int index = 0; index < count; index++) {
+            var feed = new Feed(String.format(Locale.ROOT, "ais-%02d", index + 1), false, context);
+            receivers.add(new Receiver(
+                    feed, ((index + 0.5) / count - 0.5) * scenario.traffic().lengthM()));
+        }
+        carriers = fleet.stream().filter(this::carriesTransponder).toArray(Craft[]::new);
+        nextFixMs = new long[carriers.length];
+        namesake = new int[carriers.length];
+        for (int carrier = 0; carrier < carriers.length; carrier++) {
+            Craft craft = carriers[carrier];
+            nextFixMs[carrier] = context.startMs() + random.nextLong(intervalMs(craft, context.startMs()));
+            int other = random.nextInt(carriers.length);
+            boolean borrows = random.nextDouble() < scenario.quirks().sharedIdentityShare();
+            namesake[carrier] = borrows && carriers[other].kind() == craft.kind() ? other : carrier;
+        }
+    }
+
+    @Override
+    public void observe(long nowMs) {
+        if (nowMs < nextSendMs) {
+            return;
+        }
+        nextSendMs = nowMs + SEND_EVERY_MS;
+        for (int carrier = 0; carrier < carriers.length; carrier++) {
+            while (nextFixMs[carrier] <= nowMs) {
+                Craft craft = carriers[carrier];
+                if (craft.isPresent(nextFixMs[carrier])) {
+                    transmit(craft, carriers[namesake[carrier]].id(), fix(craft, nextFixMs[carrier]));
+                }
+                nextFixMs[carrier] += intervalMs(craft, nowMs);
+            }
+        }
+        receivers.forEach(receiver -> receiver.feed().send(nowMs));
+    }
+
+    private boolean carriesTransponder(Craft craft) {
+        double share = scenario.sensors().transponderShare();
+        return random.nextDouble() < (craft.kind() == Kind.VESSEL ? share : Math.max(share, 0.8));
+    }
+
+    /** The reporting rates of class A transponders at sea, and of ADS-B and remote ID in the air. */
+    private long intervalMs(Craft craft, long nowMs) {
+        Point velocity = craft.velocityAt(nowMs);
+        double speedSquared = velocity.x() * velocity.x() + velocity.y() * velocity.y();
+        int underWayMs = speedSquared < 7.2 * 7.2 ? 10_000 : speedSquared < 11.8 * 11.8 ? 6_000 : 2_000;
+        int usualMs = craft.kind() != Kind.VESSEL ? 1_000 : craft.isAtAnchor() ? 180_000 : underWayMs;
+        return Math.max(1, (long) (usualMs / scenario.sensors().tempo()));
+    }
+
+    private Fix fix(Craft craft, long timeMs) {
+        boolean wild = random.nextDouble() < scenario.quirks().wildFixShare();
+        double dx = FIX_ERROR_M * random.nextGaussian();
+        double dy = FIX_ERROR_M * random.nextGaussian();
+        double errorM = Math.sqrt(dx * dx + dy * dy);
+        double stretch = wild ? random.nextDouble(500, 5_000) / errorM : 1;
+        double x = craft.xAt(timeMs) + dx * stretch;
+        double y = craft.yAt(timeMs) + dy * stretch;
+        Point velocity = craft.velocityAt(timeMs);
+        double vx = velocity.x() + 0.1 * random.nextGaussian();
+        double vy = velocity.y() + 0.1 * random.nextGaussian();
+        float speedMps = Math.round(Math.sqrt(vx * vx + vy * vy) * 10) / 10f;
+        float altM = (float) Math.rint(craft.altM() + ALTITUDE_ERROR_M * random.nextGaussian());
+        return new Fix(timeMs, x, y, wild ? Double.NaN : errorM, speedMps, plane.bearingDeg(x, y, vx, vy), altM);
+    }
+
+    private void transmit(Craft craft, int identityNumber, Fix fix) {
+        double dy = fix.y() - Coast.NEAR_SIDE_Y;
+        for (Receiver receiver : receivers) {
+            double dx = fix.x() - receiver.x();
+            if (dx * dx + dy * dy < RANGE_M * RANGE_M && random.nextDouble() < RECEPTION) {
+                Feed feed = receiver.feed();
+                int row = feed.report(fix.timeMs(), fix.x(), fix.y(), craft.id(), fix.errorM());
+                feed.stateError(row, FIX_ERROR_M);
+                describe(feed.rows(), row, craft.kind(), identityNumber, fix);
+            }
+        }
+    }
+
+    private void describe(Observations rows, int row, Kind kind, int identityNumber, Fix fix) {
+        int number = scenario.coast() * IDENTITIES_PER_COAST + identityNumber;
+        rows.speedMps[row] = fix.speedMps();
+        rows.courseDeg[row] = fix.courseDeg();
+        rows.kind[row] = kind.code();
+        switch (kind) {
+            case AIRCRAFT -> rows.identity[row] = Identity.icao((0x460000 + number) & 0xffffff);
+            case DRONE -> rows.setIdentity(row, "uas:TSL" + number);
+            case VESSEL, UNKNOWN -> rows.identity[row] = Identity.mmsi(240_000_000 + number);
+        }
+        if (kind != Kind.VESSEL) {
+            rows.altM[row] = fix.altM();
+            rows.errAltM[row] = ALTITUDE_ERROR_M;
+        }
+    }
+}
