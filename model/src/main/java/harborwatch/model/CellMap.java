@@ -114,6 +114,20 @@ public final class CellMap {
         return new CellMap(baseLevel, foundingShards, moved);
     }
 
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof CellMap map
+                && baseLevel == map.baseLevel
+                && foundingShards == map.foundingShards
+                && Arrays.equals(cells, map.cells)
+                && Arrays.equals(owners, map.owners);
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.hashCode(cells) ^ Arrays.hashCode(owners);
+    }
+
     private int movedCellAt(long leaf) {
         int found = Arrays.binarySearch(firstLeaves, leaf >>> 1);
         int index = found >= 0 ? found : -found - 2;

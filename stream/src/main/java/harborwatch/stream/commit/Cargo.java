@@ -1,0 +1,53 @@
+package harborwatch.stream.commit;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.TrackRows;
+import harborwatch.tracking.Parcel;
+
+/** What a {@link Letter} carries. Everything that changes owner is one of these. */
+public sealed interface Cargo {
+    /**
+     * Tracks and forwarded observations.
+     *
+     * @param causes the commits that must be published before the receiver publishes these tracks
+     */
+    record Tracks(Parcel parcel, ShardCounters causes) implements Cargo {}
+
+    /** Part of a cell's saved ids, sent ahead so that the move itself is small. */
+    record Ids(IdSet savedIds) implements Cargo {}
+
+    /**
+     * The right to admit observations in a cell. Its tracks and older ids are in the letters before this one.
+     *
+     * @param logTime the old owner's, which sets the watermark
+     */
+    record Cell(long cell, IdSet newestIds, long logTime) implements Cargo {}
+
+    default byte[] encode() {
+        var out = new ByteWriter();
+        switch (this) {
+            case Tracks(Parcel parcel, ShardCounters causes) -> {
+                parcel.tracks().write(out.putByte('T'));
+                causes.write(out.putBlob(parcel.detail()));
+            }
+            case Ids(IdSet savedIds) -> savedIds.write(out.putByte('I'));
+            case Cell(long cell, IdSet newestIds, long logTime) -> {
+                newestIds.write(out.putByte('C').putLong(cell));
+                out.putLong(logTime);
+            }
+        }
+        return out.toBytes();
+    }
+
+    static Cargo decode(byte[] bytes) {
+        var in = new ByteReader(bytes);
+        int type = in.getByte();
+        return switch (type) {
+            case 'T' -> new Tracks(new Parcel(TrackRows.read(in), in.getBlob()), ShardCounters.read(in));
+            case 'I' -> new Ids(IdSet.read(in));
+            case 'C' -> new Cell(in.getLong(), IdSet.read(in), in.getLong());
+            default -> throw new IllegalStateException("a letter has cargo of unknown type " + type);
+        };
+    }
+}

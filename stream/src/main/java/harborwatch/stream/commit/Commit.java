@@ -1,0 +1,94 @@
+package harborwatch.stream.commit;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.Lineage;
+import harborwatch.model.TrackRows;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A record that is committed and has passed the fence. Nothing leaves a shard except from one of these. Immutable
+ * by agreement, so any thread may read it.
+ *
+ * @param entry the log entry that this was read from, for passing on to a reader on another node
+ * @param dependencies for each other shard, the sequence of its newest commit that must be published before this
+ *     one. Complete and transitive.
+ * @param tracks one row for each track that changed
+ * @param released the tracks that leave for another shard, after any row above
+ */
+public record Commit(
+        int shard,
+        Position position,
+        long epoch,
+        long logTime,
+        ShardCounters dependencies,
+        TrackRows tracks,
+        long[] released,
+        ByteBuffer encodedLineage,
+        ByteBuffer encodedLedger,
+        ByteBuffer entry) {
+    private static final int VERSION = 1;
+
+    /** A record as the worker composes it, before the log has had its say. */
+    public record Draft(
+            long epoch,
+            long sequence,
+            long logTime,
+            ShardCounters dependencies,
+            TrackRows tracks,
+            long[] released,
+            Lineage lineage,
+            Ledger ledger) {
+
+        /** Composes the entry in {@code scratch}, whose earlier content is lost. */
+        public ByteBuffer toEntry(ByteWriter scratch) {
+            scratch.clear();
+            scratch.putByte(VERSION).putVarint(epoch).putVarint(sequence).putLong(logTime);
+            dependencies.write(scratch);
+            tracks.write(scratch);
+            scratch.putVarint(released.length).putLongs(released, released.length);
+            int lengthAt = scratch.size();
+            lineage.write(scratch.putInt(0));
+            int lineageBytes = scratch.size() - lengthAt - Integer.BYTES;
+            ledger.write(scratch);
+            ByteBuffer entry = ByteBuffer.wrap(scratch.toBytes());
+            return entry.putInt(lengthAt, Integer.reverseBytes(lineageBytes));
+        }
+    }
+
+    /**
+     * The fence. Returns null for an entry that every reader must ignore: one that landed in a later term than its
+     * worker's, or that follows a lost record. A term has one worker, which never reuses a sequence number, so a
+     * record that passes was computed from exactly the state that the log holds before it.
+     *
+     * @param previous the position of the last commit before this entry
+     */
+    public static @Nullable Commit accept(int shard, Position previous, long index, long term, ByteBuffer entry) {
+        ByteReader in = new ByteReader(entry).expectVersion("a record of shard " + shard, VERSION);
+        long epoch = in.getVarint();
+        long sequence = in.getVarint();
+        if (epoch != term || sequence != previous.sequence() + 1) {
+            return null;
+        }
+        long logTime = in.getLong();
+        ShardCounters dependencies = ShardCounters.read(in);
+        TrackRows tracks = TrackRows.read(in);
+        long[] released = new long[in.getCount()];
+        in.getLongs(released, released.length);
+        ByteBuffer lineage = in.take(in.getInt());
+        ByteBuffer ledger = in.take(in.remaining());
+        var position = new Position(index, sequence);
+        return new Commit(shard, position, epoch, logTime, dependencies, tracks, released, lineage, ledger, entry);
+    }
+
+    /** Decodes the lineage, whose rows are those of {@link #tracks}. Most readers never need it. */
+    public Lineage lineage() {
+        return Lineage.read(new ByteReader(encodedLineage));
+    }
+
+    /** Decodes the part that only the shard's own replicas need. */
+    public Ledger ledger() {
+        return Ledger.read(new ByteReader(encodedLedger));
+    }
+}

@@ -1,0 +1,117 @@
+package harborwatch.stream.commit;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.Verdict;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMaps;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A set of observation ids, as sparse bitmaps of 64 sequence numbers a word. Ids are grouped by cell, so that they
+ * can move with it, and by slice of event time, so that they expire whole.
+ */
+public final class IdSet {
+    private static final long SLICE_MS = 8_192;
+
+    /** One sensor's reports in one base cell and one slice of event time. */
+    public record Group(long baseCell, long slice, String sensor) {
+        public static long sliceOf(long timeMs) {
+            return Math.floorDiv(timeMs, SLICE_MS);
+        }
+    }
+
+    private final Map<Group, Long2LongOpenHashMap> groups = new HashMap<>();
+    // Observations come in runs of one group, so most calls skip the outer map.
+    private @Nullable Group recentGroup;
+    private @Nullable Long2LongOpenHashMap recentWords;
+
+    public boolean contains(Group group, long seq) {
+        Long2LongOpenHashMap words = find(group);
+        return words != null && (words.get(seq >>> 6) & (1L << seq)) != 0;
+    }
+
+    /** Adds an id that is not in the set. */
+    public void addNew(Group group, long seq) {
+        findOrCreate(group).addTo(seq >>> 6, 1L << seq);
+    }
+
+    public void addAll(IdSet other) {
+        other.groups.keySet().forEach(group -> addGroup(other, group));
+    }
+
+    /** Adds what another set has of one group, and returns the number of words. */
+    public int addGroup(IdSet other, Group group) {
+        Long2LongOpenHashMap source = other.groups.get(group);
+        if (source == null) {
+            return 0;
+        }
+        Long2LongOpenHashMap words = findOrCreate(group);
+        for (Long2LongMap.Entry word : Long2LongMaps.fastIterable(source)) {
+            words.put(word.getLongKey(), words.get(word.getLongKey()) | word.getLongValue());
+        }
+        return source.size();
+    }
+
+    public List<Group> groupsIn(long baseCell) {
+        return groups.keySet().stream()
+                .filter(group -> group.baseCell() == baseCell)
+                .toList();
+    }
+
+    /** Drops the ids that leave the repeat window as log time moves on. */
+    public void expire(long previousLogTime, long logTime) {
+        long oldestKept = Group.sliceOf(logTime - Verdict.REPEAT_WINDOW_MS);
+        if (oldestKept > Group.sliceOf(previousLogTime - Verdict.REPEAT_WINDOW_MS)) {
+            groups.keySet().removeIf(group -> group.slice() < oldestKept);
+            recentGroup = null;
+        }
+    }
+
+    public void write(ByteWriter out) {
+        out.putVarint(groups.size());
+        groups.forEach((group, words) -> {
+            out.putLong(group.baseCell()).putVarint(group.slice()).putString(group.sensor());
+            out.putVarint(words.size());
+            for (Long2LongMap.Entry word : Long2LongMaps.fastIterable(words)) {
+                out.putVarint(word.getLongKey()).putLong(word.getLongValue());
+            }
+        });
+    }
+
+    public static IdSet read(ByteReader in) {
+        var ids = new IdSet();
+        for (int groupsLeft = in.getCount(); groupsLeft > 0; groupsLeft--) {
+            var group = new Group(in.getLong(), in.getVarint(), in.getString());
+            int count = in.getCount();
+            var words = new Long2LongOpenHashMap(count);
+            for (int i = 0; i < count; i++) {
+                words.put(in.getVarint(), in.getLong());
+            }
+            ids.groups.put(group, words);
+        }
+        return ids;
+    }
+
+    private @Nullable Long2LongOpenHashMap find(Group group) {
+        if (!group.equals(recentGroup)) {
+            recentGroup = group;
+            recentWords = groups.get(group);
+        }
+        return recentWords;
+    }
+
+    private Long2LongOpenHashMap findOrCreate(Group group) {
+        Long2LongOpenHashMap words = find(group);
+        if (words == null) {
+            words = new Long2LongOpenHashMap(4);
+            groups.put(group, words);
+            recentWords = words;
+        }
+        return words;
+    }
+}

@@ -1,0 +1,53 @@
+package harborwatch.stream.commit;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.CellMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The bookkeeping half of a record.
+ *
+ * @param tracksBorn how many track ids the shard has used, ever
+ * @param savedIds the observations that this record admits, and ids that come with a cell
+ * @param letters new entries of the outbox
+ * @param received by sender, the last letter that this shard has consumed
+ * @param delivered by receiver, the last letter known to be committed there
+ * @param ownership the shard's cell map, if this record changes it
+ */
+public record Ledger(
+        long tracksBorn,
+        IdSet savedIds,
+        List<Letter> letters,
+        ShardCounters received,
+        ShardCounters delivered,
+        @Nullable CellMap ownership) {
+
+    public void write(ByteWriter out) {
+        out.putVarint(tracksBorn);
+        savedIds.write(out);
+        out.putVarint(letters.size());
+        letters.forEach(letter -> letter.write(out));
+        received.write(out);
+        delivered.write(out);
+        out.putByte(ownership == null ? 0 : 1);
+        if (ownership != null) {
+            ownership.write(out);
+        }
+    }
+
+    public static Ledger read(ByteReader in) {
+        long tracksBorn = in.getVarint();
+        IdSet savedIds = IdSet.read(in);
+        var letters = new ArrayList<Letter>();
+        for (int left = in.getCount(); left > 0; left--) {
+            letters.add(Letter.read(in));
+        }
+        ShardCounters received = ShardCounters.read(in);
+        ShardCounters delivered = ShardCounters.read(in);
+        CellMap ownership = in.getByte() == 0 ? null : CellMap.read(in);
+        return new Ledger(tracksBorn, savedIds, letters, received, delivered, ownership);
+    }
+}

@@ -1,0 +1,20 @@
+package harborwatch.stream.commit;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+
+/**
+ * One entry of an outbox: part of the sender's commit, and resent until the receiver has committed it.
+ *
+ * @param number counts from 1 for each pair of shards
+ * @param cargo an encoded {@link Cargo}, which standbys store without reading
+ */
+public record Letter(int toShard, long number, byte[] cargo) {
+    public void write(ByteWriter out) {
+        out.putVarint(toShard).putVarint(number).putBlob(cargo);
+    }
+
+    public static Letter read(ByteReader in) {
+        return new Letter(in.getVarintAsInt(), in.getVarint(), in.getBlob());
+    }
+}

@@ -1,0 +1,59 @@
+package harborwatch.stream.gateway;
+
+import harborwatch.model.Observations;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectRBTreeMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+
+/**
+ * The rows of a request that go to one shard.
+ *
+ * @param requestRows for each row here, its row in the caller's batch
+ * @param inDoubt whether an earlier attempt may have saved these rows
+ */
+record Part(Request request, int shard, Observations observations, long[] leaves, int[] requestRows, boolean inDoubt) {
+    /** Leaves a row out of a {@link #split}. */
+    static final int NO_SHARD = -1;
+
+    Part doubted() {
+        return new Part(request, shard, observations, leaves, requestRows, true);
+    }
+
+    /** Divides the rows by shard and keeps their order, so that a sensor's packet stays together. */
+    List<Part> split(IntUnaryOperator shardOfRow) {
+        var rowsByShard = new Int2ObjectRBTreeMap<IntArrayList>();
+        int runShard = NO_SHARD;
+        var run = new IntArrayList();
+        for (int row = 0; row < observations.size(); row++) {
+            int target = shardOfRow.applyAsInt(row);
+            if (target == NO_SHARD) {
+                continue;
+            }
+            if (target != runShard) {
+                runShard = target;
+                run = rowsByShard.computeIfAbsent(target, _ -> new IntArrayList());
+            }
+            run.add(row);
+        }
+        return rowsByShard.int2ObjectEntrySet().stream().map(this::select).toList();
+    }
+
+    private Part select(Int2ObjectMap.Entry<IntArrayList> shardRows) {
+        IntArrayList rows = shardRows.getValue();
+        if (rows.size() == observations.size()) {
+            return new Part(request, shardRows.getIntKey(), observations, leaves, requestRows, inDoubt);
+        }
+        var chosen = new Observations(rows.size());
+        long[] chosenLeaves = new long[rows.size()];
+        int[] chosenRequestRows = new int[rows.size()];
+        for (int i = 0; i < rows.size(); i++) {
+            int row = rows.getInt(i);
+            chosen.add(observations, row);
+            chosenLeaves[i] = leaves[row];
+            chosenRequestRows[i] = requestRows[row];
+        }
+        return new Part(request, shardRows.getIntKey(), chosen, chosenLeaves, chosenRequestRows, inDoubt);
+    }
+}

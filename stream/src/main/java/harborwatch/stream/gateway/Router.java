@@ -1,0 +1,166 @@
+package harborwatch.stream.gateway;
+
+import harborwatch.model.CellMap;
+import harborwatch.model.Cells;
+import harborwatch.model.Observations;
+import harborwatch.model.Verdict;
+import harborwatch.stream.cluster.Directory;
+import harborwatch.stream.cluster.Directory.Leader;
+import harborwatch.stream.gateway.Outcome.Refusal;
+import harborwatch.stream.message.Message;
+import harborwatch.stream.message.Message.Answered;
+import harborwatch.stream.message.Message.Dropped;
+import harborwatch.stream.message.Message.Submit;
+import harborwatch.stream.message.Network;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+
+/**
+ * Takes observations to the workers that own their cells, through elections and cell moves. Thread-safe: whoever
+ * removes an attempt from the table decides what happens to it next.
+ *
+ * <p>A refusal must be true. Once an attempt's outcome is unknown, its rows end as saved or as unavailable.
+ * Futures fail with {@link UnavailableException}, and complete on the thread of {@link #receive} or {@link #poll}.
+ */
+public final class Router {
+    /** How often {@link #poll} should be called. */
+    public static final long POLL_INTERVAL_MS = 10;
+
+    private static final long DEADLINE_MS = 4_000;
+    // Longer than a worker lets its queue grow, so only a lost message gets here.
+    private static final long RESEND_AFTER_MS = 2_500;
+    private static final long RETRY_DECLINED_AFTER_MS = 20;
+
+    /** A part that is with a worker, or that waits for one if not {@code sent}. */
+    private record Attempt(Part part, boolean sent, long epoch, long retryAtMs) {}
+
+    private final int node;
+    private final Directory directory;
+    private final Network network;
+    private final LongSupplier nanoTime;
+    private final AtomicLong requestIds;
+    private final Map<Long, Attempt> attempts = new ConcurrentHashMap<>();
+
+    /** Takes a random {@code firstRequestId}, so that a reply to the process before this one matches nothing. */
+    public Router(int node, Directory directory, Network network, LongSupplier nanoTime, long firstRequestId) {
+        this.node = node;
+        this.directory = directory;
+        this.network = network;
+        this.nanoTime = nanoTime;
+        requestIds = new AtomicLong(firstRequestId);
+    }
+
+    /** Saves a batch of valid observations, which the caller must not change afterwards. */
+    public CompletableFuture<Outcome> submit(Observations batch) {
+        if (batch.size() == 0) {
+            return CompletableFuture.completedFuture(new Outcome(List.of()));
+        }
+        long[] leaves = new long[batch.size()];
+        int[] rows = new int[batch.size()];
+        for (int row = 0; row < rows.length; row++) {
+            leaves[row] = Cells.leafAt(batch.latE7[row], batch.lonE7[row]);
+            rows[row] = row;
+        }
+        CellMap cells = directory.cells();
+        var request = new Request(nowMs() + DEADLINE_MS);
+        var whole = new Part(request, Part.NO_SHARD, batch, leaves, rows, false);
+        start(request, whole.split(row -> cells.ownerOf(leaves[row])));
+        return request.result.thenApply(Request.Result::outcome);
+    }
+
+    /** The sequence of a commit that was appended after this call, and so covers all that any client has seen. */
+    public CompletableFuture<Long> barrier(int shard) {
+        var request = new Request(nowMs() + DEADLINE_MS);
+        start(request, List.of(new Part(request, shard, new Observations(0), new long[0], new int[0], false)));
+        return request.result.thenApply(Request.Result::sequence);
+    }
+
+    public void receive(Message.ToRouter reply) {
+        Attempt attempt = attempts.remove(reply.requestId());
+        if (attempt == null) {
+            return;
+        }
+        Part part = attempt.part();
+        switch (reply) {
+            case Answered answered -> settle(part, answered);
+            case Dropped dropped -> hold(dropped.appended() ? part.doubted() : part, attempt.epoch());
+        }
+    }
+
+    /** Moves attempts on to newer workers, and gives up on those past their deadline. */
+    public void poll() {
+        long now = nowMs();
+        attempts.forEach((id, attempt) -> {
+            Part part = attempt.part();
+            boolean due = now >= Math.min(attempt.retryAtMs(), part.request().deadlineMs)
+                    || directory.leader(part.shard()).epoch() > attempt.epoch();
+            if (due && attempts.remove(id) != null) {
+                send(attempt.sent() ? part.doubted() : part);
+            }
+        });
+    }
+
+    private void start(Request request, List<Part> parts) {
+        request.open(parts.size());
+        parts.forEach(this::send);
+    }
+
+    private void send(Part part) {
+        long now = nowMs();
+        Leader leader = directory.leader(part.shard());
+        if (now >= part.request().deadlineMs) {
+            part.request().fail("shard " + part.shard() + " gave no answer in time");
+        } else if (leader.node() == Leader.UNKNOWN.node()) {
+            hold(part, leader.epoch());
+        } else {
+            long id = requestIds.incrementAndGet();
+            attempts.put(id, new Attempt(part, true, leader.epoch(), now + RESEND_AFTER_MS));
+            network.send(leader.node(), new Submit(part.shard(), node, id, part.observations(), part.leaves()));
+        }
+    }
+
+    private void hold(Part part, long epoch) {
+        attempts.put(requestIds.incrementAndGet(), new Attempt(part, false, epoch, nowMs() + RETRY_DECLINED_AFTER_MS));
+    }
+
+    private void settle(Part part, Answered answered) {
+        var refusals = new ArrayList<Refusal>();
+        for (int i = 0; i < answered.rows().length; i++) {
+            int answer = answered.answers()[i];
+            if (!Answered.isRedirect(answer)) {
+                int row = part.requestRows()[answered.rows()[i]];
+                refusals.add(new Refusal(row, Verdict.of(answer), answered.logTime()));
+            }
+        }
+        if (part.inDoubt() && !refusals.isEmpty()) {
+            part.request().fail("shard " + part.shard() + " changed workers while it had these observations");
+            return;
+        }
+        if (refusals.size() < answered.rows().length) {
+            start(part.request(), redirected(part, answered));
+        }
+        part.request().close(refusals, answered.sequence());
+    }
+
+    private static List<Part> redirected(Part part, Answered answered) {
+        int[] targets = new int[part.observations().size()];
+        Arrays.fill(targets, Part.NO_SHARD);
+        for (int i = 0; i < answered.rows().length; i++) {
+            if (Answered.isRedirect(answered.answers()[i])) {
+                targets[answered.rows()[i]] = Answered.redirectTarget(answered.answers()[i]);
+            }
+        }
+        return part.split(row -> targets[row]);
+    }
+
+    private long nowMs() {
+        return TimeUnit.NANOSECONDS.toMillis(nanoTime.getAsLong());
+    }
+}

@@ -1,0 +1,66 @@
+package harborwatch.stream.message;
+
+import harborwatch.model.Observations;
+import harborwatch.stream.commit.Letter;
+
+/** What routers and workers say to each other. A message is never changed once sent. */
+public sealed interface Message {
+    /** For the replica of {@link #shard} on the receiving node. */
+    sealed interface ToShard extends Message {
+        int shard();
+    }
+
+    /** For the router of the receiving node. */
+    sealed interface ToRouter extends Message {
+        long requestId();
+    }
+
+    /**
+     * Observations to admit. With none, it asks only for a fresh commit.
+     *
+     * @param leaves each row's leaf cell, which the router has already worked out
+     */
+    record Submit(int shard, int replyNode, long requestId, Observations observations, long[] leaves)
+            implements ToShard {
+        /** The reply of a node that has no worker for the shard. */
+        public Dropped declined() {
+            return new Dropped(requestId, false);
+        }
+    }
+
+    /**
+     * The committed answer to a {@link Submit}. Rows that are not listed are saved.
+     *
+     * @param answers for each listed row, a verdict's code, or {@link #redirectTo} a shard that should know better
+     */
+    record Answered(long requestId, long sequence, long logTime, int[] rows, int[] answers) implements ToRouter {
+        public static int redirectTo(int shard) {
+            return ~shard;
+        }
+
+        public static boolean isRedirect(int answer) {
+            return answer < 0;
+        }
+
+        public static int redirectTarget(int answer) {
+            return ~answer;
+        }
+    }
+
+    /** No answer will come. If {@code appended}, the observations may yet be saved. */
+    record Dropped(long requestId, boolean appended) implements ToRouter {}
+
+    /** A committed letter. */
+    record Mail(int fromShard, Letter letter) implements ToShard {
+        @Override
+        public int shard() {
+            return letter.toShard();
+        }
+    }
+
+    /** {@code fromShard} has committed every letter from {@code shard} up to {@code number}. */
+    record Receipt(int shard, int fromShard, long number) implements ToShard {}
+
+    /** Ghosts as of the sender's commit {@code sequence}. */
+    record Ghosts(int shard, int fromShard, long sequence, byte[] ghosts) implements ToShard {}
+}

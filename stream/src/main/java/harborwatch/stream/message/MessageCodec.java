@@ -1,0 +1,85 @@
+package harborwatch.stream.message;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.FormatException;
+import harborwatch.model.ObservationCodec;
+import harborwatch.model.Observations;
+import harborwatch.stream.commit.Letter;
+import harborwatch.stream.message.Message.Answered;
+import harborwatch.stream.message.Message.Dropped;
+import harborwatch.stream.message.Message.Ghosts;
+import harborwatch.stream.message.Message.Mail;
+import harborwatch.stream.message.Message.Receipt;
+import harborwatch.stream.message.Message.Submit;
+import java.nio.ByteBuffer;
+
+/** The form that messages take between nodes. */
+public final class MessageCodec {
+    private static final int VERSION = 1;
+    private static final int HEADER_BYTES = 128;
+    private static final int BYTES_PER_OBSERVATION = 80;
+
+    private MessageCodec() {}
+
+    public static ByteBuffer encode(Message message) {
+        int rows = message instanceof Submit submit ? submit.observations().size() : 0;
+        ByteWriter out = new ByteWriter(HEADER_BYTES + rows * BYTES_PER_OBSERVATION).putByte(VERSION);
+        switch (message) {
+            case Submit m -> {
+                out.putByte('S').putVarint(m.shard()).putVarint(m.replyNode()).putLong(m.requestId());
+                ObservationCodec.write(out, m.observations());
+                out.putLongs(m.leaves(), rows);
+            }
+            case Answered m -> {
+                out.putByte('A').putLong(m.requestId()).putVarint(m.sequence()).putLong(m.logTime());
+                out.putVarint(m.rows().length).putInts(m.rows(), m.rows().length);
+                out.putInts(m.answers(), m.rows().length);
+            }
+            case Dropped m -> out.putByte('D').putLong(m.requestId()).putByte(m.appended() ? 1 : 0);
+            case Mail m -> m.letter().write(out.putByte('M').putVarint(m.fromShard()));
+            case Receipt m ->
+                out.putByte('R').putVarint(m.shard()).putVarint(m.fromShard()).putVarint(m.number());
+            case Ghosts m -> {
+                out.putByte('G').putVarint(m.shard()).putVarint(m.fromShard());
+                out.putVarint(m.sequence()).putBlob(m.ghosts());
+            }
+        }
+        return out.view();
+    }
+
+    public static Message decode(ByteBuffer bytes) {
+        ByteReader in = new ByteReader(bytes).expectVersion("a message between nodes", VERSION);
+        int type = in.getByte();
+        return switch (type) {
+            case 'S' -> readSubmit(in);
+            case 'A' -> readAnswered(in);
+            case 'D' -> new Dropped(in.getLong(), in.getByte() != 0);
+            case 'M' -> new Mail(in.getVarintAsInt(), Letter.read(in));
+            case 'R' -> new Receipt(in.getVarintAsInt(), in.getVarintAsInt(), in.getVarint());
+            case 'G' -> new Ghosts(in.getVarintAsInt(), in.getVarintAsInt(), in.getVarint(), in.getBlob());
+            default -> throw new FormatException("a message between nodes has the unknown type " + type);
+        };
+    }
+
+    private static Submit readSubmit(ByteReader in) {
+        int shard = in.getVarintAsInt();
+        int replyNode = in.getVarintAsInt();
+        long requestId = in.getLong();
+        Observations observations = ObservationCodec.read(in);
+        long[] leaves = new long[observations.size()];
+        in.getLongs(leaves, leaves.length);
+        return new Submit(shard, replyNode, requestId, observations, leaves);
+    }
+
+    private static Answered readAnswered(ByteReader in) {
+        long requestId = in.getLong();
+        long sequence = in.getVarint();
+        long logTime = in.getLong();
+        int[] rows = new int[in.getCount()];
+        int[] answers = new int[rows.length];
+        in.getInts(rows, rows.length);
+        in.getInts(answers, rows.length);
+        return new Answered(requestId, sequence, logTime, rows, answers);
+    }
+}

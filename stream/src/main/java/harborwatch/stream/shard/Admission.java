@@ -1,0 +1,107 @@
+package harborwatch.stream.shard;
+
+import harborwatch.model.CellMap;
+import harborwatch.model.Cells;
+import harborwatch.model.Observations;
+import harborwatch.model.Verdict;
+import harborwatch.stream.commit.IdSet;
+import harborwatch.stream.commit.IdSet.Group;
+import harborwatch.stream.message.Message.Answered;
+import harborwatch.stream.message.Message.Submit;
+import harborwatch.stream.shard.Backlog.Waiting;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
+
+/**
+ * Judges the observations of one record. A repeat is answered with this record too, so it is never acknowledged
+ * before its original is committed.
+ */
+final class Admission {
+    private final int shard;
+    private final CellMap ownership;
+    private final long logTime;
+    private final IdSet[] earlierIds;
+    private final IdSet recordIds;
+    private final Observations admitted;
+    private final LoadMeter meter;
+    private Group group = new Group(0, 0, "");
+
+    /**
+     * Admits into {@code admitted} and {@code recordIds}.
+     *
+     * @param earlierIds the ids of the committed state, and of the records on their way to the log
+     */
+    Admission(
+            ShardTerritory territory,
+            long logTime,
+            List<IdSet> earlierIds,
+            IdSet recordIds,
+            Observations admitted,
+            LoadMeter meter) {
+        shard = territory.self();
+        ownership = territory.ownership();
+        this.logTime = logTime;
+        this.earlierIds = earlierIds.toArray(IdSet[]::new);
+        this.recordIds = recordIds;
+        this.admitted = admitted;
+        this.meter = meter;
+    }
+
+    Answered judge(Waiting batch, long sequence) {
+        Submit submit = batch.submit();
+        var rows = new IntArrayList();
+        var answers = new IntArrayList();
+        for (int row = 0; row < submit.observations().size(); row++) {
+            long leaf = submit.leaves()[row];
+            int owner = ownership.ownerOf(leaf);
+            int answer = owner == shard
+                    ? judge(submit.observations(), row, leaf, batch.shed().get(row))
+                            .code()
+                    : Answered.redirectTo(owner);
+            if (answer != Verdict.SAVED.code()) {
+                rows.add(row);
+                answers.add(answer);
+            }
+        }
+        return new Answered(submit.requestId(), sequence, logTime, rows.toIntArray(), answers.toIntArray());
+    }
+
+    private Verdict judge(Observations batch, int row, long leaf, boolean shed) {
+        long time = batch.time[row];
+        if (time > logTime + Verdict.FUTURE_AFTER_MS) {
+            return Verdict.FUTURE;
+        }
+        if (time < logTime - Verdict.REPEAT_WINDOW_MS) {
+            return Verdict.LATE;
+        }
+        enterGroup(Cells.parent(leaf, ownership.baseLevel()), Group.sliceOf(time), batch.sensor[row]);
+        if (isRepeat(batch.seq[row])) {
+            return Verdict.SAVED;
+        }
+        if (time < logTime - Verdict.LATE_AFTER_MS) {
+            return Verdict.LATE;
+        }
+        meter.noteOffered(leaf);
+        if (shed) {
+            return Verdict.OVERLOAD;
+        }
+        recordIds.addNew(group, batch.seq[row]);
+        admitted.add(batch, row);
+        return Verdict.SAVED;
+    }
+
+    private void enterGroup(long baseCell, long slice, String sensor) {
+        if (baseCell != group.baseCell() || slice != group.slice() || !sensor.equals(group.sensor())) {
+            group = new Group(baseCell, slice, sensor);
+        }
+    }
+
+    private boolean isRepeat(long seq) {
+        for (IdSet ids : earlierIds) {
+            if (ids.contains(group, seq)) {
+                return true;
+            }
+        }
+        return recordIds.contains(group, seq);
+    }
+}

@@ -1,0 +1,109 @@
+package harborwatch.stream.shard;
+
+import harborwatch.stream.cluster.Directory.Leader;
+import harborwatch.stream.commit.Cargo;
+import harborwatch.stream.commit.Letter;
+import harborwatch.stream.commit.ShardCounters;
+import harborwatch.stream.message.Message.Mail;
+import harborwatch.stream.message.Message.Receipt;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The sending end of the outbox: numbers new letters, and sends committed ones until their receipts come. */
+final class Dispatcher {
+    private static final long RESEND_AFTER_MS = 400;
+    private static final long UNREACHABLE_AFTER_MS = 1_000;
+    private static final int MAX_UNCONFIRMED_LETTERS = 64;
+
+    /** The state of the line to one receiver. */
+    private static final class Line {
+        long numbered;
+        long sent;
+        long receiverEpoch;
+        long progressAtMs;
+        long resendAtMs;
+    }
+
+    private final int shard;
+    private final Outbox outbox;
+    private final ShardContext context;
+    private final Map<Integer, Line> lines = new TreeMap<>();
+    private ShardCounters delivered;
+
+    Dispatcher(int shard, Outbox outbox, ShardContext context) {
+        this.shard = shard;
+        this.outbox = outbox;
+        this.context = context;
+        delivered = outbox.delivered();
+        outbox.letters().forEach(letter -> lineTo(letter.toShard()));
+    }
+
+    /** The next letter to a shard. It leaves only once it is in the committed outbox. */
+    Letter compose(int receiver, Cargo cargo) {
+        Line line = lineTo(receiver);
+        if (line.numbered == delivered.get(receiver)) {
+            noteProgress(line);
+        }
+        return new Letter(receiver, ++line.numbered, cargo.encode());
+    }
+
+    void onReceipt(Receipt receipt) {
+        if (receipt.number() > delivered.get(receipt.fromShard())) {
+            delivered = delivered.raise(receipt.fromShard(), receipt.number());
+            noteProgress(lineTo(receipt.fromShard()));
+        }
+    }
+
+    ShardCounters delivered() {
+        return delivered;
+    }
+
+    boolean isReachable(int receiver) {
+        Line line = lines.get(receiver);
+        return line == null
+                || line.numbered == delivered.get(receiver)
+                || context.monotonicMs() - line.progressAtMs < UNREACHABLE_AFTER_MS;
+    }
+
+    /** Sends what is new. After a silence, or to a new worker, it starts again from the last receipt. */
+    void send(long nowMs) {
+        lines.forEach((receiver, line) -> {
+            long confirmed = delivered.get(receiver);
+            if (line.numbered == confirmed) {
+                return;
+            }
+            Leader leader = context.directory().leader(receiver);
+            if (leader.node() == Leader.UNKNOWN.node()) {
+                return;
+            }
+            if (leader.epoch() != line.receiverEpoch || nowMs >= line.resendAtMs) {
+                line.sent = confirmed;
+                line.receiverEpoch = leader.epoch();
+                line.resendAtMs = nowMs + RESEND_AFTER_MS;
+            }
+            long limit = Math.min(outbox.lastNumber(receiver), confirmed + MAX_UNCONFIRMED_LETTERS);
+            if (line.sent < limit) {
+                for (Letter letter : outbox.lettersTo(receiver)) {
+                    if (letter.number() > Math.max(line.sent, confirmed) && letter.number() <= limit) {
+                        context.network().send(leader.node(), new Mail(shard, letter));
+                    }
+                }
+                line.sent = limit;
+            }
+        });
+    }
+
+    private Line lineTo(int receiver) {
+        return lines.computeIfAbsent(receiver, _ -> {
+            var line = new Line();
+            line.numbered = outbox.lastNumber(receiver);
+            noteProgress(line);
+            return line;
+        });
+    }
+
+    private void noteProgress(Line line) {
+        line.progressAtMs = context.monotonicMs();
+        line.resendAtMs = line.progressAtMs + RESEND_AFTER_MS;
+    }
+}

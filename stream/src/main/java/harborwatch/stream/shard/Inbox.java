@@ -1,0 +1,84 @@
+package harborwatch.stream.shard;
+
+import harborwatch.stream.commit.ShardCounters;
+import harborwatch.stream.message.Message.Ghosts;
+import harborwatch.stream.message.Message.Mail;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/** What other shards have sent to a worker. This is the one place where repeated letters are removed. */
+final class Inbox {
+    private static final int MAX_LETTER_BYTES_PER_STEP = 2 << 20;
+    private static final int MAX_WAITING_GHOSTS = 4_096;
+
+    private final Deque<Mail> letters = new ArrayDeque<>();
+    private final List<Ghosts> ghosts = new ArrayList<>();
+    private final SortedSet<Integer> owedReceipts = new TreeSet<>();
+    private ShardCounters queued;
+    private ShardCounters consumed;
+    private ShardCounters ghostSequences = ShardCounters.ZERO;
+
+    Inbox(ShardCounters received) {
+        queued = received;
+        consumed = received;
+    }
+
+    /** Takes only the next letter in line. The sender repeats any that came too early. */
+    void add(Mail mail) {
+        int sender = mail.fromShard();
+        long number = mail.letter().number();
+        if (number == queued.get(sender) + 1) {
+            queued = queued.raise(sender, number);
+            letters.add(mail);
+        } else if (number <= consumed.get(sender)) {
+            owedReceipts.add(sender);
+        }
+    }
+
+    /** Ignores ghosts that were overtaken, such as those of a deposed worker. */
+    void add(Ghosts update) {
+        if (update.sequence() > ghostSequences.get(update.fromShard()) && ghosts.size() < MAX_WAITING_GHOSTS) {
+            ghostSequences = ghostSequences.raise(update.fromShard(), update.sequence());
+            ghosts.add(update);
+        }
+    }
+
+    /** True if a sender is waiting for a commit. Ghosts alone are not worth one. */
+    boolean hasWork() {
+        return !letters.isEmpty() || !owedReceipts.isEmpty();
+    }
+
+    List<Mail> takeLetters() {
+        var taken = new ArrayList<Mail>();
+        int bytes = 0;
+        while (!letters.isEmpty() && bytes < MAX_LETTER_BYTES_PER_STEP) {
+            Mail mail = letters.remove();
+            bytes += mail.letter().cargo().length;
+            consumed = consumed.raise(mail.fromShard(), mail.letter().number());
+            owedReceipts.add(mail.fromShard());
+            taken.add(mail);
+        }
+        return taken;
+    }
+
+    List<Ghosts> takeGhosts() {
+        var taken = List.copyOf(ghosts);
+        ghosts.clear();
+        return taken;
+    }
+
+    /** The senders to tell, once this step is committed, how far it has {@link #consumed}. */
+    List<Integer> takeOwedReceipts() {
+        var taken = List.copyOf(owedReceipts);
+        owedReceipts.clear();
+        return taken;
+    }
+
+    ShardCounters consumed() {
+        return consumed;
+    }
+}

@@ -1,0 +1,24 @@
+package harborwatch.stream.shard;
+
+import harborwatch.stream.commit.IdSet;
+import harborwatch.stream.commit.Letter;
+import harborwatch.stream.message.Message.Answered;
+import harborwatch.stream.message.Message.ToShard;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A record that is not yet committed, and all that may be said only once it is. */
+final class Pending {
+    /** An answer, and the node whose router waits for it. */
+    record Reply(int node, Answered answer, long arrivedAtMs) {}
+
+    final long sequence;
+    final IdSet savedIds = new IdSet();
+    final List<Letter> letters = new ArrayList<>();
+    final List<Reply> replies = new ArrayList<>();
+    final List<ToShard> notices = new ArrayList<>();
+
+    Pending(long sequence) {
+        this.sequence = sequence;
+    }
+}

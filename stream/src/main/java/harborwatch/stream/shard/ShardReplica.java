@@ -1,0 +1,141 @@
+package harborwatch.stream.shard;
+
+import harborwatch.stream.commit.Commit;
+import harborwatch.stream.log.LogMachine;
+import harborwatch.stream.log.ReplicatedLog;
+import harborwatch.stream.message.Message;
+import harborwatch.stream.message.Message.Submit;
+import harborwatch.tracking.SensorEstimate;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One copy of a shard. It always applies commits, and while it leads it also runs the {@link Worker}. Every method
+ * must be called on the log's thread, with a {@link #poll} afterwards.
+ *
+ * <ul>
+ *   <li>State changes only by a record that passed the fence in {@link Commit#accept}.
+ *   <li>A worker starts from committed state alone, and no epoch gets a second one.
+ *   <li>A worker is dropped, with all that it computed, as soon as one of its records may have failed.
+ * </ul>
+ */
+public final class ShardReplica implements LogMachine {
+    private static final long STANDBY_POLL_MS = 1_000;
+
+    private final ShardConfig config;
+    private final ReplicatedLog log;
+    private final ShardContext context;
+    private final CommitListener listener;
+    private ShardState state;
+    private @Nullable Worker worker;
+    private long lastEpochLed;
+
+    public ShardReplica(ShardConfig config, ReplicatedLog log, ShardContext context, CommitListener listener) {
+        this.config = config;
+        this.log = log;
+        this.context = context;
+        this.listener = listener;
+        state = new ShardState(config.foundingCells());
+    }
+
+    @Override
+    public void onCommitted(long index, long term, ByteBuffer entry) {
+        Commit commit = Commit.accept(config.shard(), state.position, index, term, entry);
+        if (worker != null && term != worker.epoch) {
+            resign();
+        }
+        if (commit == null) {
+            // A stray from an earlier epoch harms nobody. If it was this worker's, the stall ends the epoch.
+            return;
+        }
+        state.apply(commit);
+        if (worker != null) {
+            worker.onCommit(commit);
+        }
+        listener.onCommit(commit);
+    }
+
+    @Override
+    public void onLeader(long term) {
+        if (term > lastEpochLed) {
+            onFollower();
+            lastEpochLed = term;
+            worker = new Worker(term, config, state, log, context);
+        }
+    }
+
+    @Override
+    public void onFollower() {
+        if (worker != null) {
+            worker.abandon();
+            worker = null;
+        }
+    }
+
+    @Override
+    public long poll() {
+        if (worker != null && worker.isStalled()) {
+            resign();
+        }
+        return worker == null ? STANDBY_POLL_MS : worker.poll();
+    }
+
+    @Override
+    public byte[] checkpoint() {
+        return state.checkpoint();
+    }
+
+    @Override
+    public void restore(byte[] checkpoint) {
+        resign();
+        state = ShardState.restore(config.foundingCells(), checkpoint);
+        listener.onRestore(state.position);
+    }
+
+    public void receive(Message.ToShard message) {
+        if (worker != null) {
+            worker.receive(message);
+        } else if (message instanceof Submit submit) {
+            context.network().send(submit.replyNode(), submit.declined());
+        }
+    }
+
+    /**
+     * Starts giving a cell, at or below the base level, to another shard. Returns false unless this is the worker,
+     * owns the whole cell and is moving no other. The move may still be dropped; it is done when the receiver's
+     * {@link #report} shows the cell as its own.
+     */
+    public boolean moveCell(long cell, int toShard) {
+        return worker != null && worker.moveCell(cell, toShard);
+    }
+
+    public ShardSnapshot snapshot() {
+        return state.snapshot(config.shard());
+    }
+
+    public ShardReport report() {
+        return new ShardReport(
+                config.shard(),
+                worker == null ? state.epoch : worker.epoch,
+                state.position,
+                state.logTime,
+                state.liveTracks(),
+                state.outbox.letters().size(),
+                state.ownership,
+                worker == null ? null : worker.load());
+    }
+
+    /** Empty on a standby. */
+    public List<SensorEstimate> sensorEstimates() {
+        return worker == null ? List.of() : worker.sensorEstimates();
+    }
+
+    private void resign() {
+        if (worker != null) {
+            long epoch = worker.epoch;
+            onFollower();
+            log.resign(epoch);
+        }
+    }
+}

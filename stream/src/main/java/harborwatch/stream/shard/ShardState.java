@@ -1,0 +1,116 @@
+package harborwatch.stream.shard;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.CellMap;
+import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
+import harborwatch.model.TrackTable;
+import harborwatch.stream.commit.Cargo;
+import harborwatch.stream.commit.Commit;
+import harborwatch.stream.commit.IdSet;
+import harborwatch.stream.commit.Ledger;
+import harborwatch.stream.commit.Letter;
+import harborwatch.stream.commit.Position;
+import harborwatch.stream.commit.ShardCounters;
+import harborwatch.stream.shard.ShardSnapshot.InTransit;
+import java.util.ArrayList;
+import java.util.Objects;
+
+/** A shard's committed state, the same on every replica. Only commits change it; the worker just reads it. */
+final class ShardState {
+    private static final int VERSION = 1;
+
+    final TrackTable tracks = new TrackTable();
+    final IdSet savedIds = new IdSet();
+    final Outbox outbox = new Outbox();
+    Position position = Position.START;
+    long epoch;
+    long logTime;
+    long tracksBorn;
+    ShardCounters dependencies = ShardCounters.ZERO;
+    ShardCounters received = ShardCounters.ZERO;
+    CellMap ownership;
+
+    ShardState(CellMap foundingCells) {
+        ownership = foundingCells;
+    }
+
+    void apply(Commit commit) {
+        applyRows(commit.tracks());
+        for (long id : commit.released()) {
+            tracks.remove(id);
+        }
+        applyLedger(commit.ledger());
+        savedIds.expire(logTime, commit.logTime());
+        position = commit.position();
+        epoch = commit.epoch();
+        logTime = commit.logTime();
+        dependencies = commit.dependencies();
+    }
+
+    int liveTracks() {
+        TrackRows rows = tracks.rows();
+        int live = 0;
+        for (int row = 0; row < rows.size(); row++) {
+            live += rows.status(row) == Status.LIVE ? 1 : 0;
+        }
+        return live;
+    }
+
+    ShardSnapshot snapshot(int shard) {
+        var inTransit = new ArrayList<InTransit>();
+        for (Letter letter : outbox.letters()) {
+            if (Cargo.decode(letter.cargo()) instanceof Cargo.Tracks cargo) {
+                inTransit.add(new InTransit(
+                        letter.toShard(), letter.number(), cargo.parcel().tracks()));
+            }
+        }
+        return new ShardSnapshot(
+                shard, position, epoch, logTime, dependencies, tracks.rows().copy(), inTransit, received);
+    }
+
+    /** The whole state, written as the one record that would build it from nothing. */
+    byte[] checkpoint() {
+        ByteWriter out = new ByteWriter(1 << 20).putByte(VERSION);
+        out.putLong(position.index())
+                .putVarint(position.sequence())
+                .putVarint(epoch)
+                .putLong(logTime);
+        dependencies.write(out);
+        tracks.rows().write(out);
+        new Ledger(tracksBorn, savedIds, outbox.letters(), received, outbox.delivered(), ownership).write(out);
+        return out.toBytes();
+    }
+
+    static ShardState restore(CellMap foundingCells, byte[] checkpoint) {
+        ByteReader in = new ByteReader(checkpoint).expectVersion("a shard's checkpoint", VERSION);
+        var state = new ShardState(foundingCells);
+        state.position = new Position(in.getLong(), in.getVarint());
+        state.epoch = in.getVarint();
+        state.logTime = in.getLong();
+        state.dependencies = ShardCounters.read(in);
+        state.applyRows(TrackRows.read(in));
+        state.applyLedger(Ledger.read(in));
+        return state;
+    }
+
+    private void applyRows(TrackRows rows) {
+        for (int row = 0; row < rows.size(); row++) {
+            if (rows.status(row).isFinal()) {
+                tracks.remove(rows.id(row));
+            } else {
+                tracks.put(rows, row);
+            }
+        }
+    }
+
+    private void applyLedger(Ledger ledger) {
+        tracksBorn = ledger.tracksBorn();
+        savedIds.addAll(ledger.savedIds());
+        outbox.trim(ledger.delivered());
+        ledger.letters().forEach(outbox::add);
+        received = ledger.received();
+        ownership = Objects.requireNonNullElse(ledger.ownership(), ownership);
+    }
+}

@@ -1,0 +1,65 @@
+package harborwatch.stream.shard;
+
+import harborwatch.model.CellMap;
+import harborwatch.model.Cells;
+import harborwatch.tracking.Territory;
+import java.util.function.IntPredicate;
+
+/** A worker's view of who owns what: its own map decides what is its own, and the cluster's hint names the rest. */
+final class ShardTerritory implements Territory {
+    private final int shard;
+    private final IntPredicate reachable;
+    private CellMap ownership;
+    private CellMap hint;
+    private long revision;
+
+    ShardTerritory(int shard, CellMap ownership, IntPredicate reachable) {
+        this.shard = shard;
+        this.ownership = ownership;
+        this.reachable = reachable;
+        hint = ownership;
+    }
+
+    /** Following its pointers from shard to shard always ends at a cell's owner. */
+    CellMap ownership() {
+        return ownership;
+    }
+
+    void assign(long cell, int owner) {
+        ownership = ownership.assign(cell, owner);
+        revision++;
+    }
+
+    void useHint(CellMap newest) {
+        if (!hint.equals(newest)) {
+            hint = newest;
+            revision++;
+        }
+    }
+
+    @Override
+    public int self() {
+        return shard;
+    }
+
+    @Override
+    public int ownerAt(int latE7, int lonE7) {
+        long leaf = Cells.leafAt(latE7, lonE7);
+        int lastKnown = ownership.ownerOf(leaf);
+        if (lastKnown == shard) {
+            return shard;
+        }
+        int hinted = hint.ownerOf(leaf);
+        return hinted == shard ? lastKnown : hinted;
+    }
+
+    @Override
+    public boolean isReachable(int neighbour) {
+        return reachable.test(neighbour);
+    }
+
+    @Override
+    public long revision() {
+        return revision;
+    }
+}
