@@ -22,6 +22,7 @@ public final class ObservationLines {
     private final Observations batch;
     private final Listener listener;
     private long line;
+    private String sensorOfInvalidLine = "";
     // The start of a line whose end has not come. Only its length is kept once it is over the limit.
     private byte[] pending = new byte[0];
     private long pendingLength;
@@ -57,6 +58,11 @@ public final class ObservationLines {
         }
     }
 
+    /** During {@link Listener#onInvalid}: the sensor that the line named before it went wrong, or else empty. */
+    public String sensorOfInvalidLine() {
+        return sensorOfInvalidLine;
+    }
+
     private void keep(byte[] bytes, int from, int to) {
         long length = pendingLength + to - from;
         if (length <= MAX_LINE_BYTES) {
@@ -71,6 +77,7 @@ public final class ObservationLines {
     private void readLine(byte[] bytes, int from, long length) {
         line++;
         if (length > MAX_LINE_BYTES) {
+            sensorOfInvalidLine = "";
             listener.onInvalid(line, "the line has " + length + " bytes; the limit is " + MAX_LINE_BYTES);
             return;
         }
@@ -82,6 +89,7 @@ public final class ObservationLines {
         try {
             ObservationJson.read(bytes, start, to, batch);
         } catch (FormatException e) {
+            sensorOfInvalidLine = batch.sensor[batch.size()]; // The row that was just taken back.
             listener.onInvalid(line, String.valueOf(e.getMessage()));
             return;
         }

@@ -98,7 +98,8 @@ public final class ObservationRules {
         }
     }
 
-    private static void checkText(String field, String text) {
+    /** Throws {@link FormatException} unless {@code text} is fit to be a name. */
+    public static void checkText(String field, String text) {
         if (text.isEmpty() || text.length() > MAX_TEXT_LENGTH) {
             throw new FormatException(
                     "%s has %d characters; it must have 1 to %d".formatted(field, text.length(), MAX_TEXT_LENGTH));

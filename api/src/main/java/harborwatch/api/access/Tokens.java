@@ -1,0 +1,78 @@
+package harborwatch.api.access;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import harborwatch.control.registry.Registry;
+import java.security.SecureRandom;
+import java.util.Base64;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cluster's tokens. Only hashes are kept. A token is 256 random bits, so a fast unsalted hash is enough.
+ * Thread-safe.
+ */
+public final class Tokens {
+    private static final String TABLE = "tokens";
+    // The founding token's hash is in every node's configuration, so revoking it takes a record of its own.
+    private static final String REVOKED_FOUNDERS = "revoked-founding-tokens";
+    private static final int TOKEN_BYTES = 32;
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    private final Registry registry;
+    private final Grant founder;
+
+    public Tokens(String foundingAdminHash, Registry registry) {
+        this.registry = registry;
+        founder = new Grant(foundingAdminHash, "founding admin", Role.ADMIN, List.of(), 0);
+    }
+
+    public static String mint() {
+        byte[] secret = new byte[TOKEN_BYTES];
+        RANDOM.nextBytes(secret);
+        return "hw_" + Base64.getUrlEncoder().withoutPadding().encodeToString(secret);
+    }
+
+    public static String hash(String token) {
+        return Hashing.sha256().hashString(token, UTF_8).toString();
+    }
+
+    /** Null if no such token was issued, or it was revoked. */
+    public @Nullable Grant withHash(String hash) {
+        if (hash.equals(founder.hash())) {
+            return registry.table(REVOKED_FOUNDERS).containsKey(hash) ? null : founder;
+        }
+        String encoded = registry.table(TABLE).get(hash);
+        return encoded == null ? null : Grant.decode(hash, encoded);
+    }
+
+    /** Oldest first. */
+    public List<Grant> all() {
+        return Stream.concat(Stream.of(founder.hash()), registry.table(TABLE).keySet().stream())
+                .flatMap(hash -> Stream.ofNullable(withHash(hash)))
+                .sorted(Comparator.comparingLong(Grant::issuedAt))
+                .toList();
+    }
+
+    public CompletableFuture<Void> add(Grant grant) {
+        return registry.update(TABLE, Map.of(grant.hash(), grant.encode()), Set.of());
+    }
+
+    public CompletableFuture<Void> revoke(Grant grant) {
+        return grant.equals(founder)
+                ? registry.update(REVOKED_FOUNDERS, Map.of(grant.hash(), ""), Set.of())
+                : registry.update(TABLE, Map.of(), Set.of(grant.hash()));
+    }
+
+    /** Calls {@code listener}, which must not block, after each change. */
+    public void watch(Runnable listener) {
+        registry.watch(TABLE, listener);
+        registry.watch(REVOKED_FOUNDERS, listener);
+    }
+}

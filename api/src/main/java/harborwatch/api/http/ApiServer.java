@@ -1,0 +1,120 @@
+package harborwatch.api.http;
+
+import harborwatch.api.access.Tokens;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.vertx.core.Deployable;
+import io.vertx.core.DeploymentOptions;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.ext.web.Router;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node's HTTP port. */
+public final class ApiServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
+    private static final int EVENT_LOOPS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+    private static final int IDLE_TIMEOUT_S = 120;
+    private static final int MAX_URL_BYTES = 64 << 10;
+    private static final int PIECE_BYTES = 64 << 10;
+    /** Vert.x gives servers that ask for the same negative port one free port to share. */
+    private static final AtomicInteger FREE_PORT_KEYS = new AtomicInteger();
+
+    private final Vertx vertx;
+    private final String deployment;
+    private final int port;
+
+    private ApiServer(Vertx vertx, String deployment, int port) {
+        this.vertx = vertx;
+        this.deployment = deployment;
+        this.port = port;
+    }
+
+    /** Returns once the port is open. Not for an event loop. */
+    public static ApiServer start(
+            Vertx vertx, ApiConfig config, Tokens tokens, PrometheusRegistry metrics, List<Endpoints> endpoints)
+            throws IOException {
+        var connections = new Connections(config.limits().connections());
+        var subscriptions = new Subscriptions(tokens, config.limits().subscriptions());
+        tokens.watch(subscriptions::cutRevoked);
+        registerMetrics(metrics, connections, subscriptions);
+
+        var policy = new BrowserPolicy(config);
+        Router router = Router.router(vertx);
+        router.route()
+                .handler(policy::apply)
+                .handler(connections::refuseSurplus)
+                .failureHandler(Replies::error);
+        var routes = new Routes(router, tokens, subscriptions);
+        endpoints.forEach(group -> group.addTo(routes));
+        router.getWithRegex("/(?!v1/).*").handler(policy::applyToPage).handler(new Page()::serve);
+        for (int status : new int[] {400, 404, 405}) {
+            router.errorHandler(status, Replies::error);
+        }
+
+        HttpServerOptions options = options(config);
+        int wanted = config.port() == 0 ? FREE_PORT_KEYS.decrementAndGet() : config.port();
+        var port = new AtomicInteger();
+        Deployable listener = context -> vertx.createHttpServer(options)
+                .connectionHandler(connections::onConnection)
+                .exceptionHandler(failure -> LOG.debug("connection-failed", failure))
+                .requestHandler(router)
+                .listen(wanted, config.host())
+                .onSuccess(server -> port.set(server.actualPort()));
+        try {
+            String deployment = vertx.deployVerticle(() -> listener, new DeploymentOptions().setInstances(EVENT_LOOPS))
+                    .toCompletionStage()
+                    .toCompletableFuture()
+                    .join();
+            return new ApiServer(vertx, deployment, port.get());
+        } catch (CompletionException e) {
+            throw new IOException(
+                    "cannot serve HTTP on %s:%d: %s".formatted(config.host(), config.port(), e.getCause()), e);
+        }
+    }
+
+    public int port() {
+        return port;
+    }
+
+    @Override
+    public void close() {
+        vertx.undeploy(deployment).await();
+    }
+
+    private static HttpServerOptions options(ApiConfig config) throws IOException {
+        if (config.tls() == null && !InetAddress.getByName(config.host()).isLoopbackAddress()) {
+            throw new IOException(
+                    "serving on " + config.host() + " needs TLS: tokens would cross the network in clear");
+        }
+        return new HttpServerOptions()
+                .setSsl(config.tls() != null)
+                .setKeyCertOptions(config.tls())
+                .setHttp2ClearTextEnabled(false)
+                .setHandle100ContinueAutomatically(true)
+                .setIdleTimeout(IDLE_TIMEOUT_S)
+                .setMaxInitialLineLength(MAX_URL_BYTES)
+                .setMaxChunkSize(PIECE_BYTES)
+                .setAcceptBacklog(config.limits().connections());
+    }
+
+    private static void registerMetrics(
+            PrometheusRegistry metrics, Connections connections, Subscriptions subscriptions) {
+        GaugeWithCallback.builder()
+                .name("harborwatch_http_connections")
+                .help("Open client connections.")
+                .callback(gauge -> gauge.call(connections.count()))
+                .register(metrics);
+        GaugeWithCallback.builder()
+                .name("harborwatch_http_subscriptions")
+                .help("Open views and update streams.")
+                .callback(gauge -> gauge.call(subscriptions.count()))
+                .register(metrics);
+    }
+}

@@ -1,0 +1,67 @@
+package harborwatch.api.http;
+
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServerResponse;
+import io.vertx.ext.web.RoutingContext;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * What browsers may do with this server. The page may call any node, so that it can move when its own fails. No
+ * other site may call or frame it. There are no cookies, so another site has no sign-in to borrow.
+ */
+final class BrowserPolicy {
+    private final ApiConfig config;
+
+    BrowserPolicy(ApiConfig config) {
+        this.config = config;
+    }
+
+    void apply(RoutingContext request) {
+        HttpServerResponse response = request.response()
+                .putHeader("X-Content-Type-Options", "nosniff")
+                .putHeader(HttpHeaders.CACHE_CONTROL, "no-store");
+        String origin = request.request().getHeader(HttpHeaders.ORIGIN);
+        if (origin != null && nodeOrigins().anyMatch(origin::equals)) {
+            response.putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_ORIGIN, origin);
+            if (request.request().method().equals(HttpMethod.OPTIONS)) {
+                response.putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_HEADERS, "Authorization, Content-Type")
+                        .putHeader(HttpHeaders.ACCESS_CONTROL_MAX_AGE, "7200")
+                        .setStatusCode(204)
+                        .end();
+                return;
+            }
+        }
+        request.next();
+    }
+
+    void applyToPage(RoutingContext request) {
+        String sources =
+                Stream.concat(nodeOrigins(), config.tileOrigins().stream()).collect(Collectors.joining(" "));
+        String policy = String.join(
+                "; ",
+                "default-src 'self'",
+                "connect-src 'self' " + sources,
+                "img-src 'self' data: blob: " + String.join(" ", config.tileOrigins()),
+                "style-src 'self' 'unsafe-inline'",
+                "worker-src 'self' blob:",
+                "object-src 'none'",
+                "base-uri 'none'",
+                "form-action 'none'",
+                "frame-ancestors 'none'");
+        request.response()
+                .putHeader("Content-Security-Policy", policy)
+                .putHeader("Referrer-Policy", "no-referrer")
+                .putHeader("Cross-Origin-Opener-Policy", "same-origin");
+        request.next();
+    }
+
+    /** People type localhost for 127.0.0.1, and browsers leave a default port out. */
+    private Stream<String> nodeOrigins() {
+        return config.nodeUrls().get().stream()
+                .map(url -> url.replaceFirst("^(https://.*):443$", "$1"))
+                .flatMap(url -> Stream.of(url, url.replace("//127.0.0.1:", "//localhost:")))
+                .distinct();
+    }
+}

@@ -1,0 +1,70 @@
+package harborwatch.api.http;
+
+import harborwatch.model.Bbox;
+import io.vertx.ext.web.RoutingContext;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.util.Objects;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/** Reads a request's parameters. A bad one ends the request with status 400 and a message that names it. */
+public final class Params {
+    private Params() {}
+
+    /** The whole world if there is no {@code bbox}. */
+    public static Bbox bbox(RoutingContext request) {
+        String text = request.queryParams().get("bbox");
+        return text == null ? Bbox.WORLD : Bbox.parse(text);
+    }
+
+    /** False if absent. */
+    public static boolean flag(RoutingContext request, String name) {
+        String text = Objects.requireNonNullElse(request.queryParams().get(name), "false");
+        if (!text.equalsIgnoreCase("true") && !text.equalsIgnoreCase("false")) {
+            throw new ApiException(400, name + " must be true or false");
+        }
+        return Boolean.parseBoolean(text);
+    }
+
+    public static long number(RoutingContext request, String name, long min, long max, long ifAbsent) {
+        String text = request.queryParams().get(name);
+        if (text == null) {
+            return ifAbsent;
+        }
+        if (!text.matches("-?\\d{1,18}") || Long.parseLong(text) < min || Long.parseLong(text) > max) {
+            throw new ApiException(400, name + " must be a whole number from " + min + " to " + max);
+        }
+        return Long.parseLong(text);
+    }
+
+    /** Milliseconds since 1970, given as such or in RFC 3339. */
+    public static long time(RoutingContext request, String name, long ifAbsent) {
+        String text = request.queryParams().get(name);
+        if (text == null) {
+            return ifAbsent;
+        }
+        try {
+            // An offset's plus sign arrives as a space unless the caller escaped it.
+            return text.matches("\\d{1,15}")
+                    ? Long.parseLong(text)
+                    : Instant.parse(text.replace(' ', '+')).toEpochMilli();
+        } catch (DateTimeParseException | ArithmeticException e) {
+            throw new ApiException(
+                    400, name + " must be milliseconds since 1970, or RFC 3339 as in 2027-01-04T22:15:00Z");
+        }
+    }
+
+    /** The body of a POST or PUT, which must be a JSON object. */
+    public static JsonNode jsonBody(RoutingContext request) {
+        try {
+            JsonNode body = Replies.JSON.readTree(request.<byte[]>get(Routes.BODY));
+            if (!body.isObject()) {
+                throw new ApiException(400, "the body must be a JSON object");
+            }
+            return body;
+        } catch (JacksonException e) {
+            throw new ApiException(400, "the body is not valid JSON: " + e.getOriginalMessage());
+        }
+    }
+}

@@ -1,0 +1,105 @@
+package harborwatch.api.http;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import harborwatch.control.Refusal;
+import harborwatch.model.FormatException;
+import harborwatch.stream.gateway.UnavailableException;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.vertx.core.Future;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerResponse;
+import io.vertx.ext.web.RoutingContext;
+import io.vertx.ext.web.handler.HttpException;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Ends requests. */
+public final class Replies {
+    /** Writes a record's {@code lagMs} as {@code lag_ms}, and leaves nulls out. */
+    public static final JsonMapper JSON = JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .changeDefaultPropertyInclusion(value -> value.withValueInclusion(JsonInclude.Include.NON_NULL))
+            .build();
+
+    private static final Logger LOG = LoggerFactory.getLogger(Replies.class);
+
+    private Replies() {}
+
+    public static void json(RoutingContext request, Object value) {
+        bytes(request, "application/json", JSON.writeValueAsBytes(value));
+    }
+
+    public static void bytes(RoutingContext request, String contentType, byte[] body) {
+        request.response().putHeader(HttpHeaders.CONTENT_TYPE, contentType).end(Buffer.buffer(body));
+    }
+
+    /**
+     * Carries on, on the request's event loop, when a result comes. A failure of either ends the request: a
+     * timeout or an I/O failure with 503, a {@link FormatException} with 400, a {@link Refusal} with 409.
+     */
+    public static <T> void when(RoutingContext request, CompletionStage<T> result, Consumer<T> next) {
+        Future.fromCompletionStage(result, request.vertx().getOrCreateContext())
+                .map(value -> {
+                    next.accept(value);
+                    return true;
+                })
+                .onFailure(request::fail);
+    }
+
+    /** Answers a failed request. */
+    public static void error(RoutingContext request) {
+        ApiException error = explain(request, request.failure());
+        HttpServerResponse response = request.response();
+        if (response.ended() || response.closed()) {
+            return;
+        }
+        if (response.headWritten()) {
+            // Only a broken connection tells the client that what it has is incomplete.
+            response.reset();
+            return;
+        }
+        switch (error.status()) {
+            case 401 -> response.putHeader("WWW-Authenticate", "Bearer");
+            case 429, 503 -> response.putHeader(HttpHeaders.RETRY_AFTER, "1");
+            default -> {}
+        }
+        response.setStatusCode(error.status());
+        json(request, Map.of("error", String.valueOf(error.getMessage())));
+    }
+
+    private static ApiException explain(RoutingContext request, @Nullable Throwable failure) {
+        return switch (failure) {
+            case null -> unrouted(request, request.statusCode());
+            case HttpException e -> unrouted(request, e.getStatusCode());
+            case ApiException e -> e;
+            case CompletionException e -> explain(request, e.getCause());
+            case FormatException e -> new ApiException(400, String.valueOf(e.getMessage()));
+            case Refusal e -> new ApiException(409, String.valueOf(e.getMessage()));
+            case UnavailableException e -> new ApiException(503, e.getMessage() + "; send this again, to any node");
+            case TimeoutException _, IOException _ ->
+                new ApiException(503, "the cluster did not answer in time; ask again, on any node");
+            default -> {
+                if (request.statusCode() / 100 == 4) {
+                    yield unrouted(request, request.statusCode());
+                }
+                LOG.error("request-failed path={}", request.normalizedPath(), failure);
+                yield new ApiException(500, "an internal error; this node's log has the details");
+            }
+        };
+    }
+
+    private static ApiException unrouted(RoutingContext request, int status) {
+        String what = request.request().method() + " " + request.request().path();
+        return new ApiException(status, HttpResponseStatus.valueOf(status).reasonPhrase() + ": " + what);
+    }
+}

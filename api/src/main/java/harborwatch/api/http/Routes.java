@@ -1,0 +1,107 @@
+package harborwatch.api.http;
+
+import harborwatch.api.access.Access;
+import harborwatch.api.access.Grant;
+import harborwatch.api.access.Tokens;
+import io.vertx.core.Handler;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.ext.web.Router;
+import io.vertx.ext.web.RoutingContext;
+import java.util.Objects;
+
+/** Where endpoints are added. Each names the access that it needs, so none can be left open by omission. */
+public final class Routes {
+    static final String BODY = "body";
+
+    private static final String CALLER = "caller";
+    private static final String SCHEME = "Bearer ";
+
+    private final Router router;
+    private final Tokens tokens;
+    private final Subscriptions subscriptions;
+
+    Routes(Router router, Tokens tokens, Subscriptions subscriptions) {
+        this.router = router;
+        this.tokens = tokens;
+        this.subscriptions = subscriptions;
+    }
+
+    /** The token behind a request to an endpoint that is not public. */
+    public static Grant caller(RoutingContext request) {
+        return request.get(CALLER);
+    }
+
+    /** A path names its parameters as in {@code /v1/tracks/:id}. */
+    public void get(String path, Access access, Handler<RoutingContext> handler) {
+        add(HttpMethod.GET, path, access, handler);
+    }
+
+    public void delete(String path, Access access, Handler<RoutingContext> handler) {
+        add(HttpMethod.DELETE, path, access, handler);
+    }
+
+    /** The handler runs once the body, which must be small, has come: see {@link Params#jsonBody}. */
+    public void post(String path, Access access, Handler<RoutingContext> handler) {
+        upload(path, access, request -> afterSmallBody(request, handler));
+    }
+
+    /** A POST whose handler reads the body itself, as it comes. */
+    public void upload(String path, Access access, Handler<RoutingContext> handler) {
+        add(HttpMethod.POST, path, access, handler);
+    }
+
+    /**
+     * A GET with an endless reply. It counts toward the limit, and is cut if its token is revoked. Clean up in
+     * {@link RoutingContext#addEndHandler}: the response's own end and close handlers are taken.
+     */
+    public void subscription(String path, Access access, Handler<RoutingContext> handler) {
+        get(path, access, request -> {
+            subscriptions.open(request);
+            handler.handle(request);
+        });
+    }
+
+    private void add(HttpMethod method, String path, Access access, Handler<RoutingContext> handler) {
+        router.route(method, path).handler(request -> {
+            if (access != Access.PUBLIC) {
+                request.put(CALLER, authorise(request, access));
+            }
+            handler.handle(request);
+        });
+    }
+
+    private Grant authorise(RoutingContext request, Access access) {
+        String header = Objects.requireNonNullElse(request.request().getHeader(HttpHeaders.AUTHORIZATION), "");
+        if (!header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
+            throw new ApiException(401, "send a token, in the header Authorization: Bearer TOKEN");
+        }
+        Grant grant =
+                tokens.withHash(Tokens.hash(header.substring(SCHEME.length()).strip()));
+        if (grant == null) {
+            throw new ApiException(401, "the token is unknown, or has been revoked");
+        }
+        if (!access.allows(grant.role())) {
+            throw new ApiException(403, "a token with the role " + grant.role().label() + " may not do this");
+        }
+        return grant;
+    }
+
+    // Vert.x's BodyHandler would take a body that curl -d sends for a form, and would read it before the token.
+    private static void afterSmallBody(RoutingContext request, Handler<RoutingContext> handler) {
+        Buffer body = Buffer.buffer();
+        request.request().handler(piece -> {
+            if (body.length() + piece.length() <= Limits.MAX_OTHER_BODY_BYTES) {
+                body.appendBuffer(piece);
+            } else if (!request.failed()) {
+                request.fail(new ApiException(413, "the body is over " + Limits.MAX_OTHER_BODY_BYTES + " bytes"));
+            }
+        });
+        Replies.when(request, request.request().end().toCompletionStage(), ended -> {
+            if (!request.failed()) {
+                handler.handle(request.put(BODY, body.getBytes()));
+            }
+        });
+    }
+}

@@ -1,0 +1,51 @@
+package harborwatch.api.http;
+
+import harborwatch.api.access.Tokens;
+import io.vertx.core.Context;
+import io.vertx.ext.web.RoutingContext;
+import java.util.HashMap;
+import java.util.Map;
+
+/** The endless replies that are open. A token is checked only when a request starts, so these are cut on revoking. */
+final class Subscriptions {
+    private record Open(String tokenHash, Context eventLoop) {}
+
+    private final Tokens tokens;
+    private final int limit;
+    private final Map<RoutingContext, Open> open = new HashMap<>();
+
+    Subscriptions(Tokens tokens, int limit) {
+        this.tokens = tokens;
+        this.limit = limit;
+    }
+
+    synchronized void open(RoutingContext request) {
+        if (open.size() >= limit) {
+            throw new ApiException(429, "this node serves its limit of " + limit + " subscriptions; use another");
+        }
+        var subscription =
+                new Open(Routes.caller(request).hash(), request.vertx().getOrCreateContext());
+        open.put(request, subscription);
+        request.addEndHandler(outcome -> close(request));
+        // The token may have been revoked since it was checked.
+        cutIfRevoked(request, subscription);
+    }
+
+    synchronized int count() {
+        return open.size();
+    }
+
+    synchronized void cutRevoked() {
+        open.forEach(this::cutIfRevoked);
+    }
+
+    private void cutIfRevoked(RoutingContext request, Open subscription) {
+        if (tokens.withHash(subscription.tokenHash) == null) {
+            subscription.eventLoop.runOnContext(now -> request.response().reset());
+        }
+    }
+
+    private synchronized void close(RoutingContext request) {
+        open.remove(request);
+    }
+}

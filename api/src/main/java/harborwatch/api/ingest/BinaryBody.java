@@ -1,0 +1,71 @@
+package harborwatch.api.ingest;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.FormatException;
+import harborwatch.model.ObservationCodec;
+import harborwatch.model.ObservationRules;
+import harborwatch.model.Observations;
+import harborwatch.model.Verdict;
+import io.vertx.core.buffer.Buffer;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** One batch of {@link ObservationCodec}. Its rows count as lines. */
+final class BinaryBody implements Body {
+    private final MemoryBudget.Claim memory;
+    private final List<Buffer> pieces = new ArrayList<>();
+
+    BinaryBody(MemoryBudget.Claim memory) {
+        this.memory = memory;
+    }
+
+    @Override
+    public void add(Buffer piece) {
+        pieces.add(piece);
+    }
+
+    @Override
+    public Submission finish() {
+        Observations batch = decode(joined());
+        var lines = IntArrayList.wrap(IntStream.rangeClosed(1, batch.size()).toArray());
+        var submission = new Submission(batch, lines, List.of());
+        for (int row = 0; row < batch.size(); row++) {
+            try {
+                ObservationRules.enforce(batch, row);
+            } catch (FormatException e) {
+                submission.refuse(row, Verdict.INVALID, String.valueOf(e.getMessage()));
+            }
+        }
+        submission.dropRefused();
+        return submission;
+    }
+
+    private ByteBuffer joined() {
+        byte[] bytes = new byte[pieces.stream().mapToInt(Buffer::length).sum()];
+        int filled = 0;
+        for (Buffer piece : pieces) {
+            piece.getBytes(bytes, filled);
+            filled += piece.length();
+        }
+        pieces.clear();
+        return ByteBuffer.wrap(bytes);
+    }
+
+    private Observations decode(ByteBuffer bytes) {
+        // The count follows the format version, and is checked before any memory is spent on it.
+        var head = new ByteReader(bytes);
+        head.getByte();
+        int rows = head.getCount();
+        Body.checkCount(rows);
+        memory.add((long) rows * BYTES_PER_LINE);
+        var in = new ByteReader(bytes);
+        Observations batch = ObservationCodec.read(in);
+        if (in.remaining() > 0) {
+            throw new FormatException(in.remaining() + " bytes follow the batch; send one batch a request");
+        }
+        return batch;
+    }
+}

@@ -1,0 +1,27 @@
+package harborwatch.api.ingest;
+
+import harborwatch.model.Verdict;
+
+/** A line that was not saved. {@code sensor} is empty if the line names none. */
+record Refusal(int line, String sensor, Verdict reason, String detail) {
+    /** A time below this, in 1973, was most likely meant as seconds. */
+    private static final long LEAST_PLAUSIBLE_TIME = 100_000_000_000L;
+
+    /** Explains a worker's verdict on a report of the given time. */
+    static String explain(Verdict verdict, long time, long logTime) {
+        return switch (verdict) {
+            case LATE ->
+                seconds(logTime - time) + " s old; the limit is " + Verdict.LATE_AFTER_MS / 1000 + " s"
+                        + (time < LEAST_PLAUSIBLE_TIME ? ", and time counts milliseconds, not seconds" : "");
+            case FUTURE -> seconds(time - logTime) + " s ahead; the limit is " + Verdict.FUTURE_AFTER_MS / 1000 + " s";
+            case OVERLOAD -> "the worker for this area could not publish it in time";
+            case SAVED, INVALID, FORBIDDEN -> "refused by the worker for this area";
+        };
+    }
+
+    /** Rounds up, so that a report just over a limit does not seem to be on it. */
+    private static String seconds(long milliseconds) {
+        long tenths = Math.ceilDiv(milliseconds, 100);
+        return tenths / 10 + "." + tenths % 10;
+    }
+}

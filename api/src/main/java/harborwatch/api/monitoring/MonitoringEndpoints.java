@@ -1,0 +1,60 @@
+package harborwatch.api.monitoring;
+
+import harborwatch.api.access.Access;
+import harborwatch.api.http.ApiException;
+import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.Replies;
+import harborwatch.api.http.Routes;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
+import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.vertx.ext.web.RoutingContext;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** Metrics, and the probes for supervisors and load balancers. */
+public final class MonitoringEndpoints implements Endpoints {
+    private final PrometheusRegistry metrics;
+    private final Supplier<Optional<String>> whyNotReady;
+
+    /** {@code whyNotReady} is empty while this node can save observations. */
+    public MonitoringEndpoints(PrometheusRegistry metrics, Supplier<Optional<String>> whyNotReady) {
+        this.metrics = metrics;
+        this.whyNotReady = whyNotReady;
+        ProcessMetrics.builder().register(metrics);
+        JvmMemoryMetrics.builder().register(metrics);
+        JvmGarbageCollectorMetrics.builder().register(metrics);
+    }
+
+    @Override
+    public void addTo(Routes routes) {
+        routes.get("/healthz", Access.PUBLIC, request -> Replies.json(request, Map.of("status", "up")));
+        routes.get("/readyz", Access.PUBLIC, this::readiness);
+        routes.get("/metrics", Access.READ, this::metrics);
+    }
+
+    private void readiness(RoutingContext request) {
+        whyNotReady.get().ifPresent(reason -> {
+            throw new ApiException(503, reason);
+        });
+        Replies.json(request, Map.of("status", "ready"));
+    }
+
+    private void metrics(RoutingContext request) {
+        Replies.when(
+                request,
+                request.vertx().executeBlocking(this::scrape, false).toCompletionStage(),
+                text -> Replies.bytes(request, PrometheusTextFormatWriter.CONTENT_TYPE, text));
+    }
+
+    private byte[] scrape() throws IOException {
+        var text = new ByteArrayOutputStream();
+        PrometheusTextFormatWriter.create().write(text, metrics.scrape());
+        return text.toByteArray();
+    }
+}

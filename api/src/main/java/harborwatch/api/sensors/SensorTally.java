@@ -1,0 +1,94 @@
+package harborwatch.api.sensors;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.Verdict;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** What has been heard from one sensor. Recent figures fade exponentially, so tallies of several nodes add up. */
+final class SensorTally {
+    private static final double MEMORY_MS = 10_000;
+    private static final Verdict[] VERDICTS = Verdict.values();
+
+    private final long[] refused = new long[VERDICTS.length];
+    private long received;
+    private long lastHeard;
+    private long lastRefusedAt;
+    private String lastRefusal = "";
+    // As of lastHeard.
+    private double recentReports;
+    private double recentLatenessMs;
+
+    synchronized void onReports(int reports, double summedLatenessMs, long now) {
+        fadeTo(now);
+        received += reports;
+        recentReports += reports;
+        recentLatenessMs += summedLatenessMs;
+    }
+
+    synchronized void onRefused(Verdict reason, String detail, long now) {
+        refused[reason.ordinal()]++;
+        lastRefusal = detail;
+        lastRefusedAt = now;
+    }
+
+    synchronized long lastActive() {
+        return Math.max(lastHeard, lastRefusedAt);
+    }
+
+    synchronized void write(ByteWriter out) {
+        out.putVarint(received).putVarint(lastHeard).putVarint(lastRefusedAt).putString(lastRefusal);
+        out.putFloat((float) recentReports).putFloat((float) recentLatenessMs);
+        for (long count : refused) {
+            out.putVarint(count);
+        }
+    }
+
+    /** Adds a tally that {@link #write} wrote. */
+    synchronized void add(ByteReader in) {
+        received += in.getVarint();
+        long heard = in.getVarint();
+        long refusedAt = in.getVarint();
+        String refusal = in.getString();
+        if (refusedAt > lastRefusedAt) {
+            lastRefusedAt = refusedAt;
+            lastRefusal = refusal;
+        }
+        fadeTo(heard);
+        recentReports += in.getFloat() * fading(lastHeard - heard);
+        recentLatenessMs += in.getFloat() * fading(lastHeard - heard);
+        for (int reason = 0; reason < refused.length; reason++) {
+            refused[reason] += in.getVarint();
+        }
+    }
+
+    synchronized SensorHealth.Traffic traffic(long now) {
+        Map<String, Long> byReason = new LinkedHashMap<>();
+        for (Verdict reason : VERDICTS) {
+            if (reason != Verdict.SAVED) {
+                byReason.put(reason.label(), refused[reason.ordinal()]);
+            }
+        }
+        double perSecond = recentReports * fading(now - lastHeard) * 1000 / MEMORY_MS;
+        return new SensorHealth.Traffic(
+                Math.round(perSecond * 100) / 100.0,
+                received == 0 ? null : Math.round(recentLatenessMs / recentReports),
+                received == 0 ? null : lastHeard,
+                received == 0 ? null : Math.max(0, now - lastHeard),
+                received,
+                byReason,
+                lastRefusal.isEmpty() ? null : lastRefusal,
+                lastRefusal.isEmpty() ? null : lastRefusedAt);
+    }
+
+    private void fadeTo(long time) {
+        recentReports *= fading(time - lastHeard);
+        recentLatenessMs *= fading(time - lastHeard);
+        lastHeard = Math.max(lastHeard, time);
+    }
+
+    private static double fading(long elapsedMs) {
+        return elapsedMs <= 0 ? 1 : Math.exp(-elapsedMs / MEMORY_MS);
+    }
+}

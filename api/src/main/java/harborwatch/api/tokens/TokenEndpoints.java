@@ -1,0 +1,129 @@
+package harborwatch.api.tokens;
+
+import harborwatch.api.access.Access;
+import harborwatch.api.access.Grant;
+import harborwatch.api.access.Role;
+import harborwatch.api.access.Tokens;
+import harborwatch.api.http.ApiException;
+import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.Params;
+import harborwatch.api.http.Replies;
+import harborwatch.api.http.Routes;
+import harborwatch.model.ObservationRules;
+import io.vertx.ext.web.RoutingContext;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.databind.JsonNode;
+
+/** Issues, lists and revokes tokens. */
+public final class TokenEndpoints implements Endpoints {
+    private static final Logger LOG = LoggerFactory.getLogger(TokenEndpoints.class);
+
+    /** The token itself is shown once, when it is issued. */
+    private record Shown(
+            String id,
+            String name,
+            String role,
+            List<String> sensors,
+            @Nullable Long issuedAt,
+            @Nullable String token) {
+        static Shown of(Grant grant, @Nullable String token) {
+            Long issuedAt = grant.issuedAt() == 0 ? null : grant.issuedAt();
+            return new Shown(grant.id(), grant.name(), grant.role().label(), grant.sensors(), issuedAt, token);
+        }
+    }
+
+    private final Tokens tokens;
+    private final InstantSource clock;
+
+    public TokenEndpoints(Tokens tokens, InstantSource clock) {
+        this.tokens = tokens;
+        this.clock = clock;
+    }
+
+    @Override
+    public void addTo(Routes routes) {
+        routes.get(
+                "/v1/whoami",
+                Access.ANY_TOKEN,
+                request -> Replies.json(request, Shown.of(Routes.caller(request), null)));
+        routes.get("/v1/tokens", Access.MANAGE, this::list);
+        routes.post("/v1/tokens", Access.MANAGE, this::issue);
+        routes.delete("/v1/tokens/:id", Access.MANAGE, this::revoke);
+    }
+
+    private void list(RoutingContext request) {
+        Replies.json(
+                request,
+                Map.of(
+                        "tokens",
+                        tokens.all().stream()
+                                .map(grant -> Shown.of(grant, null))
+                                .toList()));
+    }
+
+    private void issue(RoutingContext request) {
+        JsonNode body = Params.jsonBody(request);
+        Role role = Role.parse(text(body.path("role"), "role"));
+        String token = Tokens.mint();
+        var grant = new Grant(
+                Tokens.hash(token),
+                text(body.path("name"), "name"),
+                role,
+                sensors(body.path("sensors"), role),
+                clock.millis());
+        Replies.when(request, tokens.add(grant), added -> {
+            LOG.info(
+                    "token-issued id={} role={} by={}",
+                    grant.id(),
+                    role.label(),
+                    Routes.caller(request).id());
+            request.response().setStatusCode(201);
+            Replies.json(request, Shown.of(grant, token));
+        });
+    }
+
+    private void revoke(RoutingContext request) {
+        List<Grant> all = tokens.all();
+        Grant grant = all.stream()
+                .filter(candidate -> candidate.id().equals(request.pathParam("id")))
+                .findFirst()
+                .orElseThrow(() -> new ApiException(404, "no token has that id"));
+        // Whoever revokes keeps a token that is known to work, so the cluster is not locked by mistake.
+        if (grant.equals(Routes.caller(request))) {
+            throw new ApiException(409, "a token cannot revoke itself; issue another admin token and use that");
+        }
+        Replies.when(request, tokens.revoke(grant), revoked -> {
+            LOG.info(
+                    "token-revoked id={} by={}",
+                    grant.id(),
+                    Routes.caller(request).id());
+            Replies.json(request, Shown.of(grant, null));
+        });
+    }
+
+    private static List<String> sensors(JsonNode names, Role role) {
+        if (role != Role.SENSOR) {
+            if (!names.isMissingNode() && !(names.isArray() && names.isEmpty())) {
+                throw new ApiException(400, "only a sensor token has sensors");
+            }
+            return List.of();
+        }
+        if (!names.isArray() || names.isEmpty()) {
+            throw new ApiException(400, "a sensor token needs sensors: a list of names, or of prefixes that end in *");
+        }
+        return names.valueStream().map(name -> text(name, "sensor")).toList();
+    }
+
+    private static String text(JsonNode value, String field) {
+        if (!value.isString()) {
+            throw new ApiException(400, field + " must be a string");
+        }
+        ObservationRules.checkText(field, value.asString());
+        return value.asString();
+    }
+}

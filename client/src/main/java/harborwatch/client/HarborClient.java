@@ -1,0 +1,135 @@
+package harborwatch.client;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublisher;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+
+/** A connection to a Harbor Watch cluster, through whichever of its nodes answer. Thread-safe. */
+public final class HarborClient implements AutoCloseable {
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(15);
+
+    private final Nodes nodes;
+
+    /** {@code addresses} are those of one or more nodes, as in {@code http://127.0.0.1:8401}. */
+    public HarborClient(List<URI> addresses, String token) {
+        this(addresses, token, HttpClient.newBuilder());
+    }
+
+    /** For a cluster whose certificates the JDK does not trust: see {@link #trusting}. */
+    public HarborClient(List<URI> addresses, String token, SSLContext tls) {
+        this(addresses, token, HttpClient.newBuilder().sslContext(tls));
+    }
+
+    private HarborClient(List<URI> addresses, String token, HttpClient.Builder builder) {
+        if (addresses.isEmpty() || !addresses.stream().allMatch(HarborClient::isHttp)) {
+            throw new IllegalArgumentException("need addresses such as http://127.0.0.1:8401, not " + addresses);
+        }
+        // The JDK's own complaint about a bad header would quote the token.
+        if (!token.strip().matches("\\p{Graph}+")) {
+            throw new IllegalArgumentException("a token is one word of letters, digits and punctuation");
+        }
+        builder.version(HttpClient.Version.HTTP_1_1).connectTimeout(CONNECT_TIMEOUT);
+        nodes = new Nodes(builder.build(), addresses, token.strip());
+    }
+
+    /** Trusts the certificates in a PEM file, such as a cluster's own authority, and no others. */
+    public static SSLContext trusting(Path pem) throws IOException {
+        try (InputStream in = Files.newInputStream(pem)) {
+            var store = KeyStore.getInstance(KeyStore.getDefaultType());
+            store.load(null, null);
+            for (Certificate certificate :
+                    CertificateFactory.getInstance("X.509").generateCertificates(in)) {
+                store.setCertificateEntry("authority-" + store.size(), certificate);
+            }
+            var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            trust.init(store);
+            var context = SSLContext.getInstance("TLS");
+            context.init(null, trust.getTrustManagers(), null);
+            return context;
+        } catch (GeneralSecurityException e) {
+            throw new IOException(pem + " is not a PEM file of certificates", e);
+        }
+    }
+
+    /** Close it before this client. */
+    public Sender sender(Format format) {
+        return new Sender(nodes, format, InstantSource.system());
+    }
+
+    /**
+     * The body of a reply, from the first node that gives one.
+     *
+     * @throws RefusedException if the request was turned down
+     */
+    public byte[] get(String pathAndQuery) throws IOException {
+        return call("GET", pathAndQuery, BodyPublishers.noBody());
+    }
+
+    /** Like {@link #get}. A node that fails to answer may have acted all the same. */
+    public byte[] post(String path, byte[] body) throws IOException {
+        return call("POST", path, BodyPublishers.ofByteArray(body));
+    }
+
+    /** Like {@link #post}. */
+    public byte[] delete(String path) throws IOException {
+        return call("DELETE", path, BodyPublishers.noBody());
+    }
+
+    @Override
+    public void close() {
+        nodes.http().shutdownNow();
+    }
+
+    private byte[] call(String method, String path, BodyPublisher body) throws IOException {
+        var failures = new ArrayList<String>();
+        for (URI node : nodes.bestFirst()) {
+            HttpRequest request = nodes.request(node, path)
+                    .method(method, body)
+                    .timeout(CALL_TIMEOUT)
+                    .build();
+            try {
+                HttpResponse<byte[]> reply = nodes.http().send(request, HttpResponse.BodyHandlers.ofByteArray());
+                if (reply.statusCode() / 100 == 2) {
+                    nodes.onSuccess(node);
+                    return reply.body();
+                }
+                if (RefusedException.isFinal(reply.statusCode())) {
+                    throw new RefusedException(reply.statusCode(), reply.body());
+                }
+                failures.add(node + ": " + RefusedException.explanation(reply.body()));
+            } catch (RefusedException e) {
+                throw e;
+            } catch (IOException e) {
+                failures.add(node + ": " + (e.getMessage() == null ? "cannot connect" : e.getMessage()));
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new InterruptedIOException("interrupted while waiting for " + node);
+            }
+            nodes.onFailure(node);
+        }
+        throw new IOException("no node answered (" + String.join("; ", failures) + ")");
+    }
+
+    private static boolean isHttp(URI address) {
+        return address.getHost() != null && List.of("http", "https").contains(String.valueOf(address.getScheme()));
+    }
+}

@@ -1,0 +1,83 @@
+package harborwatch.client;
+
+import harborwatch.model.FormatException;
+import harborwatch.model.ObservationRules;
+import harborwatch.model.Observations;
+import harborwatch.model.Verdict;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** One call's observations, until each has its verdict. Each row is in the hands of one thread at a time. */
+final class Packet {
+    /** Allows for this machine's clock being off from the cluster's. */
+    private static final long CLOCK_MARGIN_MS = 5_000;
+
+    /**
+     * Rows that travel together.
+     *
+     * @param failedAttempts how many attempts had an unknown outcome; any of them may yet save the rows
+     */
+    record Part(Packet packet, IntList rows, int failedAttempts) {}
+
+    final Observations observations;
+    final CompletableFuture<Receipt> result = new CompletableFuture<>();
+
+    private final long sentAt;
+    private final Receipt receipt;
+    private final AtomicInteger unsettled;
+
+    Packet(Observations source, long now) {
+        observations = new Observations(source.size());
+        observations.addAll(source);
+        sentAt = now;
+        receipt = new Receipt(source.size());
+        unsettled = new AtomicInteger(source.size());
+    }
+
+    /** Settles the invalid rows, and returns the others. */
+    Part validRows() {
+        var valid = new IntArrayList(observations.size());
+        for (int row = 0; row < observations.size(); row++) {
+            try {
+                ObservationRules.enforce(observations, row);
+                valid.add(row);
+            } catch (FormatException e) {
+                record(row, Verdict.INVALID, e.getMessage());
+            }
+        }
+        settled(observations.size() - valid.size());
+        return new Part(this, valid, 0);
+    }
+
+    void record(int row, @Nullable Verdict verdict, @Nullable String detail) {
+        receipt.set(row, verdict, detail);
+    }
+
+    void settled(int rows) {
+        if (unsettled.addAndGet(-rows) == 0) {
+            result.complete(receipt);
+        }
+    }
+
+    /** The cluster no longer knows these rows as repeats, so resending could tell nothing. */
+    boolean isExpired(long now) {
+        return now - sentAt > Verdict.REPEAT_WINDOW_MS;
+    }
+
+    /** After an attempt of unknown outcome: true if that attempt could still save a row that was just refused. */
+    boolean mayYetBeSaved(int row, Verdict refusal, long now) {
+        return refusal == Verdict.OVERLOAD
+                || (refusal == Verdict.FUTURE && observations.time[row] - now < Verdict.REPEAT_WINDOW_MS);
+    }
+
+    /** After an attempt of unknown outcome: true if a row is now late only because its saved copy is forgotten. */
+    boolean mayHaveBeenSaved(int row, Verdict refusal, long now) {
+        long time = observations.time[row];
+        return refusal == Verdict.LATE
+                && sentAt - time < Verdict.LATE_AFTER_MS + CLOCK_MARGIN_MS
+                && now - time > Verdict.REPEAT_WINDOW_MS - CLOCK_MARGIN_MS;
+    }
+}

@@ -1,0 +1,38 @@
+package harborwatch.client;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.CellMap;
+import java.net.URI;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Which node works on each position. Only a hint: any node takes any observation, at the cost of one more hop.
+ *
+ * @param workers a node's id by shard
+ * @param addresses by node id
+ */
+record Routes(CellMap cells, List<Integer> workers, Map<Integer, URI> addresses) {
+    static final int ANY_NODE = 0;
+    static final Routes UNKNOWN = new Routes(new CellMap(0, 1), List.of(), Map.of());
+
+    static Routes parse(byte[] reply) {
+        JsonNode json = JsonMapper.shared().readTree(reply);
+        var addresses = new HashMap<Integer, URI>();
+        for (JsonNode node : json.path("nodes")) {
+            addresses.put(node.path("id").asInt(), URI.create(node.path("url").asString()));
+        }
+        return new Routes(
+                CellMap.read(new ByteReader(json.path("cell_map").binaryValue())),
+                json.path("workers").valueStream().map(JsonNode::asInt).toList(),
+                addresses);
+    }
+
+    int workerAt(int latE7, int lonE7) {
+        int shard = cells.ownerAt(latE7, lonE7);
+        return shard < workers.size() ? workers.get(shard) : ANY_NODE;
+    }
+}

@@ -1,0 +1,178 @@
+package harborwatch.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import harborwatch.client.Packet.Part;
+import harborwatch.model.ObservationFormat;
+import harborwatch.model.Observations;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.net.URI;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Sends observations in batches, several requests at a time, each straight to the node that works on them. What
+ * gets no answer is sent again to another node, which is safe because the cluster applies an id only once.
+ * Thread-safe.
+ */
+public final class Sender implements AutoCloseable {
+    private static final long BATCH_INTERVAL_MS = 5;
+    private static final long ROUTES_INTERVAL_MS = 500;
+    private static final Duration ROUTES_TIMEOUT = Duration.ofSeconds(2);
+    private static final long FIRST_RESEND_DELAY_MS = 10;
+    private static final long LAST_RESEND_DELAY_MS = 250;
+    private static final int MAX_REQUESTS_PER_LANE = 32;
+    private static final int MAX_UNSETTLED_ROWS = 4_000_000;
+
+    /** What waits for one worker's node. Lanes stay apart even while they share a node, so one's stall is its own. */
+    private record Lane(Queue<Part> waiting, AtomicInteger requests) {}
+
+    private final Nodes nodes;
+    private final Format format;
+    private final InstantSource clock;
+    private final Map<Integer, Lane> lanes = new ConcurrentHashMap<>();
+    private final Semaphore room = new Semaphore(MAX_UNSETTLED_ROWS);
+    private final Watchdog watchdog;
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("harbor-sender").daemon().factory());
+    private volatile Routes routes = Routes.UNKNOWN;
+
+    @SuppressWarnings("FutureReturnValueIgnored") // Both run until the timer is shut down.
+    Sender(Nodes nodes, Format format, InstantSource clock) {
+        this.nodes = nodes;
+        this.format = format;
+        this.clock = clock;
+        watchdog = new Watchdog(System::nanoTime);
+        timer.scheduleWithFixedDelay(this::refreshRoutes, 0, ROUTES_INTERVAL_MS, MILLISECONDS);
+        timer.scheduleWithFixedDelay(this::dispatch, 0, BATCH_INTERVAL_MS, MILLISECONDS);
+    }
+
+    /**
+     * Sends a copy of a packet. Its rows for one node stay in one request, so pass a radar's sector in one call.
+     * Blocks only while four million rows are unanswered. Overload is reported, not retried.
+     *
+     * @return fails only with a {@link RefusedException}, as for a bad token
+     */
+    public CompletableFuture<Receipt> send(Observations observations) {
+        if (timer.isShutdown()) {
+            throw new IllegalStateException("the sender is closed");
+        }
+        var packet = new Packet(observations, clock.millis());
+        Part valid = packet.validRows();
+        int rows = Math.min(observations.size(), MAX_UNSETTLED_ROWS);
+        room.acquireUninterruptibly(rows);
+        var _ = packet.result.whenComplete((receipt, failure) -> room.release(rows));
+        enqueue(valid);
+        return packet.result;
+    }
+
+    /** Waits until every packet has its receipt, which takes a minute if the cluster cannot be reached. */
+    @Override
+    public void close() {
+        room.acquireUninterruptibly(MAX_UNSETTLED_ROWS);
+        timer.shutdownNow();
+        room.release(MAX_UNSETTLED_ROWS);
+    }
+
+    private void enqueue(Part part) {
+        Routes current = routes;
+        Observations observations = part.packet().observations;
+        var rowsByWorker = new Int2ObjectOpenHashMap<IntList>();
+        part.rows()
+                .forEach(row -> rowsByWorker
+                        .computeIfAbsent(
+                                current.workerAt(observations.latE7[row], observations.lonE7[row]),
+                                (int worker) -> new IntArrayList())
+                        .add(row));
+        rowsByWorker.forEach((worker, rows) -> {
+            Lane lane =
+                    lanes.computeIfAbsent(worker, id -> new Lane(new ConcurrentLinkedQueue<>(), new AtomicInteger()));
+            for (int from = 0; from < rows.size(); from += ObservationFormat.MAX_PER_REQUEST) {
+                int to = Math.min(rows.size(), from + ObservationFormat.MAX_PER_REQUEST);
+                lane.waiting.add(new Part(part.packet(), rows.subList(from, to), part.failedAttempts()));
+            }
+        });
+    }
+
+    private void dispatch() {
+        watchdog.abandonSilent();
+        lanes.forEach((worker, lane) -> {
+            while (!lane.waiting.isEmpty() && lane.requests.get() < MAX_REQUESTS_PER_LANE) {
+                ship(
+                        new Shipment(lane.waiting),
+                        lane,
+                        nodes.choose(routes.addresses().get(worker)));
+            }
+        });
+    }
+
+    private void ship(Shipment shipment, Lane lane, URI node) {
+        lane.requests.incrementAndGet();
+        var exchange = nodes.http()
+                .sendAsync(
+                        shipment.toRequest(nodes.request(node, "/v1/observations"), format),
+                        HttpResponse.BodyHandlers.ofByteArray());
+        watchdog.watch(node, exchange, shipment.failedAttempts());
+        var _ = exchange.thenApply(reply -> onReply(shipment, node, reply))
+                .exceptionally(failure -> onFailure(shipment, node, String.valueOf(failure.getCause())))
+                .thenAccept(again -> {
+                    lane.requests.decrementAndGet();
+                    resend(again, shipment.failedAttempts());
+                });
+    }
+
+    private List<Part> onReply(Shipment shipment, URI node, HttpResponse<byte[]> reply) {
+        if (reply.statusCode() == 200) {
+            nodes.onSuccess(node);
+            return shipment.onVerdicts(reply.body(), clock.millis());
+        }
+        if (RefusedException.isFinal(reply.statusCode())) {
+            return shipment.onRefused(new RefusedException(reply.statusCode(), reply.body()));
+        }
+        String explanation = RefusedException.explanation(reply.body());
+        return reply.statusCode() == 429
+                ? shipment.onOverload(explanation, clock.millis())
+                : onFailure(shipment, node, explanation);
+    }
+
+    private List<Part> onFailure(Shipment shipment, URI node, String cause) {
+        nodes.onFailure(node);
+        return shipment.onUnknownOutcome(node + ": " + cause, clock.millis());
+    }
+
+    private void resend(List<Part> parts, int failedAttempts) {
+        if (!parts.isEmpty()) {
+            long delay = failedAttempts == 0 ? FIRST_RESEND_DELAY_MS : LAST_RESEND_DELAY_MS;
+            var _ = timer.schedule(() -> parts.forEach(this::enqueue), delay, MILLISECONDS);
+        }
+    }
+
+    private void refreshRoutes() {
+        nodes.probeFailed();
+        var _ = nodes.http()
+                .sendAsync(
+                        nodes.request(nodes.choose(null), "/v1/routes")
+                                .timeout(ROUTES_TIMEOUT)
+                                .build(),
+                        HttpResponse.BodyHandlers.ofByteArray())
+                .thenAccept(reply -> {
+                    if (reply.statusCode() == 200) {
+                        routes = Routes.parse(reply.body());
+                        nodes.learn(routes.addresses().values());
+                    }
+                });
+    }
+}

@@ -1,0 +1,131 @@
+package harborwatch.client;
+
+import harborwatch.client.Packet.Part;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.ObservationCodec;
+import harborwatch.model.ObservationFormat;
+import harborwatch.model.ObservationJson;
+import harborwatch.model.Observations;
+import harborwatch.model.Verdict;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
+import java.net.http.HttpRequest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Queue;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The parts that one request carries, and what each kind of reply means for them. */
+final class Shipment {
+    private static final int BINARY_ROW_BYTES = 72;
+    private static final int JSON_ROW_BYTES = 200;
+
+    private final List<Part> parts = new ArrayList<>();
+    private int size;
+
+    /** Takes as many whole parts as a request may hold. */
+    Shipment(Queue<Part> waiting) {
+        while (!waiting.isEmpty() && size + waiting.element().rows().size() <= ObservationFormat.MAX_PER_REQUEST) {
+            Part part = waiting.remove();
+            parts.add(part);
+            size += part.rows().size();
+        }
+    }
+
+    int failedAttempts() {
+        return parts.stream().mapToInt(Part::failedAttempts).max().orElse(0);
+    }
+
+    HttpRequest toRequest(HttpRequest.Builder request, Format format) {
+        var batch = new Observations(size);
+        for (Part part : parts) {
+            part.rows().forEach(row -> batch.add(part.packet().observations, row));
+        }
+        if (format == Format.JSON) {
+            var out = new FastByteArrayOutputStream(size * JSON_ROW_BYTES);
+            ObservationJson.write(batch, out);
+            return post(request, "application/jsonl", out.array, out.length);
+        }
+        var out = new ByteWriter(size * BINARY_ROW_BYTES);
+        ObservationCodec.write(out, batch);
+        return post(request, ObservationFormat.BINARY_TYPE, out.view().array(), out.size());
+    }
+
+    /** Status 200. Like the methods below, it returns the parts to send again. */
+    List<Part> onVerdicts(byte[] reply, long now) {
+        JsonNode json = JsonMapper.shared().readTree(reply);
+        if (json.path("saved").asInt(-1) + json.path("refused").size() != size) {
+            throw new IllegalStateException("the reply does not account for all " + size + " observations");
+        }
+        var verdicts = filled(new Verdict[size], Verdict.SAVED);
+        var details = filled(new String[size], "");
+        for (JsonNode refusal : json.path("refused")) {
+            int row = refusal.path("line").asInt() - 1;
+            verdicts[row] = Verdict.valueOf(refusal.path("reason").asString().toUpperCase(Locale.ROOT));
+            details[row] = refusal.path("detail").asString("");
+        }
+        return settle(verdicts, details, now);
+    }
+
+    List<Part> onOverload(String detail, long now) {
+        return settle(filled(new Verdict[size], Verdict.OVERLOAD), filled(new String[size], detail), now);
+    }
+
+    List<Part> onUnknownOutcome(String cause, long now) {
+        var again = new ArrayList<Part>();
+        for (Part part : parts) {
+            if (part.packet().isExpired(now)) {
+                part.rows().forEach(row -> part.packet().record(row, null, "the outcome is unknown: " + cause));
+                part.packet().settled(part.rows().size());
+            } else {
+                again.add(new Part(part.packet(), part.rows(), part.failedAttempts() + 1));
+            }
+        }
+        return again;
+    }
+
+    List<Part> onRefused(RefusedException refusal) {
+        parts.forEach(part -> part.packet().result.completeExceptionally(refusal));
+        return List.of();
+    }
+
+    private List<Part> settle(Verdict[] verdicts, String[] details, long now) {
+        var again = new ArrayList<Part>();
+        int line = 0;
+        for (Part part : parts) {
+            Packet packet = part.packet();
+            boolean inDoubt = part.failedAttempts() > 0;
+            var open = new IntArrayList();
+            for (int i = 0; i < part.rows().size(); i++, line++) {
+                int row = part.rows().getInt(i);
+                boolean mayYetBeSaved = inDoubt && packet.mayYetBeSaved(row, verdicts[line], now);
+                if (mayYetBeSaved && !packet.isExpired(now)) {
+                    open.add(row);
+                } else if (mayYetBeSaved || (inDoubt && packet.mayHaveBeenSaved(row, verdicts[line], now))) {
+                    packet.record(row, null, "an unanswered attempt may have saved it; the last: " + details[line]);
+                } else {
+                    packet.record(row, verdicts[line], details[line]);
+                }
+            }
+            packet.settled(part.rows().size() - open.size());
+            if (!open.isEmpty()) {
+                again.add(new Part(packet, open, part.failedAttempts()));
+            }
+        }
+        return again;
+    }
+
+    private static HttpRequest post(HttpRequest.Builder request, String type, byte[] body, int length) {
+        return request.header("Content-Type", type)
+                .POST(HttpRequest.BodyPublishers.ofByteArray(body, 0, length))
+                .build();
+    }
+
+    private static <T> T[] filled(T[] array, T value) {
+        Arrays.fill(array, value);
+        return array;
+    }
+}

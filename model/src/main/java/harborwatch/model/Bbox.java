@@ -1,0 +1,64 @@
+package harborwatch.model;
+
+/** A box of latitude and longitude in 1e-7 degrees, edges included. West beyond east crosses the antimeridian. */
+public record Bbox(int westE7, int southE7, int eastE7, int northE7) {
+    public static final Bbox WORLD = ofDegrees(-180, -90, 180, 90);
+
+    public static Bbox ofDegrees(double west, double south, double east, double north) {
+        return new Bbox(Degrees.toE7(west), Degrees.toE7(south), Degrees.toE7(east), Degrees.toE7(north));
+    }
+
+    /** Reads {@code west,south,east,north} in degrees, or throws {@link FormatException}. */
+    public static Bbox parse(String text) {
+        String[] parts = text.split(",", -1);
+        if (parts.length != 4) {
+            throw new FormatException("bbox must be four numbers: west,south,east,north");
+        }
+        Bbox box = ofDegrees(
+                edge("west", parts[0], 180),
+                edge("south", parts[1], 90),
+                edge("east", parts[2], 180),
+                edge("north", parts[3], 90));
+        if (box.southE7 > box.northE7) {
+            throw new FormatException(
+                    "bbox has its south edge north of its north edge; the order is west,south,east,north");
+        }
+        return box;
+    }
+
+    public boolean crossesAntimeridian() {
+        return westE7 > eastE7;
+    }
+
+    public boolean contains(int latE7, int lonE7) {
+        return latE7 >= southE7 && latE7 <= northE7 && spans(lonE7);
+    }
+
+    public boolean intersects(Bbox other) {
+        return southE7 <= other.northE7 && northE7 >= other.southE7 && (spans(other.westE7) || other.spans(westE7));
+    }
+
+    public void write(ByteWriter out) {
+        out.putInt(westE7).putInt(southE7).putInt(eastE7).putInt(northE7);
+    }
+
+    public static Bbox read(ByteReader in) {
+        return new Bbox(in.getInt(), in.getInt(), in.getInt(), in.getInt());
+    }
+
+    private boolean spans(int lonE7) {
+        return crossesAntimeridian() ? lonE7 >= westE7 || lonE7 <= eastE7 : lonE7 >= westE7 && lonE7 <= eastE7;
+    }
+
+    private static double edge(String name, String text, int limit) {
+        try {
+            double degrees = Double.parseDouble(text);
+            if (Math.abs(degrees) <= limit) {
+                return degrees;
+            }
+        } catch (NumberFormatException e) {
+            throw new FormatException("bbox has " + name + " \"" + text + "\", which is not a number");
+        }
+        throw new FormatException("bbox has %s %s, which is outside -%d..%d".formatted(name, text, limit, limit));
+    }
+}

@@ -1,0 +1,11 @@
+package harborwatch.model;
+
+/** What senders and nodes agree on about a request that carries observations. */
+public final class ObservationFormat {
+    /** The content type of {@link ObservationCodec}'s bytes. A body of any other type is JSON Lines. */
+    public static final String BINARY_TYPE = "application/vnd.harborwatch.observations";
+
+    public static final int MAX_PER_REQUEST = 10_000;
+
+    private ObservationFormat() {}
+}
