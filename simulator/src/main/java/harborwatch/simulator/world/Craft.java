@@ -42,7 +42,7 @@ public final class Craft {
         vy = velocity.y();
     }
 
-    /** The truth label. Its remainder by the number of objects is the object's place in the fleet. */
+    /** The truth label. Its remainder by the number of objects is the object's slot in the fleet. */
     public int id() {
         return id;
     }

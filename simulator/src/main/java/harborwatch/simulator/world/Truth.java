@@ -3,12 +3,19 @@ package harborwatch.simulator.world;
 import harborwatch.model.Kind;
 
 /**
- * Where every object really is at one moment, on the {@link Plane}. The arrays run over the places in the fleet;
- * object {@code id} has place {@code id % ids.length}.
+ * Where every object really is at one moment, on the {@link Plane}. The arrays run over the fleet's slots.
  *
- * @param ids the object in each place, or {@link #NOBODY}
+ * @param ids the object in each slot, or {@link #NOBODY}
  */
 public record Truth(long timeMs, int[] ids, float[] x, float[] y, Kind[] kinds, boolean[] inHarbor) {
-    /** The label of an empty place, and of a false plot. */
+    /** The label of an empty slot, and of a false plot. */
     public static final int NOBODY = -1;
+
+    public int slotOf(int object) {
+        return object % ids.length;
+    }
+
+    public boolean isPresent(int object) {
+        return object != NOBODY && ids[slotOf(object)] == object;
+    }
 }

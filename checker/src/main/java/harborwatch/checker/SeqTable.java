@@ -1,0 +1,50 @@
+package harborwatch.checker;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.HashMap;
+import java.util.Map;
+
+/** One word for each observation, by sensor and {@code seq}. Zero means absent. Not thread-safe. */
+public final class SeqTable {
+    private static final int PAGE_BITS = 8;
+    private static final int PAGE_SIZE = 1 << PAGE_BITS;
+    /** A page's last word is when an entry was last put in it. */
+    private static final int LAST_PUT_MS = PAGE_SIZE;
+
+    private final Map<String, Long2ObjectOpenHashMap<long[]>> pagesBySensor = new HashMap<>();
+
+    /** Receives entries. */
+    public interface Visitor {
+        void visit(String sensor, long seq, long word);
+    }
+
+    public long get(String sensor, long seq) {
+        var pages = pagesBySensor.get(sensor);
+        long[] page = pages == null ? null : pages.get(seq >> PAGE_BITS);
+        return page == null ? 0 : page[(int) seq & (PAGE_SIZE - 1)];
+    }
+
+    public void put(String sensor, long seq, long word, long nowMs) {
+        long[] page = pagesBySensor
+                .computeIfAbsent(sensor, _ -> new Long2ObjectOpenHashMap<>())
+                .computeIfAbsent(seq >> PAGE_BITS, (long _) -> new long[PAGE_SIZE + 1]);
+        page[(int) seq & (PAGE_SIZE - 1)] = word;
+        page[LAST_PUT_MS] = Math.max(page[LAST_PUT_MS], nowMs);
+    }
+
+    /** Removes the entries that, like all their neighbours in {@code seq}, were last put before a time. */
+    public void removeOlderThan(long timeMs, Visitor removed) {
+        pagesBySensor.forEach((sensor, pages) -> pages.long2ObjectEntrySet().removeIf(entry -> {
+            long[] page = entry.getValue();
+            if (page[LAST_PUT_MS] >= timeMs) {
+                return false;
+            }
+            for (int index = 0; index < PAGE_SIZE; index++) {
+                if (page[index] != 0) {
+                    removed.visit(sensor, entry.getLongKey() << PAGE_BITS | index, page[index]);
+                }
+            }
+            return true;
+        }));
+    }
+}

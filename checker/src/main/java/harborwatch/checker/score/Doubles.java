@@ -1,0 +1,50 @@
+package harborwatch.checker.score;
+
+import harborwatch.checker.score.Score.Spell;
+import harborwatch.simulator.world.Truth;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The spells in which an object is shown twice. They follow the object, whatever the tracks, and bridge gaps. */
+final class Doubles {
+    private static final long BRIDGED_GAP_MS = 2_000;
+    private static final int BRIEF_S = 3;
+
+    private final Int2ObjectOpenHashMap<Spell> open = new Int2ObjectOpenHashMap<>();
+    private final List<Spell> closed = new ArrayList<>();
+    private long spells;
+
+    void add(Truth truth, BitSet doubledSlots, long elapsedMs) {
+        doubledSlots.stream().forEach(slot -> {
+            int object = truth.ids()[slot];
+            Spell before = open.get(object);
+            long startMs = before == null ? elapsedMs : before.startMs();
+            int seconds = (int) ((elapsedMs - startMs) / 1000) + 1;
+            spells += before == null ? 1 : 0;
+            open.put(
+                    object, new Spell(object, truth.kinds()[slot], startMs, seconds, truth.x()[slot], truth.y()[slot]));
+        });
+        open.values().removeIf(spell -> {
+            boolean over = elapsedMs >= spell.startMs() + spell.seconds() * 1000L + BRIDGED_GAP_MS;
+            if (over && (spell.seconds() > BRIEF_S || closed.size() < 100)) {
+                closed.add(spell);
+            }
+            return over;
+        });
+    }
+
+    long count() {
+        return spells;
+    }
+
+    /** Longest first. Most of the brief ones are left out. */
+    List<Spell> spells() {
+        return Stream.concat(closed.stream(), open.values().stream())
+                .sorted(Comparator.comparingInt(Spell::seconds).reversed().thenComparingInt(Spell::object))
+                .toList();
+    }
+}

@@ -1,0 +1,87 @@
+package harborwatch.checker.score;
+
+import harborwatch.model.Kind;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+
+/**
+ * How good a picture was. Shares run from 0 to 1, and a figure with nothing to measure is NaN. Doubles and the
+ * figures named for the cold start cover the whole run; the others leave out its warm-up.
+ *
+ * @param spells the spells in which an object was shown twice, longest first, less most of the brief ones
+ * @param spurious the share of live tracks that match no object
+ * @param gospaM GOSPA (p = 2, alpha = 2, cut off at the gates), as a root mean square over the objects
+ * @param ownTrack the share of reports that went to the track that matches their source at the next sample
+ * @param blinksPerHour live tracks that were hidden, or that ended while their object was still there
+ */
+public record Score(
+        long allSpells,
+        List<Spell> spells,
+        double completeness,
+        double harborCompleteness,
+        double aircraftCompleteness,
+        double completenessWithColdStart,
+        double spurious,
+        double rmsErrorM,
+        double rawRmsErrorM,
+        double gospaM,
+        double ownTrack,
+        double switchesPerHour,
+        double blinksPerHour,
+        double secondsToLive,
+        double secondsToLiveAtColdStart) {
+    private static final int PROMISED_S = 10;
+
+    /** A spell in which an object was shown twice: when it began, from the run's start, and where it ended. */
+    public record Spell(int object, Kind kind, long startMs, int seconds, float x, float y) {}
+
+    /** One line of the table. A figure that only informs has a limit of NaN. */
+    public record Figure(String name, double value, boolean atLeast, double limit) {
+        public boolean missed() {
+            return atLeast ? value < limit : value > limit;
+        }
+
+        @Override
+        public String toString() {
+            String target = Double.isNaN(limit)
+                    ? ""
+                    : String.format(Locale.ROOT, "%s %.1f", atLeast ? "at least" : "at most", limit);
+            String shown = Double.isNaN(value) ? "-" : String.format(Locale.ROOT, "%.2f", value);
+            return String.format(Locale.ROOT, "%-46s %9s  %s%s", name, shown, target, missed() ? "  MISSED" : "")
+                    .stripTrailing();
+        }
+    }
+
+    public long spellsOverPromise() {
+        return spells.stream().filter(spell -> spell.seconds() > PROMISED_S).count();
+    }
+
+    public int longestSpellS() {
+        return spells.isEmpty() ? 0 : spells.getFirst().seconds();
+    }
+
+    public List<Figure> figures() {
+        return List.of(
+                new Figure("objects shown twice for over 10 s", (double) spellsOverPromise(), false, 0),
+                new Figure("longest spell shown twice, s", longestSpellS(), false, 7),
+                new Figure("spells of any length", (double) allSpells, false, Double.NaN),
+                new Figure("completeness, %", 100 * completeness, true, 99),
+                new Figure("  in the harbor mouth", 100 * harborCompleteness, true, 98),
+                new Figure("  of aircraft", 100 * aircraftCompleteness, true, 97),
+                new Figure("  with the cold start", 100 * completenessWithColdStart, true, Double.NaN),
+                new Figure("spurious live tracks, %", 100 * spurious, false, 0.5),
+                new Figure("RMS position error, m", rmsErrorM, false, rawRmsErrorM / 3),
+                new Figure("  of the raw reports", rawRmsErrorM, false, Double.NaN),
+                new Figure("GOSPA per object, m", gospaM, false, Double.NaN),
+                new Figure("observations on their own object's track, %", 100 * ownTrack, true, 96),
+                new Figure("id switches per object-hour", switchesPerHour, false, 2),
+                new Figure("blinks per object-hour", blinksPerHour, false, 2),
+                new Figure("first report to live track, median s", secondsToLive, false, 5),
+                new Figure("  at the cold start", secondsToLiveAtColdStart, false, 5));
+    }
+
+    public String table() {
+        return figures().stream().map(figure -> figure + "\n").collect(Collectors.joining());
+    }
+}

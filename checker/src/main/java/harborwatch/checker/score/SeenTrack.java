@@ -1,0 +1,85 @@
+package harborwatch.checker.score;
+
+import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
+import harborwatch.simulator.world.Plane;
+import harborwatch.simulator.world.Plane.Point;
+import harborwatch.simulator.world.Truth;
+import org.jspecify.annotations.Nullable;
+
+/** A published track, and the true sources of its last reports. */
+final class SeenTrack {
+    private static final int REMEMBERED_REPORTS = 10;
+    private static final int FIRM_REPORTS = 7;
+
+    final long id;
+    Status status = Status.TENTATIVE;
+    long liveSinceMs;
+    /** The object that it matched at the last sample. */
+    int object = Truth.NOBODY;
+
+    @Nullable
+    SeenTrack mergedInto;
+
+    private final int[] sources = new int[REMEMBERED_REPORTS];
+    private int reports;
+    private long timeMs;
+    private int latE7;
+    private int lonE7;
+    private float eastMps;
+    private float northMps;
+
+    /** The commonest source of a track's last reports. */
+    record Owner(int object, boolean firm) {}
+
+    SeenTrack(long id) {
+        this.id = id;
+    }
+
+    void moveTo(TrackRows rows, int row) {
+        timeMs = rows.time(row);
+        latE7 = rows.latE7(row);
+        lonE7 = rows.lonE7(row);
+        eastMps = rows.eastMps(row);
+        northMps = rows.northMps(row);
+    }
+
+    void addReportOf(int source) {
+        sources[reports++ % REMEMBERED_REPORTS] = source;
+    }
+
+    /** Where a map would draw it, by dead reckoning. */
+    Point positionAt(long atMs, Plane plane) {
+        Point last = plane.point(latE7, lonE7);
+        Point north = plane.north(last.x(), last.y());
+        double seconds = (atMs - timeMs) / 1000.0;
+        return new Point(
+                last.x() + (northMps * north.x() + eastMps * north.y()) * seconds,
+                last.y() + (northMps * north.y() - eastMps * north.x()) * seconds);
+    }
+
+    Owner owner() {
+        int known = Math.min(reports, REMEMBERED_REPORTS);
+        int best = Truth.NOBODY;
+        int most = 0;
+        for (int first = 0; first < known - most; first++) {
+            int count = 0;
+            for (int other = first; other < known; other++) {
+                count += sources[other] == sources[first] ? 1 : 0;
+            }
+            if (count > most && sources[first] != Truth.NOBODY) {
+                best = sources[first];
+                most = count;
+            }
+        }
+        return new Owner(best, most >= FIRM_REPORTS);
+    }
+
+    SeenTrack survivor() {
+        SeenTrack track = this;
+        while (track.mergedInto != null) {
+            track = track.mergedInto;
+        }
+        return track;
+    }
+}
