@@ -1,0 +1,190 @@
+package harborwatch.tracking;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which track each report of one look belongs to. Plots are assigned jointly, at most one to a track. A
+ * report with an identity is decided alone, with the identity as strong evidence.
+ */
+final class Associator {
+    private static final double GATE_SQUARED = 25;
+    private static final double NEW_TRACK_COST = 17;
+    private static final int MOST_EDGES = 8;
+    /** A plot this close to a track shows that the sensor covers the track. */
+    private static final double COVER_MARGIN = 4;
+
+    private static final double LEAST_CERTAINTY = 0.1;
+    private static final double IDENTITY_GATE_SQUARED = 60;
+    private static final double SAME_IDENTITY_BONUS = 7;
+    private static final double OTHER_IDENTITY_COST = 5;
+
+    private final Tracks tracks;
+    private final Edges edges;
+    private final Updater updater;
+    private final AwakeClock clock;
+    private final Gate gate;
+    private final Assignment assignment = new Assignment();
+    private final List<Report> plots = new ArrayList<>();
+    private final List<Track> columns = new ArrayList<>();
+    private final Track[] nearest = new Track[MOST_EDGES];
+    private final double[] nearestCosts = new double[MOST_EDGES];
+
+    Associator(Tracks tracks, Edges edges, Updater updater, AwakeClock clock) {
+        this.tracks = tracks;
+        this.edges = edges;
+        this.updater = updater;
+        this.clock = clock;
+        gate = new Gate(tracks);
+    }
+
+    void associate(List<Report> look) {
+        if (tracks.index.isCrowded()) {
+            tracks.reindex(clock.nowMs());
+        }
+        plots.clear();
+        for (int i = 0; i < look.size(); i++) {
+            Report report = look.get(i);
+            if (!report.hasIdentity()) {
+                plots.add(report);
+                continue;
+            }
+            Track track = bestForIdentity(report);
+            if (track == null) {
+                updater.start(report);
+            } else {
+                updater.apply(track, report, 1, Lifecycle.IDENTITY_EVIDENCE);
+            }
+        }
+        if (!plots.isEmpty()) {
+            assignPlots();
+        }
+    }
+
+    private void assignPlots() {
+        assignment.clear();
+        for (int row = 0; row < plots.size(); row++) {
+            addRow(plots.get(row));
+        }
+        assignment.solve(columns.size());
+        for (int row = 0; row < plots.size(); row++) {
+            if (assignment.chosenEdge(row) == Assignment.NONE) {
+                updater.start(plots.get(row));
+            } else {
+                applyChoice(row);
+            }
+        }
+        for (int column = 0; column < columns.size(); column++) {
+            columns.get(column).column = Track.NONE;
+        }
+        columns.clear();
+    }
+
+    private void addRow(Report plot) {
+        int count = 0;
+        IntArrayList slots = gate.candidates(plot);
+        double newTrackCost = newTrackCost(plot);
+        for (int i = 0; i < slots.size(); i++) {
+            Track track = tracks.at(slots.getInt(i));
+            if (track == null || !edges.mayTake(track, plot)) {
+                continue;
+            }
+            double cost = gate.cost(track, plot, GATE_SQUARED) + Lifecycle.doubt(track);
+            if (cost < newTrackCost && !tracks.looks.isTaken(track, plot)) {
+                count = keepIfAmongNearest(count, track, cost);
+            }
+        }
+        assignment.addRow(newTrackCost);
+        for (int i = 0; i < count; i++) {
+            Track track = nearest[i];
+            if (track.column == Track.NONE) {
+                track.column = columns.size();
+                columns.add(track);
+            }
+            assignment.addEdge(track.column, nearestCosts[i]);
+        }
+    }
+
+    /** However vague a report is, one that lies on a track must cost less there than as a new track. */
+    private static double newTrackCost(Report report) {
+        return Math.max(NEW_TRACK_COST, report.error.cost(GATE_SQUARED / 2));
+    }
+
+    private int keepIfAmongNearest(int count, Track track, double cost) {
+        int place = count;
+        if (count == MOST_EDGES) {
+            place = 0;
+            for (int i = 1; i < count; i++) {
+                place = nearestCosts[i] > nearestCosts[place] ? i : place;
+            }
+            if (cost >= nearestCosts[place]) {
+                return count;
+            }
+        }
+        nearest[place] = track;
+        nearestCosts[place] = cost;
+        return Math.max(count, place + 1);
+    }
+
+    /**
+     * A plot is evidence for its track only in so far as nothing else explains it: clutter, or a neighbour that got
+     * no plot. So a second track on one object earns nothing from the plots that it wins.
+     */
+    private void applyChoice(int row) {
+        Report plot = plots.get(row);
+        int chosen = assignment.chosenEdge(row);
+        Track track = columns.get(assignment.column(chosen));
+        double otherwise = Math.max(plot.patch.clutterCost(plot.sensor, clock.awakeMs()), plot.error.cost(8));
+        double odds = 1;
+        for (int edge = assignment.firstEdge(row); edge < assignment.firstEdge(row + 1); edge++) {
+            if (edge == chosen) {
+                continue;
+            }
+            odds += Math.exp(assignment.fullCost(chosen) - assignment.fullCost(edge));
+            if (!assignment.isTaken(assignment.column(edge))) {
+                otherwise = Math.min(otherwise, assignment.cost(edge));
+                if (assignment.cost(edge) < assignment.cost(chosen) + COVER_MARGIN) {
+                    tracks.looks.recordCover(columns.get(assignment.column(edge)), plot);
+                }
+            }
+        }
+        double evidence = otherwise - assignment.cost(chosen) + Lifecycle.doubt(track);
+        updater.apply(track, plot, Math.max(1 / odds, LEAST_CERTAINTY), evidence);
+    }
+
+    private @Nullable Track bestForIdentity(Report report) {
+        Track best = null;
+        double least = Gate.NO_FIT;
+        for (Track holder = tracks.identities.firstHolder(report.identity);
+                holder != null;
+                holder = holder.nextWithIdentity) {
+            if (edges.mayTake(holder, report)) {
+                double cost = gate.cost(holder, report, IDENTITY_GATE_SQUARED) + Lifecycle.doubt(holder);
+                if (cost < least) {
+                    if (gate.distanceSquared < 6 && holder.isLive()) {
+                        return holder;
+                    }
+                    least = cost;
+                    best = holder;
+                }
+            }
+        }
+        least = best == null ? newTrackCost(report) : least - SAME_IDENTITY_BONUS;
+        IntArrayList slots = gate.candidates(report);
+        for (int i = 0; i < slots.size(); i++) {
+            Track track = tracks.at(slots.getInt(i));
+            if (track == null || !edges.mayTake(track, report) || Identities.excludes(track, report)) {
+                continue;
+            }
+            double cost = gate.cost(track, report, GATE_SQUARED) + Lifecycle.doubt(track);
+            cost += track.identity == report.identity ? -SAME_IDENTITY_BONUS : track.hasIdentity() ? OTHER_IDENTITY_COST : 0;
+            if (cost < least) {
+                least = cost;
+                best = track;
+            }
+        }
+        return best;
+    }
+}

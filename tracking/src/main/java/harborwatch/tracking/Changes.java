@@ -1,0 +1,106 @@
+package harborwatch.tracking;
+
+import harborwatch.model.Kind;
+import harborwatch.model.Lineage;
+import harborwatch.model.Observations;
+import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/** One step's rows and lineage. A track gets its row and its next version when it first changes in the step. */
+final class Changes {
+    final TrackRows rows = new TrackRows();
+    final Lineage lineage = new Lineage();
+
+    private final Tracks tracks;
+    private final Observations observations;
+    private final LongSupplier newTrackIds;
+    private final AwakeClock clock;
+    private final RowCodec codec;
+    private final List<Track> changed = new ArrayList<>();
+    private boolean sealed;
+
+    Changes(Tracks tracks, Observations observations, LongSupplier newTrackIds, AwakeClock clock) {
+        this.tracks = tracks;
+        this.observations = observations;
+        this.newTrackIds = newTrackIds;
+        this.clock = clock;
+        codec = new RowCodec(tracks);
+    }
+
+    /** Drops the last step's output, which its reader is done with. */
+    void reopen() {
+        if (sealed) {
+            rows.clear();
+            lineage.clear();
+            sealed = false;
+        }
+    }
+
+    void touch(Track track) {
+        if (track.row == Track.NONE) {
+            if (track.isGuess()) {
+                tracks.name(track, newTrackIds.getAsLong());
+            }
+            track.version++;
+            track.row = rows.add(track.id);
+            changed.add(track);
+        }
+    }
+
+    void apply(Track track, Report report) {
+        touch(track);
+        lineage.add(track.row, report.sensor.name, observations.seq[report.row]);
+    }
+
+    /** Writes the track's row now, if it has changed, since the track is about to leave. */
+    void flush(Track track) {
+        if (track.row != Track.NONE) {
+            codec.write(track, rows, track.row);
+            track.row = Track.NONE;
+        }
+    }
+
+    void finish(Track track, Status status, long survivor) {
+        touch(track);
+        int row = track.row;
+        track.status = status;
+        flush(track);
+        if (status == Status.MERGED) {
+            rows.setMergedInto(row, survivor);
+        }
+        tracks.remove(track);
+    }
+
+    /** Makes one of two of our tracks. The senior id survives, with the better of the two states. */
+    void merge(Track one, Track other) {
+        Track survivor = one.outranks(other) ? one : other;
+        Track merged = survivor == one ? other : one;
+        boolean fresher = merged.timeMs - survivor.timeMs > 2_000;
+        if (fresher || (merged.timeMs - survivor.timeMs > -2_000 && merged.errM < survivor.errM)) {
+            tracks.filters.copy(merged, survivor);
+            tracks.looks.copy(merged, survivor);
+            survivor.missesInARow = merged.missesInARow;
+        }
+        if (merged.hasIdentity() && (!survivor.hasIdentity() || merged.identityTimeMs > survivor.identityTimeMs)) {
+            tracks.identities.bind(survivor, merged.identity, merged.identityText);
+            survivor.identityTimeMs = merged.identityTimeMs;
+            survivor.identityIntervalS = Math.max(survivor.identityIntervalS, merged.identityIntervalS);
+        }
+        survivor.kind = survivor.kind == Kind.UNKNOWN ? merged.kind : survivor.kind;
+        survivor.score = Math.max(survivor.score, merged.score);
+        survivor.heardAwakeMs = Math.max(survivor.heardAwakeMs, merged.heardAwakeMs);
+        survivor.status = merged.isLive() ? Status.LIVE : survivor.status;
+        touch(survivor);
+        tracks.index.insert(survivor, clock.nowMs());
+        finish(merged, Status.MERGED, survivor.id);
+    }
+
+    void seal() {
+        changed.forEach(this::flush);
+        changed.clear();
+        sealed = true;
+    }
+}

@@ -1,0 +1,168 @@
+package harborwatch.tracking;
+
+import static harborwatch.tracking.Numbers.square;
+
+import harborwatch.model.Kind;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one object from being shown twice. Distance alone cannot tell a double from a neighbour, but one look reports
+ * an object once: two close tracks are two objects only if looks see both.
+ */
+final class Duplicates {
+    private static final double MARGIN_M = 14;
+    private static final double MARGIN_MPS = 1.5;
+    private static final double MARGIN_S = 0.7;
+    private static final double CLOSE_SQUARED = 12;
+    private static final int WINDOW_MS = 6_000;
+    private static final int LEAST_LOOKS = 3;
+    private static final int LOOKS_TO_MERGE = 5;
+    private static final double MERGE_SHARE = 0.15;
+    private static final int LOOKS_TO_PROVE = 2;
+    private static final double PROOF_SHARE = 0.3;
+    private static final double LOST_SEARCH_M = 400;
+
+    private final Tracks tracks;
+    private final Sensors sensors;
+    private final Changes changes;
+    private final Edges edges;
+    private final AwakeClock clock;
+    private final Gaussian first = new Gaussian();
+    private final Gaussian second = new Gaussian();
+    private final Measurement gap = new Measurement();
+    private final Offset offset = new Offset();
+
+    Duplicates(Tracks tracks, Sensors sensors, Changes changes, Edges edges, AwakeClock clock) {
+        this.tracks = tracks;
+        this.sensors = sensors;
+        this.changes = changes;
+        this.edges = edges;
+        this.clock = clock;
+    }
+
+    /** True if a track may be shown. If it carries on a track that lost its object, the two are merged instead. */
+    boolean admit(Track track) {
+        Track lost = track.wasEverLive ? null : lostPredecessor(track);
+        if (lost != null) {
+            merge(track, lost);
+            return false;
+        }
+        IntArrayList slots = neighbours(track, 0);
+        for (int i = 0; i < slots.size(); i++) {
+            Track other = tracks.at(slots.getInt(i));
+            if (other != null && other.isLive() && couldBeOne(track, other)) {
+                Looks.Overlap looks = tracks.looks.overlap(track, other, sensors, WINDOW_MS, LEAST_LOOKS);
+                if (looks.both() < LOOKS_TO_PROVE || looks.both() < PROOF_SHARE * looks.either()) {
+                    mergeIfOne(track, other, looks);
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    /** Merges a live track with a live neighbour that the looks show to be the same object. */
+    void review(Track track) {
+        IntArrayList slots = neighbours(track, 0);
+        for (int i = 0; i < slots.size(); i++) {
+            Track other = tracks.at(slots.getInt(i));
+            if (other != null
+                    && other.isLive()
+                    && other.outranks(track)
+                    && couldBeOne(track, other)
+                    && mergeIfOne(track, other, tracks.looks.overlap(track, other, sensors, WINDOW_MS, LEAST_LOOKS))) {
+                return;
+            }
+        }
+    }
+
+    private IntArrayList neighbours(Track track, double extraM) {
+        double radius = 3.5 * (MARGIN_M + track.errM + MARGIN_S * track.speedMps()) + extraM;
+        return tracks.index.near(track.latE7, track.lonE7, track.timeMs, radius, radius);
+    }
+
+    private boolean mergeIfOne(Track track, Track other, Looks.Overlap looks) {
+        boolean namesakes = track.hasIdentity() && track.identity == other.identity;
+        boolean enough = looks.either() >= LOOKS_TO_MERGE || namesakes || (looks.both() == 0 && looks.either() >= LEAST_LOOKS && isOldEnough(track));
+        if (!enough || looks.both() > MERGE_SHARE * looks.either()) {
+            return false;
+        }
+        merge(track, other);
+        return true;
+    }
+
+    private boolean isOldEnough(Track track) {
+        return (int) (clock.nowMs() / 1000) - track.birthSecond > WINDOW_MS / 1000 && clock.awakeMs() > track.stayAwakeMs;
+    }
+
+    private void merge(Track track, Track other) {
+        if (other.isGhost()) {
+            edges.sendToMerge(track, other);
+        } else {
+            changes.merge(track, other);
+        }
+    }
+
+    private boolean couldBeOne(Track track, Track other) {
+        if (other == track || areKnownApart(track, other)) {
+            return false;
+        }
+        predictBoth(track, other);
+        double margin = square(MARGIN_M);
+        gap.spread(first.xx + second.xx + margin, first.xy + second.xy, first.yy + second.yy + margin)
+                .widenAlong(first.u, first.v, square(MARGIN_S));
+        double velocityVariance = square(MARGIN_MPS) + (first.uu + first.vv + second.uu + second.vv) / 2;
+        double velocityGap = square(first.u - second.u) + square(first.v - second.v);
+        return gap.distanceSquared() + velocityGap / velocityVariance < CLOSE_SQUARED;
+    }
+
+    private static boolean areKnownApart(Track track, Track other) {
+        return (track.hasIdentity() && other.hasIdentity() && track.identity != other.identity)
+                || (track.kind != other.kind && track.kind != Kind.UNKNOWN && other.kind != Kind.UNKNOWN)
+                || Math.abs(track.altM - other.altM) > 500;
+    }
+
+    /** Brings both to the later one's time, and sets the gap between them. */
+    private void predictBoth(Track track, Track other) {
+        long timeMs = Math.max(track.timeMs, other.timeMs);
+        tracks.filters.predict(track, timeMs, first);
+        tracks.filters.predict(other, timeMs, second);
+        offset.between(track.latE7, track.lonE7, other.latE7, other.lonE7);
+        gap.at(offset.east + second.x - first.x, offset.north + second.y - first.y);
+    }
+
+    /** The nearest once-shown track that has had no report since this one began, and could have turned into it. */
+    private @Nullable Track lostPredecessor(Track track) {
+        Track namesake = track.hasIdentity() ? tracks.identities.namesake(track) : null;
+        if (namesake != null && shareOfReach(track, namesake) < 2) {
+            return namesake;
+        }
+        Track best = null;
+        double nearest = 1;
+        IntArrayList slots = neighbours(track, LOST_SEARCH_M + 8 * track.speedMps());
+        for (int i = 0; i < slots.size(); i++) {
+            Track other = tracks.at(slots.getInt(i));
+            if (other != null && (other.missesInARow > 1 || !other.isLive()) && !areKnownApart(track, other)) {
+                double share = shareOfReach(track, other);
+                if (share < nearest) {
+                    nearest = share;
+                    best = other;
+                }
+            }
+        }
+        return best;
+    }
+
+    private double shareOfReach(Track track, Track lost) {
+        boolean silentSince = (int) (lost.timeMs / 1000) - track.birthSecond <= 1 && lost.timeMs < track.timeMs - 1_000;
+        if (!lost.wasEverLive || !silentSince) {
+            return Double.MAX_VALUE;
+        }
+        predictBoth(track, lost);
+        double seconds = (track.timeMs - lost.timeMs) * 1e-3;
+        double speedMps = Math.max(lost.speedMps(), Math.min(track.speedMps(), lost.speedMps() + seconds));
+        double reach = 3 * (track.errM + lost.errM + MARGIN_M) + Motion.swerveM(speedMps, seconds);
+        return Math.hypot(gap.east, gap.north) / reach;
+    }
+}

@@ -1,0 +1,231 @@
+package harborwatch.tracking;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.Cells;
+import harborwatch.model.ObservationCodec;
+import harborwatch.model.Observations;
+import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
+import it.unimi.dsi.fastutil.ints.IntIterator;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * All that crosses a cell edge: ghosts, forwarded observations, and tracks that change owner.
+ *
+ * <ul>
+ *   <li>A track that is put in a parcel becomes a ghost at once, so it gets no later row here.
+ *   <li>A ghost never overwrites a track of ours, nor a ghost with a higher version.
+ *   <li>An observation is forwarded at most twice, and its last holder applies it.
+ * </ul>
+ */
+final class Edges {
+    private static final int FORMAT = 1;
+    private static final int MOST_HOPS = 2;
+    private static final long GHOST_LIFE_MS = 2_600;
+    /** A track that has just come is not sent straight back, in case the two trackers' maps differ. */
+    private static final long SHORTEST_STAY_MS = 1_500;
+    /** These keep a step's parcels near 2 MB. */
+    private static final int MOST_HANDOFFS_PER_STEP = 2_000;
+
+    private static final int MOST_FORWARDED_PER_STEP = 15_000;
+
+    private final Territory territory;
+    private final Tracks tracks;
+    private final Inbox inbox;
+    private final Changes changes;
+    private final AwakeClock clock;
+    private final Borders borders;
+    private final RowCodec codec;
+    private final SortedMap<Integer, Shipment> parcels = new TreeMap<>();
+    private final SortedMap<Integer, Shipment> ghosts = new TreeMap<>();
+    private final Set<Track> announced = new LinkedHashSet<>();
+    private int handoffs;
+    private int forwarded;
+
+    /** What is being gathered for one neighbour. Each track has a row, and a note that only a tracker reads. */
+    private static final class Shipment {
+        final TrackRows rows = new TrackRows();
+        final ByteWriter notes = new ByteWriter();
+        final Observations observations = new Observations(0);
+        final ByteWriter hops = new ByteWriter(0);
+    }
+
+    Edges(Territory territory, Tracks tracks, Inbox inbox, Changes changes, AwakeClock clock) {
+        this.territory = territory;
+        this.tracks = tracks;
+        this.inbox = inbox;
+        this.changes = changes;
+        this.clock = clock;
+        borders = new Borders(territory);
+        codec = new RowCodec(tracks);
+    }
+
+    /** True if the report may go to the track: always to ours, and to a ghost if it can be forwarded. */
+    boolean mayTake(Track track, Report report) {
+        return !track.isGhost()
+                || (inbox.hops(report) < MOST_HOPS
+                        && forwarded < MOST_FORWARDED_PER_STEP
+                        && territory.isReachable(track.ghostOf));
+    }
+
+    void forward(Report report, int neighbour) {
+        Shipment parcel = shipment(parcels, neighbour);
+        parcel.observations.add(inbox.observations, report.row);
+        parcel.hops.putByte(inbox.hops(report) + 1);
+        forwarded++;
+    }
+
+    /** False for a track that has strayed into the cells of a neighbour that is down: its reports cannot reach us. */
+    boolean hearsReportsOf(Track track) {
+        if (!track.isNearEdge) {
+            return true;
+        }
+        int owner = borders.ownerAt(track, clock.nowMs());
+        return owner == territory.self() || territory.isReachable(owner);
+    }
+
+    /** Has the track's ghosts sent at the end of this step, and not only at the next upkeep. */
+    void announce(Track track) {
+        announced.add(track);
+    }
+
+    void expireIfStale(Track ghost) {
+        if (clock.awakeMs() - ghost.heardAwakeMs > GHOST_LIFE_MS) {
+            tracks.remove(ghost);
+        }
+    }
+
+    /** Hands one of our tracks over if it has left, and otherwise renews its ghosts. */
+    void review(Track track) {
+        sendGhosts(track);
+        if (!track.isNearEdge || track.hits < 2 || clock.awakeMs() < track.stayAwakeMs) {
+            return;
+        }
+        long timeMs = Math.min(clock.nowMs(), track.timeMs + 3_000);
+        int owner = borders.ownerAt(track, timeMs);
+        if (owner != territory.self()
+                && handoffs < MOST_HANDOFFS_PER_STEP
+                && territory.isReachable(owner)
+                && borders.isWellOutside(track, timeMs)) {
+            release(track, owner, 0);
+        }
+    }
+
+    /** Hides a track that doubles a neighbour's, and sends it over to be merged. */
+    void sendToMerge(Track track, Track ghost) {
+        if (handoffs < MOST_HANDOFFS_PER_STEP && territory.isReachable(ghost.ghostOf)) {
+            if (track.isLive()) {
+                track.status = Status.TENTATIVE;
+                changes.touch(track);
+            }
+            release(track, ghost.ghostOf, ghost.id);
+        }
+    }
+
+    void releaseCell(long cell, int neighbour) {
+        tracks.forEach(track -> {
+            if (!track.isGhost() && !track.isGuess() && Cells.contains(cell, Cells.leafAt(track.latE7, track.lonE7))) {
+                release(track, neighbour, 0);
+            }
+        });
+    }
+
+    void acceptParcel(Parcel parcel) {
+        var in = new ByteReader(parcel.detail()).expectVersion("the parcel", FORMAT);
+        inbox.addForwarded(ObservationCodec.read(in), in.getBlob());
+        for (int row = 0; row < parcel.tracks().size(); row++) {
+            Track track = codec.read(parcel.tracks(), row, clock);
+            track.ghostOf = Track.NONE;
+            track.stayAwakeMs = clock.awakeMs() + SHORTEST_STAY_MS;
+            track.heardAwakeMs -= in.getVarint();
+            Track twin = tracks.withId(in.getVarint());
+            tracks.looks.read(track, in);
+            changes.touch(track);
+            announce(track);
+            // The twin may have ended, or be on its way to the sender. Then the track is simply ours.
+            if (twin != null && !twin.isGhost()) {
+                changes.merge(track, twin);
+            }
+        }
+    }
+
+    void acceptGhosts(int neighbour, byte[] message) {
+        var in = new ByteReader(message).expectVersion("the list of ghosts", FORMAT);
+        TrackRows rows = TrackRows.read(in);
+        for (int row = 0; row < rows.size(); row++) {
+            Track known = tracks.withId(rows.id(row));
+            if (known != null && (!known.isGhost() || known.version > rows.version(row))) {
+                Looks.skip(in);
+            } else {
+                Track ghost = codec.read(rows, row, clock);
+                ghost.ghostOf = neighbour;
+                tracks.looks.read(ghost, in);
+            }
+        }
+    }
+
+    SortedMap<Integer, Parcel> takeParcels() {
+        var taken = new TreeMap<Integer, Parcel>();
+        parcels.forEach((neighbour, parcel) -> {
+            var out = new ByteWriter().putByte(FORMAT);
+            ObservationCodec.write(out, parcel.observations);
+            out.putBlob(parcel.hops.toBytes()).putBytes(parcel.notes.toBytes(), parcel.notes.size());
+            taken.put(neighbour, new Parcel(parcel.rows, out.toBytes()));
+        });
+        parcels.clear();
+        handoffs = 0;
+        forwarded = 0;
+        return taken;
+    }
+
+    SortedMap<Integer, byte[]> takeGhosts() {
+        for (Track track : announced) {
+            if (tracks.holds(track) && !track.isGhost()) {
+                sendGhosts(track);
+            }
+        }
+        announced.clear();
+        var taken = new TreeMap<Integer, byte[]>();
+        ghosts.forEach((neighbour, list) -> {
+            var out = new ByteWriter(2 * list.notes.size() + 256).putByte(FORMAT);
+            list.rows.write(out);
+            taken.put(neighbour, out.putBytes(list.notes.toBytes(), list.notes.size()).toBytes());
+        });
+        ghosts.clear();
+        return taken;
+    }
+
+    private void sendGhosts(Track track) {
+        track.isNearEdge = false;
+        for (IntIterator near = borders.neighboursNear(track, clock.nowMs()).iterator(); near.hasNext(); ) {
+            Shipment list = shipment(ghosts, near.nextInt());
+            codec.write(track, list.rows, list.rows.add(track.id));
+            tracks.looks.write(track, list.notes);
+            track.isNearEdge = true;
+        }
+    }
+
+    private void release(Track track, int neighbour, long twin) {
+        changes.flush(track);
+        Shipment parcel = shipment(parcels, neighbour);
+        codec.write(track, parcel.rows, parcel.rows.add(track.id));
+        parcel.notes.putVarint(clock.awakeMs() - track.heardAwakeMs).putVarint(twin);
+        tracks.looks.write(track, parcel.notes);
+        handoffs++;
+        track.ghostOf = neighbour;
+        track.heardAwakeMs = clock.awakeMs();
+        // The new owner's first version is higher, so ghosts that were sent before the handoff are ignored.
+        track.version++;
+        if (twin != 0) {
+            tracks.remove(track);
+        }
+    }
+
+    private static Shipment shipment(SortedMap<Integer, Shipment> shipments, int neighbour) {
+        return shipments.computeIfAbsent(neighbour, _ -> new Shipment());
+    }
+}

@@ -1,0 +1,88 @@
+package harborwatch.tracking;
+
+import harborwatch.model.Kind;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+
+/** Says how well a report fits a track, as a negative log likelihood. */
+final class Gate {
+    static final double NO_FIT = Double.POSITIVE_INFINITY;
+
+    private static final double SEARCH_SIGMAS = 4;
+    /** Beyond this squared distance the cost grows slowly, since manoeuvres and bad plots give errors a long tail. */
+    private static final double TAIL_START = 9;
+
+    private static final double TAIL_SLOPE = 0.5;
+    private static final double WRONG_KIND_COST = 6;
+    private static final double WRONG_HEIGHT_COST = 8;
+    private static final double HEIGHT_TOLERANCE_M = 150;
+    private static final double CLIMB_MPS = 25;
+    private static final double MOST_VELOCITY_COST = 6;
+
+    /** Of the last comparison: the report less the track's prediction, with the covariance of that difference. */
+    final Measurement residual = new Measurement();
+
+    double distanceSquared;
+
+    private final Tracks tracks;
+    private final Gaussian predicted = new Gaussian();
+    private final Measurement velocityResidual = new Measurement();
+    private final Offset offset = new Offset();
+
+    Gate(Tracks tracks) {
+        this.tracks = tracks;
+    }
+
+    /** The slots of the tracks that are worth comparing. */
+    IntArrayList candidates(Report report) {
+        return tracks.index.near(
+                report.position.latE7,
+                report.position.lonE7,
+                report.timeMs,
+                SEARCH_SIGMAS * Math.sqrt(report.error.ee),
+                SEARCH_SIGMAS * Math.sqrt(report.error.nn));
+    }
+
+    /** Sets {@link #residual}, and returns the report's place as measured from the track's position. */
+    Offset compare(Track track, Report report) {
+        tracks.filters.predict(track, report.timeMs, predicted);
+        offset.between(track.latE7, track.lonE7, report.position.latE7, report.position.lonE7);
+        Measurement error = report.error;
+        residual.at(offset.east - predicted.x, offset.north - predicted.y)
+                .spread(predicted.xx + error.ee, predicted.xy + error.en, predicted.yy + error.nn)
+                .widenAlong(predicted.u, predicted.v, report.sensor.clockVariance());
+        distanceSquared = residual.distanceSquared();
+        return offset;
+    }
+
+    double cost(Track track, Report report, double widestSquared) {
+        compare(track, report);
+        if (!(distanceSquared >= 0 && distanceSquared < widestSquared)) {
+            return NO_FIT;
+        }
+        double tail = distanceSquared > TAIL_START ? (1 - TAIL_SLOPE) * (distanceSquared - TAIL_START) : 0;
+        return residual.cost(distanceSquared - tail) + velocityCost(report) + natureCost(track, report);
+    }
+
+    private double velocityCost(Report report) {
+        if (!report.hasVelocity()) {
+            return 0;
+        }
+        Measurement measured = report.velocity;
+        velocityResidual
+                .at(measured.east - predicted.u, measured.north - predicted.v)
+                .spread(predicted.uu + measured.ee, predicted.uv, predicted.vv + measured.nn);
+        return Numbers.clamp(velocityResidual.distanceSquared() / 4, 0, MOST_VELOCITY_COST);
+    }
+
+    private static double natureCost(Track track, Report report) {
+        if (report.kind != Kind.UNKNOWN && track.kind != Kind.UNKNOWN && report.kind != track.kind) {
+            return WRONG_KIND_COST;
+        }
+        if (Float.isNaN(report.altM)) {
+            return 0;
+        }
+        double trackAltM = track.kind == Kind.VESSEL ? 0 : track.altM;
+        double tolerance = HEIGHT_TOLERANCE_M * 3 + CLIMB_MPS * Math.abs(report.timeMs - track.timeMs) * 1e-3;
+        return Math.abs(report.altM - trackAltM) > tolerance ? WRONG_HEIGHT_COST : 0;
+    }
+}

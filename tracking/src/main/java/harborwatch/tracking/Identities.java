@@ -1,0 +1,133 @@
+package harborwatch.tracking;
+
+import harborwatch.model.Identity;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Which tracks go by which identity. An identity is evidence, never a key: several tracks can hold one. */
+final class Identities {
+    /** Further holders of one identity are found by position only. */
+    private static final int MOST_LISTED = 8;
+    /** Within this distance, a track that has stopped hearing its identity has lost it to a neighbour. */
+    private static final double SWAP_M = 600;
+
+    private static final double FIRST_INTERVAL_S = 10;
+    private static final double LONGEST_INTERVAL_S = 250;
+    private static final long ECHO_MS = 2_200;
+
+    private final Long2ObjectOpenHashMap<Track> firstHolders = new Long2ObjectOpenHashMap<>();
+    private final Offset offset = new Offset();
+
+    @Nullable
+    Track firstHolder(long identity) {
+        return firstHolders.get(identity);
+    }
+
+    /** True if the track's own transponder is still reporting, as of a time. */
+    static boolean isFresh(Track track, long timeMs) {
+        double intervalS = track.identityIntervalS > 0 ? track.identityIntervalS : FIRST_INTERVAL_S;
+        return track.hasIdentity() && timeMs - track.identityTimeMs < 2_500 * intervalS + 2_000;
+    }
+
+    /** True if the track is known to be some other object than the report's. */
+    static boolean excludes(Track track, Report report) {
+        return track.identity != report.identity
+                && (isFresh(track, report.timeMs) || (track.hasIdentity() && track.identityTimeMs >= track.timeMs));
+    }
+
+    /** True for a second reception of a transmission that the track already has. */
+    static boolean isEcho(Track track, Report report) {
+        return (report.fix == track.lastFix || report.fix == track.fixBefore)
+                && report.timeMs - track.identityTimeMs < ECHO_MS;
+    }
+
+    void bind(Track track, long identity, @Nullable String text) {
+        if (track.identity == identity) {
+            return;
+        }
+        unbind(track);
+        track.identity = identity;
+        track.identityText = text;
+        if (identity == Identity.NONE) {
+            return;
+        }
+        track.nextWithIdentity = firstHolders.put(identity, track);
+        Track last = track;
+        for (int listed = 1; last != null && listed < MOST_LISTED; listed++) {
+            last = last.nextWithIdentity;
+        }
+        if (last != null) {
+            last.nextWithIdentity = null;
+        }
+    }
+
+    void unbind(Track track) {
+        Track before = null;
+        Track holder = track.hasIdentity() ? firstHolder(track.identity) : null;
+        while (holder != null && holder != track) {
+            before = holder;
+            holder = holder.nextWithIdentity;
+        }
+        if (holder != null && before != null) {
+            before.nextWithIdentity = track.nextWithIdentity;
+        } else if (holder != null && track.nextWithIdentity != null) {
+            firstHolders.put(track.identity, track.nextWithIdentity);
+        } else if (holder != null) {
+            firstHolders.remove(track.identity);
+        }
+        track.nextWithIdentity = null;
+        track.identity = Identity.NONE;
+        track.identityText = null;
+    }
+
+    /** Another track with this one's identity, a live one if there is any. */
+    @Nullable
+    Track namesake(Track track) {
+        Track found = null;
+        for (Track holder = firstHolder(track.identity); holder != null; holder = holder.nextWithIdentity) {
+            if (holder != track && (found == null || holder.isLive())) {
+                found = holder;
+            }
+        }
+        return found;
+    }
+
+    /**
+     * Notes a report's identity on the track that took it. One report is not enough to claim an identity that is
+     * held elsewhere, since it may be a wild fix. Returns the track that has lost the identity, if any.
+     */
+    @Nullable
+    Track hear(Track track, Report report) {
+        Track loser = null;
+        if (track.identity != report.identity) {
+            Track holder = firstHolder(report.identity);
+            if (holder != null && track.hits > 0) {
+                if (track.claimedIdentity != report.identity) {
+                    track.claimedIdentity = report.identity;
+                    track.claimTimeMs = report.timeMs;
+                }
+                if (report.timeMs - track.claimTimeMs < ECHO_MS / 2) {
+                    return null;
+                }
+                boolean near = offset.between(track.latE7, track.lonE7, holder.latE7, holder.lonE7)
+                                .length()
+                        < SWAP_M;
+                if (near && !holder.isGhost() && holder.identityTimeMs < track.claimTimeMs) {
+                    unbind(holder);
+                    loser = holder;
+                }
+            }
+            bind(track, report.identity, report.identityText);
+            track.claimedIdentity = Identity.NONE;
+            track.identityIntervalS = 0;
+            track.identityTimeMs = report.timeMs;
+        } else if (report.timeMs > track.identityTimeMs) {
+            double intervalS = Math.min((report.timeMs - track.identityTimeMs) * 1e-3, LONGEST_INTERVAL_S);
+            track.identityIntervalS = (float) Math.max(intervalS, 0.8 * track.identityIntervalS);
+            track.identityTimeMs = report.timeMs;
+        }
+        track.fixBefore = track.lastFix;
+        track.lastFix = report.fix;
+        return loser;
+    }
+}

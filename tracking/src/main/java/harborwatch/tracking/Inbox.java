@@ -1,0 +1,130 @@
+package harborwatch.tracking;
+
+import harborwatch.model.Observations;
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Collects a step's observations, and hands them out oldest first, one look of one sensor at a time. */
+final class Inbox {
+    // A sort key is a sensor's rank, a time and an index.
+    private static final int INDEX_BITS = 20;
+    private static final int TIME_BITS = 23;
+    private static final int MOST_PER_SORT = 1 << INDEX_BITS;
+
+    final Observations observations = new Observations();
+    private final ByteArrayList hops = new ByteArrayList();
+    private final Sensors sensors;
+    private final AwakeClock clock;
+    private final List<Sensor> ranked = new ArrayList<>();
+    private final LongArrayList rowKeys = new LongArrayList();
+    private final LongArrayList lookKeys = new LongArrayList();
+    private final IntArrayList lookStarts = new IntArrayList();
+    private final List<Report> spareReports = new ArrayList<>();
+
+    Inbox(Sensors sensors, AwakeClock clock) {
+        this.sensors = sensors;
+        this.clock = clock;
+    }
+
+    void add(Observations batch) {
+        observations.addAll(batch);
+        hops.size(observations.size());
+    }
+
+    void addForwarded(Observations batch, byte[] hopsSoFar) {
+        observations.addAll(batch);
+        hops.addElements(hops.size(), hopsSoFar);
+    }
+
+    /** How many times a report has been forwarded. */
+    int hops(Report report) {
+        return hops.getByte(report.row);
+    }
+
+    /** The reports are valid during the call only. */
+    void drain(Consumer<List<Report>> onLook) {
+        for (int base = 0; base < observations.size(); base += MOST_PER_SORT) {
+            sortBySensorAndTime(base, Math.min(observations.size() - base, MOST_PER_SORT));
+            splitIntoLooks(base);
+            for (int i = 0; i < lookKeys.size(); i++) {
+                int look = index(lookKeys.getLong(i));
+                onLook.accept(read(base, lookStarts.getInt(look), lookStarts.getInt(look + 1)));
+            }
+            ranked.forEach(sensor -> sensor.rank = Track.NONE);
+            ranked.clear();
+        }
+        observations.clear();
+        hops.clear();
+    }
+
+    private void sortBySensorAndTime(int base, int count) {
+        rowKeys.clear();
+        Sensor sensor = null;
+        for (int i = 0; i < count; i++) {
+            String name = observations.sensor[base + i];
+            if (sensor == null || !name.equals(observations.sensor[base + i - 1])) {
+                sensor = sensors.named(name);
+                if (sensor.rank == Track.NONE) {
+                    sensor.rank = ranked.size();
+                    ranked.add(sensor);
+                }
+            }
+            rowKeys.add((long) sensor.rank << (TIME_BITS + INDEX_BITS) | timeKey(base + i) | i);
+        }
+        Arrays.sort(rowKeys.elements(), 0, count);
+    }
+
+    private void splitIntoLooks(int base) {
+        lookKeys.clear();
+        lookStarts.clear();
+        int next = 0;
+        while (next < rowKeys.size()) {
+            int first = base + index(rowKeys.getLong(next));
+            Sensor sensor = sensorOf(next);
+            long scan = observations.scan[first];
+            long lastMs = scan == Observations.NO_SCAN ? observations.time[first] + sensor.sameLookMs() : Long.MAX_VALUE;
+            lookKeys.add(timeKey(first) | lookStarts.size());
+            lookStarts.add(next);
+            while (++next < rowKeys.size() && sensorOf(next).rank == sensor.rank) {
+                int row = base + index(rowKeys.getLong(next));
+                if (observations.scan[row] != scan || observations.time[row] > lastMs) {
+                    break;
+                }
+            }
+        }
+        lookStarts.add(next);
+        Arrays.sort(lookKeys.elements(), 0, lookKeys.size());
+    }
+
+    private List<Report> read(int base, int from, int to) {
+        Sensor sensor = sensorOf(from);
+        for (int i = 0; i < to - from; i++) {
+            int row = base + index(rowKeys.getLong(from + i));
+            Patch patch = sensors.patchAt(sensor, observations.latE7[row], observations.lonE7[row]);
+            if (i == spareReports.size()) {
+                spareReports.add(new Report(sensor, patch));
+            }
+            spareReports.get(i).read(observations, row, sensor, patch);
+        }
+        sensor.advance(spareReports.get(to - from - 1).sensorTimeMs, clock.nowMs());
+        return spareReports.subList(0, to - from);
+    }
+
+    private Sensor sensorOf(int sorted) {
+        return ranked.get((int) (rowKeys.getLong(sorted) >>> (TIME_BITS + INDEX_BITS)));
+    }
+
+    private long timeKey(int row) {
+        long fromNow = observations.time[row] - clock.nowMs() + (1 << (TIME_BITS - 1));
+        return (long) Math.clamp(fromNow, 0, (1 << TIME_BITS) - 1) << INDEX_BITS;
+    }
+
+    private static int index(long key) {
+        return (int) key & (MOST_PER_SORT - 1);
+    }
+}

@@ -1,0 +1,160 @@
+package harborwatch.tracking;
+
+import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Keeps each track's score, and by it shows, hides and ends tracks. */
+final class Lifecycle {
+    static final double IDENTITY_EVIDENCE = 4;
+
+    private static final double MOST_EVIDENCE = 4;
+    private static final double LEAST_EVIDENCE = -0.5;
+    private static final double LATE_EVIDENCE_SHARE = 0.4;
+    private static final double SHOW_SCORE = 7;
+    private static final double TOP_SCORE = 14;
+    private static final double HIDE_SCORE = 0;
+    private static final double END_SCORE = -8;
+    private static final double END_UNPROVEN_SCORE = -3;
+    private static final double DOUBT_PER_POINT = 0.25;
+    private static final double MOST_DOUBT = 3;
+    private static final int HITS_TO_SHOW = 3;
+    private static final int MISSES_TO_HIDE = 4;
+    private static final long QUIET_TO_HIDE_MS = 5_000;
+    private static final long QUIET_TO_COAST_MS = 8_000;
+    /** With no look to say that an object has gone, its track outlasts the longest storm silence. */
+    private static final long QUIET_TO_END_MS = 75_000;
+    /** A ship at anchor reports every three minutes, and may lose a report. */
+    private static final long ANCHORED_QUIET_TO_END_MS = 400_000;
+
+    private static final double ANCHORED_MPS = 1.5;
+    private static final long GUESS_LIFE_MS = 25_000;
+    private static final int CROWDED_TRACKS = 200_000;
+
+    private final Tracks tracks;
+    private final Sensors sensors;
+    private final Changes changes;
+    private final Edges edges;
+    private final Duplicates duplicates;
+    private final AwakeClock clock;
+    private final List<Track> ready = new ArrayList<>();
+
+    Lifecycle(Tracks tracks, Sensors sensors, Changes changes, Edges edges, AwakeClock clock) {
+        this.tracks = tracks;
+        this.sensors = sensors;
+        this.changes = changes;
+        this.edges = edges;
+        this.clock = clock;
+        duplicates = new Duplicates(tracks, sensors, changes, edges, clock);
+    }
+
+    /** What a track that may not be real pays extra for a report. */
+    static double doubt(Track track) {
+        return Numbers.clamp((TOP_SCORE - 4 - track.score) * DOUBT_PER_POINT, 0, MOST_DOUBT);
+    }
+
+    /** A transponder that nobody else goes by is believed at once. */
+    void welcome(Track track) {
+        edges.announce(track);
+        if (track.hasIdentity() && tracks.identities.namesake(track) == null) {
+            track.score = (float) SHOW_SCORE;
+            ready.add(track);
+        }
+    }
+
+    void credit(Track track, double evidence, boolean timely) {
+        double gain = Numbers.clamp(evidence, LEAST_EVIDENCE, MOST_EVIDENCE) * (timely ? 1 : LATE_EVIDENCE_SHARE);
+        track.score = (float) Math.min(track.score + gain, TOP_SCORE);
+        if (timely) {
+            track.hits = Math.min(track.hits + 1, 255);
+            track.missesInARow = 0;
+            track.heardAwakeMs = clock.awakeMs();
+            track.flags &= ~TrackRows.FLAG_COASTING;
+            if (!track.isLive()) {
+                edges.announce(track);
+                ready.add(track);
+            }
+        }
+    }
+
+    /** Shows the tracks that this step's reports have proven, unless they double one that is shown. */
+    void showProven() {
+        for (Track track : ready) {
+            boolean proven = track.score >= SHOW_SCORE && (track.hits >= HITS_TO_SHOW || track.hasIdentity());
+            if (proven && tracks.holds(track) && !track.isGhost() && !track.isLive() && duplicates.admit(track)) {
+                track.wasEverLive = true;
+                setStatus(track, Status.LIVE);
+            }
+        }
+        ready.clear();
+    }
+
+    /** The upkeep of one of our own tracks, about once a second. */
+    void review(Track track) {
+        if (edges.hearsReportsOf(track)) {
+            track.score -= (float) tracks.looks.chargeMisses(track, sensors);
+        }
+        long quietMs = clock.awakeMs() - track.heardAwakeMs;
+        boolean vouchedFor = Identities.isFresh(track, track.timeMs + quietMs) && isTransponderAlone(track, quietMs);
+        if (vouchedFor && track.wasEverLive) {
+            track.score = (float) Math.max(track.score, SHOW_SCORE - IDENTITY_EVIDENCE);
+        }
+        if (track.isGuess()) {
+            if (quietMs > GUESS_LIFE_MS || track.missesInARow > 1) {
+                tracks.remove(track);
+            }
+        } else if (isOver(track, quietMs)) {
+            changes.finish(track, Status.ENDED, 0);
+        } else if (track.isLive()) {
+            boolean gone = track.missesInARow >= MISSES_TO_HIDE && quietMs > QUIET_TO_HIDE_MS;
+            if (!vouchedFor && (gone || track.score <= HIDE_SCORE)) {
+                track.score = (float) Math.min(track.score, SHOW_SCORE / 2);
+                setStatus(track, Status.TENTATIVE);
+            } else {
+                flag(track, quietMs);
+                duplicates.review(track);
+            }
+        }
+    }
+
+    /** A transponder vouches for a track only so long after radars have stopped seeing it. */
+    private static boolean isTransponderAlone(Track track, long quietMs) {
+        return track.identityTimeMs >= track.timeMs || track.timeMs + quietMs - track.identityTimeMs < 12_000;
+    }
+
+    private boolean isOver(Track track, long quietMs) {
+        if (track.score < (track.wasEverLive ? END_SCORE : END_UNPROVEN_SCORE)) {
+            return !(track.wasEverLive && Identities.isFresh(track, track.timeMs + quietMs));
+        }
+        if (track.hits == 1 && !track.isLive() && tracks.size() > CROWDED_TRACKS) {
+            return quietMs > 3_000;
+        }
+        if (!track.hasIdentity()) {
+            return quietMs > QUIET_TO_END_MS;
+        }
+        boolean maybeAnchored = track.speedMps() < ANCHORED_MPS + track.errMps;
+        return quietMs
+                > (maybeAnchored
+                        ? ANCHORED_QUIET_TO_END_MS
+                        : Math.max(QUIET_TO_END_MS, (track.identityIntervalS > 0 ? track.identityIntervalS : 60) * 3_500));
+    }
+
+    private void flag(Track track, long quietMs) {
+        boolean overdue = quietMs > QUIET_TO_COAST_MS
+                && !(Identities.isFresh(track, track.timeMs + quietMs) && track.identityTimeMs >= track.timeMs);
+        Track namesake = track.hasIdentity() ? tracks.identities.namesake(track) : null;
+        int flags = (overdue ? TrackRows.FLAG_COASTING : 0)
+                | (namesake != null && namesake.isLive() ? TrackRows.FLAG_IDENTITY_CONFLICT : 0);
+        if (flags != track.flags) {
+            track.flags = flags;
+            changes.touch(track);
+        }
+    }
+
+    private void setStatus(Track track, Status status) {
+        track.status = status;
+        changes.touch(track);
+        edges.announce(track);
+    }
+}

@@ -1,0 +1,219 @@
+package harborwatch.tracking;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.Observations;
+import java.util.Arrays;
+
+/**
+ * For each track, the sensors that look at it and which of their recent looks saw it. No feed says what it covers:
+ * a sensor is taken to cover a track once it has reported it, or something that could have been it.
+ */
+final class Looks {
+    private static final int SENSORS_PER_TRACK = 10;
+    // An entry is four ints. Bit k of SEEN is set if the look k periods before TIME saw the track.
+    private static final int SENSOR = 0;
+    private static final int TIME = 1;
+    private static final int SEEN = 2;
+    /** The scan number's low bits, above the count of looks since TIME that have been accounted for. */
+    private static final int SCAN_AND_MISSES = 3;
+
+    private static final int ENTRY = 4;
+    private static final int STRIDE = SENSORS_PER_TRACK * ENTRY;
+    private static final int MISS_MASK = 0xff;
+    private static final int EMPTY = 0;
+    /** After this many misses of a track that others still see, the track has left the sensor's cover. */
+    private static final int MISSES_TO_LEAVE = 2;
+
+    private int[] entries = new int[16 * STRIDE];
+
+    /** Of two tracks' recent looks, how many saw either and how many saw both. */
+    record Overlap(int either, int both) {}
+
+    void clear(Track track) {
+        int start = track.slot * STRIDE;
+        if (start >= entries.length) {
+            entries = Arrays.copyOf(entries, 2 * start);
+        }
+        Arrays.fill(entries, start, start + STRIDE, EMPTY);
+    }
+
+    void copy(Track from, Track to) {
+        System.arraycopy(entries, from.slot * STRIDE, entries, to.slot * STRIDE, STRIDE);
+    }
+
+    /** True if the track already has a plot from the look that this report belongs to. */
+    boolean isTaken(Track track, Report report) {
+        Sensor sensor = report.sensor;
+        int at = find(track, sensor.key);
+        if (at < 0) {
+            return false;
+        }
+        int age = entries[at + TIME] - (int) report.sensorTimeMs;
+        int looksAgo = sensor.looksIn(age);
+        if (looksAgo > 0) {
+            return sensor.isRegular() && looksAgo < Integer.SIZE && (entries[at + SEEN] >>> looksAgo & 1) != 0;
+        }
+        if (looksAgo < 0 || (entries[at + SEEN] & 1) == 0) {
+            return false;
+        }
+        return report.scan == Observations.NO_SCAN
+                ? Math.abs(age) <= sensor.sameLookMs()
+                : (entries[at + SCAN_AND_MISSES] & ~MISS_MASK) == scanBits(report);
+    }
+
+    /** Records a plot, and returns the time since the sensor's last plot of the track, or zero if that is unknown. */
+    int recordHit(Track track, Report report) {
+        int at = findOrOpen(track, report);
+        int elapsed = (int) report.sensorTimeMs - entries[at + TIME];
+        if (elapsed < 0 && entries[at + SEEN] != 0) {
+            int looksAgo = report.sensor.looksIn(-elapsed);
+            entries[at + SEEN] |= looksAgo < Integer.SIZE ? 1 << looksAgo : 0;
+            return 0;
+        }
+        boolean follows = (entries[at + SEEN] & 1) != 0;
+        moveOn(at, (int) report.sensorTimeMs, Math.max(1, report.sensor.looksIn(elapsed)));
+        entries[at + SEEN] |= 1;
+        entries[at + SCAN_AND_MISSES] = scanBits(report);
+        return follows ? elapsed : 0;
+    }
+
+    /** Notes that the sensor covers a track which lost a plot to another, so that the look can count as a miss. */
+    void recordCover(Track track, Report report) {
+        Sensor sensor = report.sensor;
+        if (!sensor.isRegular()) {
+            return;
+        }
+        boolean known = find(track, sensor.key) >= 0;
+        int at = findOrOpen(track, report);
+        int lookBefore = (int) (report.sensorTimeMs - (long) sensor.periodMs());
+        int looks = sensor.looksIn(lookBefore - entries[at + TIME]);
+        if (!known || looks >= MISSES_TO_LEAVE) {
+            moveOn(at, lookBefore, Math.max(0, looks));
+            entries[at + SCAN_AND_MISSES] = 0;
+        }
+    }
+
+    /** Accounts for the looks that have arrived without the track, and returns their weight as evidence. */
+    double chargeMisses(Track track, Sensors sensors) {
+        double charge = 0;
+        int start = track.slot * STRIDE;
+        for (int at = start; at < start + STRIDE && entries[at + SENSOR] != EMPTY; at += ENTRY) {
+            Sensor sensor = sensors.withKey(entries[at + SENSOR]);
+            if (sensor == null) {
+                continue;
+            }
+            int charged = entries[at + SCAN_AND_MISSES] & MISS_MASK;
+            int due = Math.min(sensor.looksArrivedSince(entries[at + TIME]), MISS_MASK);
+            for (int look = Math.max(charged, due - 2) + 1; look <= due; look++) {
+                int lookTime = entries[at + TIME] + (int) (look * sensor.periodMs());
+                boolean seenSince = (int) track.timeMs - lookTime > 0;
+                boolean lastToSee = (int) track.timeMs - entries[at + TIME] < (MISSES_TO_LEAVE + 1) * sensor.periodMs();
+                if (sensor.wasFlowingAt(lookTime) && (look <= MISSES_TO_LEAVE || (lastToSee && !seenSince))) {
+                    charge += sensor.missWeight();
+                    track.missesInARow += seenSince ? 0 : 1;
+                }
+            }
+            entries[at + SCAN_AND_MISSES] += Math.max(0, due - charged);
+        }
+        return charge;
+    }
+
+    /** Compares the looks of the last {@code windowMs}, or the last {@code leastLooks} of a slow sensor. */
+    Overlap overlap(Track first, Track second, Sensors sensors, int windowMs, int leastLooks) {
+        int endMs = (int) Math.max(first.timeMs, second.timeMs);
+        int hits = 0;
+        int both = 0;
+        for (int side = 0; side < 2; side++) {
+            int start = (side == 0 ? first : second).slot * STRIDE;
+            for (int at = start; at < start + STRIDE && entries[at + SENSOR] != EMPTY; at += ENTRY) {
+                Sensor sensor = sensors.withKey(entries[at + SENSOR]);
+                if (sensor == null || sensor.periodMs() == 0) {
+                    continue;
+                }
+                int looks = Math.max(leastLooks, sensor.looksIn(windowMs));
+                int inWindow = Math.clamp(looks - (long) ((endMs - entries[at + TIME]) / sensor.periodMs()), 0, 31);
+                int seen = entries[at + SEEN] & ((1 << inWindow) - 1);
+                hits += Integer.bitCount(seen);
+                int other = side == 0 ? find(second, sensor.key) : -1;
+                if (other >= 0) {
+                    both += Integer.bitCount(seen & alignedTo(at, other, sensor));
+                }
+            }
+        }
+        return new Overlap(hits - both, both);
+    }
+
+    void write(Track track, ByteWriter out) {
+        int start = track.slot * STRIDE;
+        int end = start;
+        while (end < start + STRIDE && entries[end + SENSOR] != EMPTY) {
+            end += ENTRY;
+        }
+        out.putByte(end - start);
+        for (int at = start; at < end; at++) {
+            out.putInt(entries[at]);
+        }
+    }
+
+    void read(Track track, ByteReader in) {
+        clear(track);
+        int start = track.slot * STRIDE;
+        int end = start + in.getByte();
+        for (int at = start; at < end; at++) {
+            entries[at] = in.getInt();
+        }
+    }
+
+    static void skip(ByteReader in) {
+        in.take((long) in.getByte() * Integer.BYTES);
+    }
+
+    private int alignedTo(int at, int other, Sensor sensor) {
+        int shift = sensor.looksIn(entries[at + TIME] - entries[other + TIME]);
+        if (Math.abs(shift) >= Integer.SIZE) {
+            return 0;
+        }
+        return shift >= 0 ? entries[other + SEEN] << shift : entries[other + SEEN] >>> -shift;
+    }
+
+    private void moveOn(int at, int timeMs, int looks) {
+        entries[at + TIME] = timeMs;
+        entries[at + SEEN] = looks < Integer.SIZE ? entries[at + SEEN] << looks : 0;
+    }
+
+    private int find(Track track, int sensorKey) {
+        int start = track.slot * STRIDE;
+        for (int at = start; at < start + STRIDE && entries[at + SENSOR] != EMPTY; at += ENTRY) {
+            if (entries[at + SENSOR] == sensorKey) {
+                return at;
+            }
+        }
+        return -1;
+    }
+
+    /** A new sensor takes an empty entry, or else that of the sensor which has not seen the track for longest. */
+    private int findOrOpen(Track track, Report report) {
+        int start = track.slot * STRIDE;
+        int spare = start;
+        for (int at = start; at < start + STRIDE; at += ENTRY) {
+            if (entries[at + SENSOR] == report.sensor.key) {
+                return at;
+            }
+            if (entries[at + SENSOR] == EMPTY) {
+                spare = at;
+                break;
+            }
+            spare = entries[at + TIME] - entries[spare + TIME] < 0 ? at : spare;
+        }
+        entries[spare + SENSOR] = report.sensor.key;
+        entries[spare + TIME] = (int) report.sensorTimeMs;
+        entries[spare + SEEN] = 0;
+        entries[spare + SCAN_AND_MISSES] = 0;
+        return spare;
+    }
+
+    private static int scanBits(Report report) {
+        return (int) report.scan << 8;
+    }
+}

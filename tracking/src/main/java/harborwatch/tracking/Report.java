@@ -1,0 +1,112 @@
+package harborwatch.tracking;
+
+import static harborwatch.tracking.Numbers.square;
+
+import harborwatch.model.Identity;
+import harborwatch.model.Kind;
+import harborwatch.model.Observations;
+import it.unimi.dsi.fastutil.HashCommon;
+import org.jspecify.annotations.Nullable;
+
+/** An observation with its sensor's bias and clock corrected and its gaps filled. Reused, to save garbage. */
+final class Report {
+    private static final double LEAST_ERROR_M = 1.5;
+    private static final double LARGEST_ERROR_M = 20_000;
+    private static final double TRANSPONDER_ERROR_M = 12;
+    private static final double SPEED_ERROR_MPS = 0.4;
+    private static final double COURSE_ERROR_RADIANS = 0.04;
+    private static final double FASTEST_MPS = 1_500;
+    private static final double AIRBORNE_M = 120;
+    /** Closer to a pole, the report's north is not the track's. */
+    private static final int BEARINGS_HOLD_E7 = 899_700_000;
+
+    Sensor sensor;
+    Patch patch;
+    /** Its row in the inbox. */
+    int row;
+
+    long sensorTimeMs;
+    long timeMs;
+    long scan;
+    final Position position = new Position();
+    final Measurement error = new Measurement();
+    boolean statesError;
+    /** Its variance is zero if none was measured. */
+    final Measurement velocity = new Measurement();
+
+    float altM;
+    Kind kind = Kind.UNKNOWN;
+    long identity;
+    @Nullable String identityText;
+    int fix;
+
+    Report(Sensor sensor, Patch patch) {
+        this.sensor = sensor;
+        this.patch = patch;
+    }
+
+    void read(Observations batch, int batchRow, Sensor source, Patch sourcePatch) {
+        row = batchRow;
+        sensor = source;
+        patch = sourcePatch;
+        sensorTimeMs = batch.time[row];
+        timeMs = sensorTimeMs - sensor.clockOffsetMs();
+        scan = batch.scan[row];
+        altM = batch.altM[row];
+        kind = Kind.of(batch.kind[row]);
+        identity = batch.identity[row];
+        identityText = batch.identityText[row];
+        fix = HashCommon.mix(batch.latE7[row]) + batch.lonE7[row];
+        position.set(batch.latE7[row], batch.lonE7[row]);
+        boolean bearingsHold = Math.abs(position.latE7) < BEARINGS_HOLD_E7;
+        readError(batch, bearingsHold);
+        readVelocity(batch.speedMps[row], bearingsHold ? batch.courseDeg[row] : Float.NaN);
+        if (!hasIdentity() && bearingsHold) {
+            position.move(-patch.biasEast, -patch.biasNorth);
+            double doubt = patch.biasVariance();
+            error.spread(error.ee + doubt, error.en, error.nn + doubt);
+        }
+    }
+
+    boolean hasIdentity() {
+        return identity != Identity.NONE;
+    }
+
+    boolean hasVelocity() {
+        return velocity.ee > 0;
+    }
+
+    boolean isAirborne() {
+        return kind == Kind.AIRCRAFT || (kind != Kind.VESSEL && altM > AIRBORNE_M);
+    }
+
+    private void readError(Observations batch, boolean bearingsHold) {
+        statesError = !Float.isNaN(batch.errM[row]);
+        if (!statesError && !hasIdentity()) {
+            error.spread(patch.error.ee, patch.error.en, patch.error.nn);
+            return;
+        }
+        double major = statesError ? Numbers.clamp(batch.errM[row], LEAST_ERROR_M, LARGEST_ERROR_M) : TRANSPONDER_ERROR_M;
+        float axisDeg = batch.errAxisDeg[row];
+        if (Float.isNaN(axisDeg) || Float.isNaN(batch.errMinorM[row]) || !bearingsHold) {
+            error.spread(major * major, 0, major * major);
+            return;
+        }
+        double minor = Numbers.clamp(batch.errMinorM[row], LEAST_ERROR_M + major / 100, LARGEST_ERROR_M);
+        error.spread(minor * minor, 0, minor * minor)
+                .widenAlong(
+                        Numbers.sineOfDegrees(axisDeg), Numbers.cosineOfDegrees(axisDeg), major * major - minor * minor);
+    }
+
+    private void readVelocity(float speedMps, float courseDeg) {
+        if (speedMps < SPEED_ERROR_MPS && Float.isNaN(courseDeg)) {
+            velocity.at(0, 0).spread(square(SPEED_ERROR_MPS), 0, square(SPEED_ERROR_MPS));
+        } else if (speedMps < FASTEST_MPS && !Float.isNaN(courseDeg)) {
+            double variance = square(SPEED_ERROR_MPS) + square(COURSE_ERROR_RADIANS * speedMps);
+            velocity.at(speedMps * Numbers.sineOfDegrees(courseDeg), speedMps * Numbers.cosineOfDegrees(courseDeg))
+                    .spread(variance, 0, variance);
+        } else {
+            velocity.at(0, 0).spread(0, 0, 0);
+        }
+    }
+}

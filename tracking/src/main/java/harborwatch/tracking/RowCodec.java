@@ -1,0 +1,148 @@
+package harborwatch.tracking;
+
+import harborwatch.model.Kind;
+import harborwatch.model.TrackRows;
+
+/**
+ * Packs a track into a row, and back. The memo holds the covariance as a Cholesky factor in half floats, which is
+ * a valid covariance however it is rounded.
+ *
+ * <pre>
+ * memo 0  factor xx, yx, yy, ux
+ *      1  factor uy, uu, vx, vy
+ *      2  factor vu, vv; birth second (32 bits)
+ *      3  bytes: format, agility, score, hits, misses and whether ever live, identity interval; identity age (16)
+ * </pre>
+ */
+final class RowCodec {
+    private static final int FORMAT = 1;
+    private static final double LEAST_VARIANCE = 1e-4;
+    private static final double LARGEST_HALF_FLOAT = 65_000;
+    private static final double SCORE_UNITS = 4;
+    private static final int IDENTITY_AGE_UNIT_MS = 100;
+    private static final int EVER_LIVE = 0x80;
+    /** No vessel is this fast, whatever its track's velocity error. */
+    private static final double SURELY_FLYING_MPS = 55;
+
+    private final Tracks tracks;
+    private final Gaussian belief = new Gaussian();
+
+    RowCodec(Tracks tracks) {
+        this.tracks = tracks;
+    }
+
+    void write(Track track, TrackRows rows, int row) {
+        boolean flies = track.kind == Kind.UNKNOWN && track.isLive() && track.speedMps() > SURELY_FLYING_MPS + 3 * track.errMps;
+        rows.setHead(row, track.version, track.status, flies ? Kind.AIRCRAFT : track.kind, track.flags);
+        rows.setPosition(row, track.timeMs, track.latE7, track.lonE7, track.errM, track.altM);
+        rows.setVelocity(row, track.eastMps, track.northMps);
+        rows.setIdentity(row, track.identity, track.identityText);
+
+        Gaussian p = tracks.filters.mixture(track, belief);
+        double xx = root(p.xx);
+        double yx = p.xy / xx;
+        double ux = p.xu / xx;
+        double vx = p.xv / xx;
+        double yy = root(p.yy - yx * yx);
+        double uy = (p.yu - ux * yx) / yy;
+        double vy = (p.yv - vx * yx) / yy;
+        double uu = root(p.uu - ux * ux - uy * uy);
+        double vu = (p.uv - vx * ux - vy * uy) / uu;
+        double vv = root(p.vv - vx * vx - vy * vy - vu * vu);
+        rows.setMemo(row, 0, half(xx) | half(yx) << 16 | half(yy) << 32 | half(ux) << 48);
+        rows.setMemo(row, 1, half(uy) | half(uu) << 16 | half(vx) << 32 | half(vy) << 48);
+        rows.setMemo(row, 2, half(vu) | half(vv) << 16 | (long) track.birthSecond << 32);
+        long identityAge = Math.clamp((track.timeMs - track.identityTimeMs) / IDENTITY_AGE_UNIT_MS, 0, 0xffff);
+        rows.setMemo(
+                row,
+                3,
+                FORMAT
+                        | octet(tracks.filters.agility(track) * 255) << 8
+                        | octet(track.score * SCORE_UNITS + 128) << 16
+                        | octet(track.hits) << 24
+                        | octet(Math.min(track.missesInARow, EVER_LIVE - 1) | (track.wasEverLive ? EVER_LIVE : 0)) << 32
+                        | octet(Math.ceil(track.identityIntervalS)) << 40
+                        | identityAge << 48);
+    }
+
+    /** Makes or overwrites the track that a row describes, and indexes it. */
+    Track read(TrackRows rows, int row, AwakeClock clock) {
+        Track known = tracks.withId(rows.id(row));
+        Track track = known == null ? tracks.add() : known;
+        track.version = rows.version(row);
+        track.status = rows.status(row);
+        track.kind = rows.kind(row);
+        track.flags = rows.flags(row);
+        track.timeMs = rows.time(row);
+        track.latE7 = rows.latE7(row);
+        track.lonE7 = rows.lonE7(row);
+        track.altM = rows.altM(row);
+        track.heardAwakeMs = clock.awakeMs();
+        tracks.identities.bind(track, rows.identity(row), rows.identityText(row));
+
+        long counts = rows.memo(row, 3);
+        track.birthSecond = (int) (rows.memo(row, 2) >> 32);
+        track.score = (float) ((octet(counts, 2) - 128) / SCORE_UNITS);
+        track.hits = octet(counts, 3);
+        track.missesInARow = octet(counts, 4) & ~EVER_LIVE;
+        track.wasEverLive = (octet(counts, 4) & EVER_LIVE) != 0;
+        track.identityIntervalS = octet(counts, 5);
+        track.identityTimeMs = track.timeMs - (counts >>> 48) * IDENTITY_AGE_UNIT_MS;
+        tracks.filters.start(track, readBelief(rows, row), octet(counts, 1) / 255.0);
+        if (known == null) {
+            tracks.name(track, rows.id(row));
+            tracks.index.insert(track, clock.nowMs());
+        } else {
+            tracks.index.update(track, clock.nowMs());
+        }
+        return track;
+    }
+
+    private Gaussian readBelief(TrackRows rows, int row) {
+        double xx = half(rows.memo(row, 0), 0);
+        double yx = half(rows.memo(row, 0), 1);
+        double yy = half(rows.memo(row, 0), 2);
+        double ux = half(rows.memo(row, 0), 3);
+        double uy = half(rows.memo(row, 1), 0);
+        double uu = half(rows.memo(row, 1), 1);
+        double vx = half(rows.memo(row, 1), 2);
+        double vy = half(rows.memo(row, 1), 3);
+        double vu = half(rows.memo(row, 2), 0);
+        double vv = half(rows.memo(row, 2), 1);
+        belief.x = 0;
+        belief.y = 0;
+        belief.u = rows.eastMps(row);
+        belief.v = rows.northMps(row);
+        belief.xx = xx * xx;
+        belief.xy = xx * yx;
+        belief.xu = xx * ux;
+        belief.xv = xx * vx;
+        belief.yy = yx * yx + yy * yy;
+        belief.yu = yx * ux + yy * uy;
+        belief.yv = yx * vx + yy * vy;
+        belief.uu = ux * ux + uy * uy + uu * uu;
+        belief.uv = ux * vx + uy * vy + uu * vu;
+        belief.vv = vx * vx + vy * vy + vu * vu + vv * vv;
+        return belief;
+    }
+
+    private static double root(double variance) {
+        return Math.sqrt(variance > LEAST_VARIANCE ? variance : LEAST_VARIANCE);
+    }
+
+    private static long half(double value) {
+        return Float.floatToFloat16((float) Numbers.clamp(value, -LARGEST_HALF_FLOAT, LARGEST_HALF_FLOAT)) & 0xffffL;
+    }
+
+    private static double half(long word, int place) {
+        return Float.float16ToFloat((short) (word >>> 16 * place));
+    }
+
+    private static long octet(double value) {
+        return (long) Numbers.clamp(value, 0, 255);
+    }
+
+    private static int octet(long word, int place) {
+        return (int) (word >>> 8 * place) & 0xff;
+    }
+}

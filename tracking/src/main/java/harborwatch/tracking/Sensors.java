@@ -1,0 +1,76 @@
+package harborwatch.tracking;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The sensors heard lately. What is learnt about them is soft state: it is bounded, and forgotten when unused. */
+final class Sensors {
+    private static final long MEMORY_MS = 600_000;
+    private static final int MOST_SENSORS = 20_000;
+    private static final int MOST_PATCHES = 200_000;
+
+    private final AwakeClock clock;
+    private final Map<String, Sensor> byName = new LinkedHashMap<>();
+    private final Int2ObjectOpenHashMap<Sensor> byKey = new Int2ObjectOpenHashMap<>(64, 0.4f);
+    private int patches;
+
+    Sensors(AwakeClock clock) {
+        this.clock = clock;
+    }
+
+    Sensor named(String name) {
+        Sensor sensor = byName.get(name);
+        if (sensor == null) {
+            sensor = new Sensor(name, Hashing.murmur3_32_fixed().hashString(name, UTF_8).asInt() | 1);
+            byName.put(name, sensor);
+            byKey.put(sensor.key, sensor);
+        }
+        sensor.heardAwakeMs = clock.awakeMs();
+        return sensor;
+    }
+
+    @Nullable
+    Sensor withKey(int key) {
+        return byKey.get(key);
+    }
+
+    Patch patchAt(Sensor sensor, int latE7, int lonE7) {
+        long tile = Patch.TILING.tileAt(latE7, lonE7);
+        Patch patch = sensor.patches.get(tile);
+        if (patch == null) {
+            patch = new Patch();
+            if (patches < MOST_PATCHES) {
+                sensor.patches.put(tile, patch);
+                patches++;
+            }
+        }
+        patch.usedAwakeMs = clock.awakeMs();
+        return patch;
+    }
+
+    void forgetUnused() {
+        boolean full = byName.size() > MOST_SENSORS || patches >= MOST_PATCHES;
+        long oldest = clock.awakeMs() - (full ? 3_000 : MEMORY_MS);
+        byName.values().removeIf(sensor -> sensor.heardAwakeMs < oldest);
+        byKey.values().removeIf(sensor -> sensor.heardAwakeMs < oldest);
+        patches = 0;
+        for (Sensor sensor : byName.values()) {
+            sensor.patches.values().removeIf(patch -> patch.usedAwakeMs < oldest);
+            patches += sensor.patches.size();
+        }
+    }
+
+    List<SensorEstimate> estimates() {
+        return byName.values().stream()
+                .filter(sensor -> sensor.residuals() > 0)
+                .map(sensor -> new SensorEstimate(
+                        sensor.name, sensor.residuals(), sensor.clockOffsetMs(), Float.NaN, Float.NaN))
+                .toList();
+    }
+}

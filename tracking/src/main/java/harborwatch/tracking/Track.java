@@ -1,0 +1,106 @@
+package harborwatch.tracking;
+
+import harborwatch.model.Identity;
+import harborwatch.model.Kind;
+import harborwatch.model.Status;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The bookkeeping of one track, ours or a neighbour's. Its filter, its looks and its place in the index are in flat
+ * arrays, at its slot. Times that end in {@code AwakeMs} are by the {@link AwakeClock}; others are event times.
+ */
+final class Track {
+    static final int NONE = -1;
+
+    final int slot;
+    /** Zero for a guess that no observation has met yet. */
+    long id;
+
+    long version;
+    Status status = Status.TENTATIVE;
+    Kind kind = Kind.UNKNOWN;
+    int flags;
+    /** The neighbour that owns the track, if it is a ghost. */
+    int ghostOf = NONE;
+
+    boolean isNearEdge;
+
+    long timeMs;
+    int latE7;
+    int lonE7;
+    float eastMps;
+    float northMps;
+    float errM;
+    float errMps;
+    float altM = Float.NaN;
+
+    /** The log odds that the object exists. */
+    float score;
+
+    int hits;
+    int missesInARow;
+    boolean wasEverLive;
+    /** Never changes, so every tracker ranks two tracks alike. */
+    int birthSecond;
+    /** When an observation last came, or for a ghost a word from its owner. */
+    long heardAwakeMs;
+
+    long stayAwakeMs;
+
+    long identity = Identity.NONE;
+    @Nullable String identityText;
+    @Nullable Track nextWithIdentity;
+    long identityTimeMs;
+    float identityIntervalS;
+    /** An identity that one report has claimed for this track, while another track holds it. */
+    long claimedIdentity = Identity.NONE;
+
+    long claimTimeMs;
+    /** Fingerprints of the last two positions, by which a second reception of one transmission is known. */
+    int lastFix;
+
+    int fixBefore;
+
+    /** This step's row, and this scan's column in the assignment. */
+    int row = NONE;
+
+    int column = NONE;
+
+    Track(int slot) {
+        this.slot = slot;
+    }
+
+    boolean isGhost() {
+        return ghostOf != NONE;
+    }
+
+    boolean isLive() {
+        return status == Status.LIVE;
+    }
+
+    boolean isGuess() {
+        return id == 0;
+    }
+
+    boolean hasIdentity() {
+        return identity != Identity.NONE;
+    }
+
+    double speedMps() {
+        return Math.sqrt(eastMps * eastMps + northMps * northMps);
+    }
+
+    /** The fixed rule for which of two ids survives a merge. */
+    boolean outranks(Track other) {
+        if (wasEverLive != other.wasEverLive) {
+            return wasEverLive;
+        }
+        return birthSecond != other.birthSecond ? birthSecond - other.birthSecond < 0 : id < other.id;
+    }
+
+    /** Where the track would be at a time, if it held its course. */
+    Position positionAt(long atMs, Position into) {
+        double seconds = (atMs - timeMs) * 1e-3;
+        return into.set(latE7, lonE7).move(eastMps * seconds, northMps * seconds);
+    }
+}

@@ -1,0 +1,105 @@
+package harborwatch.tracking;
+
+import harborwatch.model.Observations;
+import harborwatch.model.TrackRows;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/** The tracker. Each step associates the observations that came, look by look; each second it reviews every track. */
+public final class Tracker implements Tracking {
+    private static final long UPKEEP_MS = 1_000;
+    /** How long restored tracks gather looks before they are compared. */
+    private static final long RELEARNING_MS = 6_000;
+
+    private final AwakeClock clock = new AwakeClock();
+    private final Tracks tracks = new Tracks();
+    private final Sensors sensors = new Sensors(clock);
+    private final Inbox inbox = new Inbox(sensors, clock);
+    private final Changes changes;
+    private final Edges edges;
+    private final Lifecycle lifecycle;
+    private final Associator associator;
+    private long nextUpkeepAwakeMs;
+
+    /** {@code newTrackIds} gives ids that no tracker has used, and never zero. */
+    public Tracker(Territory territory, LongSupplier newTrackIds) {
+        changes = new Changes(tracks, inbox.observations, newTrackIds, clock);
+        edges = new Edges(territory, tracks, inbox, changes, clock);
+        lifecycle = new Lifecycle(tracks, sensors, changes, edges, clock);
+        associator = new Associator(tracks, edges, new Updater(tracks, changes, edges, lifecycle, clock), clock);
+    }
+
+    @Override
+    public void restore(TrackRows rows, long nowMs) {
+        enter(nowMs);
+        var codec = new RowCodec(tracks);
+        for (int row = 0; row < rows.size(); row++) {
+            codec.read(rows, row, clock).stayAwakeMs = clock.awakeMs() + RELEARNING_MS;
+        }
+        tracks.reindex(nowMs);
+    }
+
+    @Override
+    public void observe(Observations batch, long nowMs) {
+        enter(nowMs);
+        inbox.add(batch);
+    }
+
+    @Override
+    public void acceptParcel(int neighbour, Parcel parcel, long nowMs) {
+        enter(nowMs);
+        edges.acceptParcel(parcel);
+    }
+
+    @Override
+    public void acceptGhosts(int neighbour, byte[] ghosts, long nowMs) {
+        enter(nowMs);
+        edges.acceptGhosts(neighbour, ghosts);
+    }
+
+    @Override
+    public void releaseCell(long cell, int neighbour, long nowMs) {
+        enter(nowMs);
+        inbox.drain(associator::associate);
+        edges.releaseCell(cell, neighbour);
+    }
+
+    @Override
+    public Step finishStep(long nowMs) {
+        enter(nowMs);
+        boolean upkeepIsDue = clock.awakeMs() >= nextUpkeepAwakeMs;
+        if (upkeepIsDue) {
+            nextUpkeepAwakeMs = clock.awakeMs() + UPKEEP_MS;
+            tracks.reindex(nowMs);
+        }
+        inbox.drain(associator::associate);
+        lifecycle.showProven();
+        if (upkeepIsDue) {
+            tracks.forEach(this::review);
+            sensors.forgetUnused();
+        }
+        changes.seal();
+        return new Step(changes.rows, changes.lineage, edges.takeParcels(), edges.takeGhosts());
+    }
+
+    @Override
+    public List<SensorEstimate> sensorEstimates() {
+        return sensors.estimates();
+    }
+
+    private void review(Track track) {
+        if (track.isGhost()) {
+            edges.expireIfStale(track);
+            return;
+        }
+        lifecycle.review(track);
+        if (tracks.holds(track) && !track.isGuess()) {
+            edges.review(track);
+        }
+    }
+
+    private void enter(long nowMs) {
+        clock.advanceTo(nowMs);
+        changes.reopen();
+    }
+}

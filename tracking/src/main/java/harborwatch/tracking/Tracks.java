@@ -1,0 +1,78 @@
+package harborwatch.tracking;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** All tracks and ghosts, by slot and by id, with the flat arrays that hold the rest of their state. */
+final class Tracks {
+    final Filters filters = new Filters();
+    final Looks looks = new Looks();
+    final TrackIndex index = new TrackIndex();
+    final Identities identities = new Identities();
+
+    private final Long2ObjectOpenHashMap<Track> byId = new Long2ObjectOpenHashMap<>();
+    private final IntArrayList freeSlots = new IntArrayList();
+    private @Nullable Track[] bySlot = new Track[16];
+    private int slots;
+
+    /** A blank track. The caller starts its filter and then indexes it. */
+    Track add() {
+        int slot = freeSlots.isEmpty() ? slots++ : freeSlots.popInt();
+        if (slot == bySlot.length) {
+            bySlot = Arrays.copyOf(bySlot, 2 * slot);
+        }
+        var track = new Track(slot);
+        bySlot[slot] = track;
+        looks.clear(track);
+        return track;
+    }
+
+    void name(Track track, long id) {
+        track.id = id;
+        byId.put(id, track);
+    }
+
+    void remove(Track track) {
+        byId.remove(track.id);
+        identities.unbind(track);
+        index.remove(track);
+        bySlot[track.slot] = null;
+        freeSlots.add(track.slot);
+    }
+
+    boolean holds(Track track) {
+        return at(track.slot) == track;
+    }
+
+    @Nullable
+    Track at(int slot) {
+        return bySlot[slot];
+    }
+
+    @Nullable
+    Track withId(long id) {
+        return byId.get(id);
+    }
+
+    int size() {
+        return slots - freeSlots.size();
+    }
+
+    /** The action may remove tracks. */
+    void forEach(Consumer<Track> action) {
+        for (int slot = 0; slot < slots; slot++) {
+            Track track = bySlot[slot];
+            if (track != null) {
+                action.accept(track);
+            }
+        }
+    }
+
+    void reindex(long nowMs) {
+        index.clear();
+        forEach(track -> index.insert(track, nowMs));
+    }
+}

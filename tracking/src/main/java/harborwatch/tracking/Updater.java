@@ -1,0 +1,151 @@
+package harborwatch.tracking;
+
+import static harborwatch.tracking.Numbers.square;
+
+import harborwatch.model.Kind;
+import harborwatch.model.Status;
+
+/** Carries out the associator's decisions: applies a report to its track, or starts a track with it. */
+final class Updater {
+    /** A report further behind its track than this is listed, but would do the filter more harm than good. */
+    private static final long LONGEST_LAG_MS = 2_500;
+    /** A plot this far behind its own sensor's newest has been overtaken: its object has a track by now. */
+    private static final long OVERTAKEN_MS = 4_000;
+
+    private static final int MOST_TRACKS = 500_000;
+    private static final int SETTLED_HITS = 6;
+    private static final double LEAST_CERTAINTY_TO_LEARN = 0.8;
+    private static final double WILD_SQUARED = 25;
+
+    private final Tracks tracks;
+    private final Changes changes;
+    private final Edges edges;
+    private final Lifecycle lifecycle;
+    private final AwakeClock clock;
+    private final Gate gate;
+    private final FastStarter fastStarter = new FastStarter();
+    private final Measurement place = new Measurement();
+    private final Gaussian belief = new Gaussian();
+
+    Updater(Tracks tracks, Changes changes, Edges edges, Lifecycle lifecycle, AwakeClock clock) {
+        this.tracks = tracks;
+        this.changes = changes;
+        this.edges = edges;
+        this.lifecycle = lifecycle;
+        this.clock = clock;
+        gate = new Gate(tracks);
+    }
+
+    /**
+     * Applies a report, or forwards it if the track is a ghost.
+     *
+     * @param certainty the probability that the report is this track's; a doubtful one moves the track less
+     * @param evidence what the report adds to the log odds that the track is real
+     */
+    void apply(Track track, Report report, double certainty, double evidence) {
+        int intervalMs = report.hasIdentity() ? 0 : tracks.looks.recordHit(track, report);
+        if (track.isGhost()) {
+            edges.forward(report, track.ghostOf);
+            return;
+        }
+        changes.apply(track, report);
+        report.sensor.learnInterval(intervalMs);
+        if (report.hasIdentity() && Identities.isEcho(track, report)) {
+            return;
+        }
+        boolean timely = track.timeMs - report.timeMs < LONGEST_LAG_MS;
+        if (timely) {
+            filter(track, report, certainty);
+            describe(track, report);
+            tracks.index.update(track, clock.nowMs());
+        }
+        lifecycle.credit(track, evidence, timely);
+    }
+
+    void start(Report report) {
+        Track track = tracks.add();
+        double speedMps = Motion.birthSpeedMps(report.kind, report.isAirborne());
+        Measurement velocity = report.velocity;
+        place(track, report, velocity.east, velocity.north, report.hasVelocity() ? velocity.ee : square(speedMps));
+        describe(track, report);
+        track.hits = 1;
+        changes.apply(track, report);
+        tracks.index.insert(track, clock.nowMs());
+        boolean overtaken = !report.hasIdentity() && report.sensor.progressMs() - report.sensorTimeMs > OVERTAKEN_MS;
+        if (overtaken || tracks.size() > MOST_TRACKS) {
+            changes.finish(track, Status.ENDED, 0);
+            return;
+        }
+        lifecycle.welcome(track);
+        if (!report.hasIdentity()) {
+            tracks.looks.recordHit(track, report);
+            report.patch.countStray(clock.awakeMs());
+            guessAtFastObject(report, track);
+        }
+    }
+
+    /** The plot's own track allows for a vessel's speed. If it lines up with earlier strays, a second one flies. */
+    private void guessAtFastObject(Report report, Track slow) {
+        if (report.hasVelocity() || report.kind == Kind.VESSEL || report.isAirborne()) {
+            return;
+        }
+        FastStarter.Guess guess = fastStarter.offer(report, slow, clock.awakeMs());
+        if (guess != null) {
+            Track track = tracks.add();
+            place(track, report, guess.eastMps(), guess.northMps(), guess.variance());
+            track.hits = 2;
+            track.score = (float) guess.score();
+            tracks.looks.recordHit(track, report);
+            tracks.index.insert(track, clock.nowMs());
+        }
+    }
+
+    private void place(Track track, Report report, double eastMps, double northMps, double velocityVariance) {
+        track.timeMs = report.timeMs;
+        track.latE7 = report.position.latE7;
+        track.lonE7 = report.position.lonE7;
+        track.birthSecond = (int) (report.timeMs / 1000);
+        track.heardAwakeMs = clock.awakeMs();
+        place.spread(report.error.ee, report.error.en, report.error.nn)
+                .widenAlong(eastMps, northMps, report.sensor.clockVariance());
+        tracks.filters.start(track, belief.start(place, eastMps, northMps, velocityVariance), Filters.USUAL_AGILITY);
+    }
+
+    private void filter(Track track, Report report, double certainty) {
+        Offset offset = gate.compare(track, report);
+        if (track.hits >= SETTLED_HITS && certainty > LEAST_CERTAINTY_TO_LEARN && gate.distanceSquared < WILD_SQUARED) {
+            learn(track, report);
+        }
+        Measurement error = report.error;
+        double doubt = Math.max(1, gate.distanceSquared / WILD_SQUARED) / certainty;
+        place.at(offset.east, offset.north)
+                .spread(error.ee * doubt, error.en * doubt, error.nn * doubt)
+                .widenAlong(track.eastMps, track.northMps, report.sensor.clockVariance());
+        tracks.filters.update(track, report.timeMs, place, report.velocity);
+    }
+
+    private void learn(Track track, Report report) {
+        report.sensor.learnClock(gate.residual, track);
+        if (!report.hasIdentity() && track.speedMps() < Motion.FASTEST_VESSEL_MPS) {
+            report.patch.learnBias(gate.residual);
+            if (!report.statesError) {
+                report.patch.learnError(gate.residual);
+            }
+        }
+    }
+
+    private void describe(Track track, Report report) {
+        if (report.kind != Kind.UNKNOWN && (track.kind == Kind.UNKNOWN || report.hasIdentity())) {
+            track.kind = report.kind;
+        }
+        if (!Float.isNaN(report.altM)) {
+            track.altM = report.altM;
+        }
+        if (report.hasIdentity()) {
+            Track loser = tracks.identities.hear(track, report);
+            if (loser != null) {
+                changes.touch(loser);
+            }
+        }
+    }
+}
