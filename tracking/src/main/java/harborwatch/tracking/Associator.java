@@ -179,7 +179,9 @@ final class Associator {
                 continue;
             }
             double cost = gate.cost(track, report, GATE_SQUARED) + Lifecycle.doubt(track);
-            cost += track.identity == report.identity ? -SAME_IDENTITY_BONUS : track.hasIdentity() ? OTHER_IDENTITY_COST : 0;
+            cost += track.identity == report.identity
+                    ? -SAME_IDENTITY_BONUS
+                    : track.hasIdentity() ? OTHER_IDENTITY_COST : 0;
             if (cost < least) {
                 least = cost;
                 best = track;

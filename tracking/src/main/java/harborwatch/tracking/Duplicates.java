@@ -84,7 +84,9 @@ final class Duplicates {
 
     private boolean mergeIfOne(Track track, Track other, Looks.Overlap looks) {
         boolean namesakes = track.hasIdentity() && track.identity == other.identity;
-        boolean enough = looks.either() >= LOOKS_TO_MERGE || namesakes || (looks.both() == 0 && looks.either() >= LEAST_LOOKS && isOldEnough(track));
+        boolean enough = looks.either() >= LOOKS_TO_MERGE
+                || namesakes
+                || (looks.both() == 0 && looks.either() >= LEAST_LOOKS && isOldEnough(track));
         if (!enough || looks.both() > MERGE_SHARE * looks.either()) {
             return false;
         }
@@ -93,7 +95,8 @@ final class Duplicates {
     }
 
     private boolean isOldEnough(Track track) {
-        return (int) (clock.nowMs() / 1000) - track.birthSecond > WINDOW_MS / 1000 && clock.awakeMs() > track.stayAwakeMs;
+        return (int) (clock.nowMs() / 1000) - track.birthSecond > WINDOW_MS / 1000
+                && clock.awakeMs() > track.stayAwakeMs;
     }
 
     private void merge(Track track, Track other) {

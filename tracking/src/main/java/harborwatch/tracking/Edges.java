@@ -193,7 +193,9 @@ final class Edges {
         ghosts.forEach((neighbour, list) -> {
             var out = new ByteWriter(2 * list.notes.size() + 256).putByte(FORMAT);
             list.rows.write(out);
-            taken.put(neighbour, out.putBytes(list.notes.toBytes(), list.notes.size()).toBytes());
+            taken.put(
+                    neighbour,
+                    out.putBytes(list.notes.toBytes(), list.notes.size()).toBytes());
         });
         ghosts.clear();
         return taken;

@@ -103,22 +103,23 @@ final class FastStarter {
                         + square(along) * variance[oldest]
                         + square(1 - along) * ownVariance
                         + square(TURN_MPS2 * ageS[middle] * (span - ageS[middle]) / 2);
-                double miss = square(east[middle] - along * east[oldest]) + square(north[middle] - along * north[oldest]);
+                double miss =
+                        square(east[middle] - along * east[oldest]) + square(north[middle] - along * north[oldest]);
                 if (miss > GATE_SQUARED * spread) {
                     continue;
                 }
                 double reachable = Math.PI * square(Motion.FASTEST_AIRCRAFT_MPS * span);
-                double score = 2 * clutterCost
-                        - Numbers.roughLog(reachable * 2 * Math.PI * spread)
-                        - miss / spread / 2
-                        - 3;
+                double score =
+                        2 * clutterCost - Numbers.roughLog(reachable * 2 * Math.PI * spread) - miss / spread / 2 - 3;
                 if (score > (best == null ? LEAST_SCORE : best.score)) {
                     double doubt = (ownVariance + variance[oldest]) / (span * span) + square(TURN_MPS2 * span / 2);
                     best = new Guess(-east[oldest] / span, -north[oldest] / span, 2 * doubt, score);
                 }
             }
         }
-        return best == null ? null : new Guess(best.eastMps, best.northMps, best.variance, Math.min(best.score, MOST_SCORE));
+        return best == null
+                ? null
+                : new Guess(best.eastMps, best.northMps, best.variance, Math.min(best.score, MOST_SCORE));
     }
 
     private void remember(Stray stray) {

@@ -1,7 +1,6 @@
 package harborwatch.tracking;
 
 import harborwatch.model.Observations;
-import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -17,7 +16,7 @@ final class Inbox {
     private static final int MOST_PER_SORT = 1 << INDEX_BITS;
 
     final Observations observations = new Observations();
-    private final ByteArrayList hops = new ByteArrayList();
+    private final IntArrayList hops = new IntArrayList();
     private final Sensors sensors;
     private final AwakeClock clock;
     private final List<Sensor> ranked = new ArrayList<>();
@@ -38,12 +37,14 @@ final class Inbox {
 
     void addForwarded(Observations batch, byte[] hopsSoFar) {
         observations.addAll(batch);
-        hops.addElements(hops.size(), hopsSoFar);
+        for (byte count : hopsSoFar) {
+            hops.add(count);
+        }
     }
 
     /** How many times a report has been forwarded. */
     int hops(Report report) {
-        return hops.getByte(report.row);
+        return hops.getInt(report.row);
     }
 
     /** The reports are valid during the call only. */
@@ -87,7 +88,8 @@ final class Inbox {
             int first = base + index(rowKeys.getLong(next));
             Sensor sensor = sensorOf(next);
             long scan = observations.scan[first];
-            long lastMs = scan == Observations.NO_SCAN ? observations.time[first] + sensor.sameLookMs() : Long.MAX_VALUE;
+            long lastMs =
+                    scan == Observations.NO_SCAN ? observations.time[first] + sensor.sameLookMs() : Long.MAX_VALUE;
             lookKeys.add(timeKey(first) | lookStarts.size());
             lookStarts.add(next);
             while (++next < rowKeys.size() && sensorOf(next).rank == sensor.rank) {

@@ -137,7 +137,9 @@ final class Lifecycle {
         return quietMs
                 > (maybeAnchored
                         ? ANCHORED_QUIET_TO_END_MS
-                        : Math.max(QUIET_TO_END_MS, (track.identityIntervalS > 0 ? track.identityIntervalS : 60) * 3_500));
+                        : Math.max(
+                                QUIET_TO_END_MS,
+                                (track.identityIntervalS > 0 ? track.identityIntervalS : 60) * 3_500.0));
     }
 
     private void flag(Track track, long quietMs) {

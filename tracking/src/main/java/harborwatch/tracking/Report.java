@@ -37,7 +37,10 @@ final class Report {
     float altM;
     Kind kind = Kind.UNKNOWN;
     long identity;
-    @Nullable String identityText;
+
+    @Nullable
+    String identityText;
+
     int fix;
 
     Report(Sensor sensor, Patch patch) {
@@ -86,7 +89,8 @@ final class Report {
             error.spread(patch.error.ee, patch.error.en, patch.error.nn);
             return;
         }
-        double major = statesError ? Numbers.clamp(batch.errM[row], LEAST_ERROR_M, LARGEST_ERROR_M) : TRANSPONDER_ERROR_M;
+        double major =
+                statesError ? Numbers.clamp(batch.errM[row], LEAST_ERROR_M, LARGEST_ERROR_M) : TRANSPONDER_ERROR_M;
         float axisDeg = batch.errAxisDeg[row];
         if (Float.isNaN(axisDeg) || Float.isNaN(batch.errMinorM[row]) || !bearingsHold) {
             error.spread(major * major, 0, major * major);
@@ -95,7 +99,9 @@ final class Report {
         double minor = Numbers.clamp(batch.errMinorM[row], LEAST_ERROR_M + major / 100, LARGEST_ERROR_M);
         error.spread(minor * minor, 0, minor * minor)
                 .widenAlong(
-                        Numbers.sineOfDegrees(axisDeg), Numbers.cosineOfDegrees(axisDeg), major * major - minor * minor);
+                        Numbers.sineOfDegrees(axisDeg),
+                        Numbers.cosineOfDegrees(axisDeg),
+                        major * major - minor * minor);
     }
 
     private void readVelocity(float speedMps, float courseDeg) {

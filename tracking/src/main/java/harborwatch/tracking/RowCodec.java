@@ -32,7 +32,8 @@ final class RowCodec {
     }
 
     void write(Track track, TrackRows rows, int row) {
-        boolean flies = track.kind == Kind.UNKNOWN && track.isLive() && track.speedMps() > SURELY_FLYING_MPS + 3 * track.errMps;
+        boolean flies =
+                track.kind == Kind.UNKNOWN && track.isLive() && track.speedMps() > SURELY_FLYING_MPS + 3 * track.errMps;
         rows.setHead(row, track.version, track.status, flies ? Kind.AIRCRAFT : track.kind, track.flags);
         rows.setPosition(row, track.timeMs, track.latE7, track.lonE7, track.errM, track.altM);
         rows.setVelocity(row, track.eastMps, track.northMps);
@@ -135,7 +136,7 @@ final class RowCodec {
     }
 
     private static double half(long word, int place) {
-        return Float.float16ToFloat((short) (word >>> 16 * place));
+        return Float.float16ToFloat((short) (word >>> (16 * place)));
     }
 
     private static long octet(double value) {
@@ -143,6 +144,6 @@ final class RowCodec {
     }
 
     private static int octet(long word, int place) {
-        return (int) (word >>> 8 * place) & 0xff;
+        return (int) (word >>> (8 * place)) & 0xff;
     }
 }

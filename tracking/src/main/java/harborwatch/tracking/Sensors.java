@@ -27,7 +27,9 @@ final class Sensors {
     Sensor named(String name) {
         Sensor sensor = byName.get(name);
         if (sensor == null) {
-            sensor = new Sensor(name, Hashing.murmur3_32_fixed().hashString(name, UTF_8).asInt() | 1);
+            sensor = new Sensor(
+                    name,
+                    Hashing.farmHashFingerprint64().hashString(name, UTF_8).asInt() | 1);
             byName.put(name, sensor);
             byKey.put(sensor.key, sensor);
         }

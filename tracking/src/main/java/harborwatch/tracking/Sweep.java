@@ -27,7 +27,9 @@ final class Sweep {
         long toMs = Math.max(nowMs, track.timeMs) + AHEAD_MS;
         double halfSeconds = (toMs - fromMs) * 0.5e-3;
         double uncertainty = 3 * track.errM + spreadMps(track) * (toMs - track.timeMs) * 1e-3;
-        double margin = marginM + Numbers.clamp(uncertainty, 0, track.hasIdentity() && track.speedMps() < 1 ? 200 : LARGEST_UNCERTAINTY_M);
+        double margin = marginM
+                + Numbers.clamp(
+                        uncertainty, 0, track.hasIdentity() && track.speedMps() < 1 ? 200 : LARGEST_UNCERTAINTY_M);
         double halfWidth = Numbers.clamp(Math.abs(track.eastMps) * halfSeconds + margin, 0, LARGEST_M);
         double halfHeight = Numbers.clamp(Math.abs(track.northMps) * halfSeconds + margin, 0, LARGEST_M);
         track.positionAt(fromMs + (toMs - fromMs) / 2, centre);

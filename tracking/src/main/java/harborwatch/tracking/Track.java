@@ -48,8 +48,13 @@ final class Track {
     long stayAwakeMs;
 
     long identity = Identity.NONE;
-    @Nullable String identityText;
-    @Nullable Track nextWithIdentity;
+
+    @Nullable
+    String identityText;
+
+    @Nullable
+    Track nextWithIdentity;
+
     long identityTimeMs;
     float identityIntervalS;
     /** An identity that one report has claimed for this track, while another track holds it. */

@@ -1,0 +1,80 @@
+package harborwatch.checker.offline;
+
+import harborwatch.checker.score.PictureScorer;
+import harborwatch.checker.score.Score;
+import harborwatch.model.Observations;
+import harborwatch.simulator.Simulation;
+import harborwatch.simulator.scenario.Scenario;
+import harborwatch.simulator.sensor.Packet;
+import harborwatch.tracking.Step;
+import java.util.function.Consumer;
+
+/** A scenario played through trackers and scored, in simulated time and with no cluster. */
+public final class OfflineRun {
+    private static final long START_MS = 1_800_000_000_000L;
+    private static final long STEP_MS = 40;
+    private static final long OLDEST_ADMITTED_MS = 30_000;
+
+    private final Simulation simulation;
+    private final PictureScorer scorer;
+    private final TrackerGroup trackers;
+    private long nowMs = START_MS;
+    private long observations;
+    private long rows;
+
+    public OfflineRun(Scenario scenario, Partitioning partitioning) {
+        simulation = new Simulation(scenario, START_MS);
+        scorer = new PictureScorer(scenario, START_MS);
+        trackers = new TrackerGroup(partitioning);
+    }
+
+    public OfflineRun play(int seconds) {
+        return play(seconds, _ -> {});
+    }
+
+    /** Plays on, and shows each tracker's steps to an onlooker. */
+    public OfflineRun play(int seconds, Consumer<Step> onlooker) {
+        for (long endMs = nowMs + seconds * 1000L; nowMs < endMs; ) {
+            nowMs += STEP_MS;
+            simulation.advanceTo(nowMs, this::admit, scorer::sample);
+            trackers.step(nowMs, step -> {
+                rows += step.changes().size();
+                scorer.published(step.changes(), step.lineage(), nowMs);
+                onlooker.accept(step);
+            });
+        }
+        return this;
+    }
+
+    public TrackerGroup trackers() {
+        return trackers;
+    }
+
+    public long nowMs() {
+        return nowMs;
+    }
+
+    public long observations() {
+        return observations;
+    }
+
+    public long rows() {
+        return rows;
+    }
+
+    public Score score() {
+        return scorer.score();
+    }
+
+    /** A cluster drops repeats and refuses late reports before its trackers see them. */
+    private void admit(Packet packet) {
+        scorer.sent(packet);
+        Observations batch = packet.rows();
+        for (int row = 0; row < batch.size() && !packet.repeat(); row++) {
+            if (packet.sendMs() - batch.time[row] <= OLDEST_ADMITTED_MS) {
+                trackers.route(batch, row);
+                observations++;
+            }
+        }
+    }
+}

@@ -1,0 +1,144 @@
+package harborwatch.checker.offline;
+
+import harborwatch.model.CellMap;
+import harborwatch.model.Observations;
+import harborwatch.model.TrackRows;
+import harborwatch.model.TrackTable;
+import harborwatch.tracking.Step;
+import harborwatch.tracking.Territory;
+import harborwatch.tracking.Tracker;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+
+/** Several trackers in one thread, wired as a cluster wires them: by cell, with parcels and ghosts that take time. */
+public final class TrackerGroup {
+    private static final long TRANSIT_MS = 60;
+
+    private final List<Member> members;
+    private final Queue<Delivery> inTransit = new ArrayDeque<>();
+    private CellMap cells;
+    private long revision;
+    private long lastTrackId;
+    private long trackerNanos;
+
+    private record Delivery(long dueMs, LongConsumer arrive) {}
+
+    public TrackerGroup(Partitioning partitioning) {
+        cells = new CellMap(partitioning.cellLevel(), partitioning.trackers());
+        members = IntStream.range(0, partitioning.trackers())
+                .mapToObj(Member::new)
+                .toList();
+    }
+
+    /** Queues one observation for the owner of its cell. */
+    public void route(Observations batch, int row) {
+        members.get(cells.ownerAt(batch.latE7[row], batch.lonE7[row])).admitted.add(batch, row);
+    }
+
+    /** Gives every tracker what has reached it, and passes on what each then does. */
+    public void step(long nowMs, Consumer<Step> published) {
+        long began = System.nanoTime();
+        while (!inTransit.isEmpty() && inTransit.element().dueMs <= nowMs) {
+            inTransit.remove().arrive.accept(nowMs);
+        }
+        trackerNanos += System.nanoTime() - began;
+        for (Member member : members) {
+            published.accept(member.step(nowMs));
+        }
+    }
+
+    /** Replaces every tracker by one that knows only the published rows, as after a failover. */
+    public void restartAll(long nowMs) {
+        for (Member member : members) {
+            member.tracker = member.newTracker();
+            member.tracker.restore(member.committed.rows(), nowMs);
+        }
+    }
+
+    /** Moves a cell that has one owner. Call it between a step and the next routing. */
+    public void moveCell(long cell, int to, long nowMs) {
+        int from = cells.ownerOfWhole(cell);
+        if (from != to) {
+            cells = cells.assign(cell, to);
+            revision++;
+            members.get(from).tracker.releaseCell(cell, to, nowMs);
+        }
+    }
+
+    /** The time spent inside the trackers. */
+    public long trackerNanos() {
+        return trackerNanos;
+    }
+
+    private final class Member implements Territory {
+        final int number;
+        final Observations admitted = new Observations();
+        final TrackTable committed = new TrackTable();
+        Tracker tracker;
+
+        Member(int number) {
+            this.number = number;
+            tracker = newTracker();
+        }
+
+        Tracker newTracker() {
+            return new Tracker(this, () -> ++lastTrackId);
+        }
+
+        Step step(long nowMs) {
+            long began = System.nanoTime();
+            tracker.observe(admitted, nowMs);
+            Step step = tracker.finishStep(nowMs);
+            trackerNanos += System.nanoTime() - began;
+            admitted.clear();
+            commit(step.changes());
+            step.parcels().forEach((to, parcel) -> {
+                IntStream.range(0, parcel.tracks().size())
+                        .forEach(row -> committed.remove(parcel.tracks().id(row)));
+                send(nowMs, atMs -> members.get(to).tracker.acceptParcel(number, parcel, atMs));
+            });
+            step.ghosts()
+                    .forEach((to, ghosts) ->
+                            send(nowMs, atMs -> members.get(to).tracker.acceptGhosts(number, ghosts, atMs)));
+            return step;
+        }
+
+        private void commit(TrackRows rows) {
+            for (int row = 0; row < rows.size(); row++) {
+                if (rows.status(row).isFinal()) {
+                    committed.remove(rows.id(row));
+                } else {
+                    committed.put(rows, row);
+                }
+            }
+        }
+
+        private void send(long nowMs, LongConsumer arrive) {
+            inTransit.add(new Delivery(nowMs + TRANSIT_MS, arrive));
+        }
+
+        @Override
+        public int self() {
+            return number;
+        }
+
+        @Override
+        public int ownerAt(int latE7, int lonE7) {
+            return cells.ownerAt(latE7, lonE7);
+        }
+
+        @Override
+        public boolean isReachable(int neighbour) {
+            return true;
+        }
+
+        @Override
+        public long revision() {
+            return revision;
+        }
+    }
+}
