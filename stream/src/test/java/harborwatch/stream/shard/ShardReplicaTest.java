@@ -1,0 +1,137 @@
+package harborwatch.stream.shard;
+
+import static harborwatch.model.Verdict.FUTURE;
+import static harborwatch.model.Verdict.LATE;
+import static harborwatch.model.Verdict.OVERLOAD;
+import static harborwatch.model.Verdict.SAVED;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import harborwatch.model.FormatException;
+import harborwatch.model.Observations;
+import harborwatch.stream.commit.Commit;
+import harborwatch.stream.message.Message.Dropped;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ShardReplicaTest {
+    private final ShardRig rig = new ShardRig();
+
+    @BeforeEach
+    void lead() {
+        rig.replica.onLeader(5);
+    }
+
+    @Test
+    void refusesJustPastEachLimitOfTime() {
+        var batch = new Observations();
+        long[] agesAtTheTick = {30_000, 30_001, -5_000, -5_001, Long.MAX_VALUE / 2};
+        for (int i = 0; i < agesAtTheTick.length; i++) {
+            batch.addAll(rig.reports("radar", i, 1, agesAtTheTick[i] - 25));
+        }
+        rig.submit(1, batch);
+
+        assertThat(rig.verdicts(5, 1, 5)).containsExactly(SAVED, LATE, SAVED, FUTURE, LATE);
+        assertThat(rig.appliedObservations()).isEqualTo(2);
+    }
+
+    @Test
+    void aRepeatIsSavedForSixtySecondsOnAnyReplicaButAppliedOnce() {
+        Observations batch = rig.reports("radar", (1L << 53) - 2, 3, 0);
+        rig.submit(1, batch);
+        assertThat(rig.verdicts(5, 1, 3)).containsOnly(SAVED);
+
+        var successor = new ShardRig();
+        successor.replica.restore(rig.replica.checkpoint());
+        successor.replica.onLeader(6);
+        successor.nowMs += 59_900;
+        successor.submit(2, batch);
+        assertThat(successor.verdicts(6, 2, 3)).containsOnly(SAVED);
+        successor.nowMs += 200;
+        successor.submit(3, batch);
+        assertThat(successor.verdicts(6, 3, 3)).containsOnly(LATE);
+        assertThat(successor.appliedObservations()).isZero();
+    }
+
+    @Test
+    void aRepeatIsNotAnsweredBeforeItsOriginalIsCommitted() {
+        Observations batch = rig.reports("radar", 0, 1, 0);
+        rig.submit(1, batch);
+        rig.tick();
+        rig.submit(2, batch);
+        rig.tick();
+        assertThat(rig.sent).isEmpty();
+
+        assertThat(rig.verdicts(5, 2, 1)).containsExactly(SAVED);
+        assertThat(rig.appliedObservations()).isEqualTo(1);
+    }
+
+    @Test
+    void aRecordThatLandsInALaterTermIsIgnoredAndEndsItsWorker() {
+        rig.submit(1, rig.reports("radar", 0, 1, 0));
+        rig.tick();
+        rig.submit(2, rig.reports("radar", 1, 1, 0));
+        rig.commitAppended(7);
+
+        assertThat(rig.commits).isEmpty();
+        assertThat(rig.sent).containsExactly(new Dropped(1, true), new Dropped(2, false));
+        assertThat(rig.resigned).containsExactly(5L);
+    }
+
+    @Test
+    void aRecordAfterALostOneIsIgnoredAndItsEpochIsNeverLedAgain() {
+        rig.tick();
+        rig.appended.clear();
+        rig.submit(1, rig.reports("radar", 0, 1, 0));
+        rig.tick();
+        rig.commitAppended(5);
+        rig.nowMs += 6_000;
+        rig.tick();
+        rig.replica.onLeader(5);
+        rig.tick();
+
+        assertThat(rig.commits).isEmpty();
+        assertThat(rig.resigned).containsExactly(5L);
+        assertThat(rig.appended).isEmpty();
+    }
+
+    @Test
+    void logTimeStandsStillWhenTheClocksGoBack() {
+        rig.tick();
+        long reached = rig.nowMs;
+        rig.clockErrorMs = -3_600_000;
+        rig.submit(1, new Observations());
+        rig.verdicts(5, 1, 0);
+
+        assertThat(rig.commits)
+                .hasSizeGreaterThan(1)
+                .extracting(Commit::logTime)
+                .containsOnly(reached);
+    }
+
+    @Test
+    void overloadRefusesOldReportsAndTheLoudSensorButNeverARepeat() {
+        Observations saved = rig.reports("loud", 0, 10, 10_000);
+        rig.submit(1, saved);
+        rig.verdicts(5, 1, 10);
+
+        rig.submit(2, rig.reports("loud", 100, 170_000, 0));
+        rig.submit(3, rig.reports("quiet", 0, 100, 0));
+        rig.submit(4, rig.reports("flushing", 0, 100, 10_000));
+        rig.submit(5, saved);
+
+        assertThat(rig.verdicts(5, 2, 170_000).stream().distinct()).containsExactly(SAVED, OVERLOAD);
+        assertThat(rig.verdicts(5, 3, 100)).containsOnly(SAVED);
+        assertThat(rig.verdicts(5, 4, 100)).containsOnly(OVERLOAD);
+        assertThat(rig.verdicts(5, 5, 10)).containsOnly(SAVED);
+    }
+
+    @Test
+    void refusesACheckpointOfAnotherFormat() {
+        byte[] checkpoint = rig.replica.checkpoint();
+        checkpoint[0] = 9;
+        assertThatExceptionOfType(FormatException.class)
+                .isThrownBy(() -> rig.replica.restore(checkpoint))
+                .withMessageContaining("format version 9");
+    }
+}

@@ -1,0 +1,129 @@
+package harborwatch.stream.shard;
+
+import harborwatch.model.CellMap;
+import harborwatch.model.Cells;
+import harborwatch.model.Observations;
+import harborwatch.model.Verdict;
+import harborwatch.stream.cluster.Directory;
+import harborwatch.stream.commit.Commit;
+import harborwatch.stream.log.ReplicatedLog;
+import harborwatch.stream.message.Message;
+import harborwatch.stream.message.Message.Answered;
+import harborwatch.stream.message.Message.Submit;
+import harborwatch.tracking.Tracker;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The only shard of a cluster, with a clock and a log that the test works by hand. */
+final class ShardRig implements ReplicatedLog, Directory {
+    private static final CellMap CELLS = new CellMap(9, 1);
+
+    final Deque<ByteBuffer> appended = new ArrayDeque<>();
+    final List<Message> sent = new ArrayList<>();
+    final List<Commit> commits = new ArrayList<>();
+    final List<Long> resigned = new ArrayList<>();
+    final ShardReplica replica;
+    long nowMs = 1_800_000_000_000L;
+    long clockErrorMs;
+
+    private long nextIndex;
+
+    ShardRig() {
+        var context = new ShardContext(
+                () -> nowMs * 1_000_000,
+                () -> nowMs + clockErrorMs,
+                (_, message) -> sent.add(message),
+                this,
+                Tracker::new);
+        replica = new ShardReplica(new ShardConfig(0, CELLS, 25), this, context, commits::add);
+    }
+
+    /** Reports from one sensor, numbered on from {@code firstSeq}, each at a place of its own. */
+    Observations reports(String sensor, long firstSeq, int count, long ageMs) {
+        var batch = new Observations();
+        for (long seq = firstSeq; seq < firstSeq + count; seq++) {
+            batch.add(
+                    sensor,
+                    seq,
+                    nowMs - ageMs,
+                    390_000_000 + (int) (seq % 500) * 50_000,
+                    (int) (seq / 500 % 500) * 50_000);
+        }
+        return batch;
+    }
+
+    void submit(long requestId, Observations batch) {
+        long[] leaves = IntStream.range(0, batch.size())
+                .mapToLong(row -> Cells.leafAt(batch.latE7[row], batch.lonE7[row]))
+                .toArray();
+        replica.receive(new Submit(0, 1, requestId, batch, leaves));
+    }
+
+    void tick() {
+        nowMs += 25;
+        replica.poll();
+    }
+
+    void commitAppended(long term) {
+        while (!appended.isEmpty()) {
+            replica.onCommitted(nextIndex++, term, appended.remove());
+        }
+    }
+
+    /** Ticks and commits until the request is answered, and gives a verdict for each of its rows. */
+    List<Verdict> verdicts(long term, long requestId, int rows) {
+        for (int ticks = 0; ticks < 100; ticks++) {
+            for (Message message : sent) {
+                if (message instanceof Answered answer && answer.requestId() == requestId) {
+                    var verdicts = new ArrayList<>(Collections.nCopies(rows, Verdict.SAVED));
+                    for (int i = 0; i < answer.rows().length; i++) {
+                        verdicts.set(answer.rows()[i], Verdict.of(answer.answers()[i]));
+                    }
+                    return verdicts;
+                }
+            }
+            tick();
+            commitAppended(term);
+        }
+        throw new AssertionError("request " + requestId + " got no answer");
+    }
+
+    int appliedObservations() {
+        return commits.stream().mapToInt(commit -> commit.lineage().size()).sum();
+    }
+
+    @Override
+    public void append(long term, ByteBuffer entry) {
+        appended.add(entry);
+    }
+
+    @Override
+    public void resign(long term) {
+        resigned.add(term);
+    }
+
+    @Override
+    public CellMap cells() {
+        return CELLS;
+    }
+
+    @Override
+    public int shardCount() {
+        return 1;
+    }
+
+    @Override
+    public List<Integer> replicas(int shard) {
+        return List.of(1);
+    }
+
+    @Override
+    public Leader leader(int shard) {
+        return new Leader(1, 1);
+    }
+}
