@@ -6,17 +6,12 @@ import java.util.Collection;
 import java.util.List;
 
 /**
- * The nodes that hold one replicated log, in order of id.
+ * The nodes that hold one replicated log. The first replica of a new log is its first leader.
  *
  * @param replicas those that held it when it was last settled
  * @param target those that are to hold it
  */
 public record Placement(List<Integer> replicas, List<Integer> target) {
-    public Placement {
-        replicas = replicas.stream().sorted().toList();
-        target = target.stream().sorted().toList();
-    }
-
     public static Placement on(Collection<Integer> nodes) {
         return new Placement(List.copyOf(nodes), List.copyOf(nodes));
     }
@@ -26,7 +21,12 @@ public record Placement(List<Integer> replicas, List<Integer> target) {
     }
 
     public boolean settled() {
-        return replicas.equals(target);
+        return isDoneWith(replicas);
+    }
+
+    /** Whether a log with these members is where it should be. */
+    public boolean isDoneWith(Collection<Integer> members) {
+        return members.size() == target.size() && target.containsAll(members);
     }
 
     public boolean includes(int node) {

@@ -1,0 +1,45 @@
+package harborwatch.api.cluster;
+
+import harborwatch.api.access.Access;
+import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.Replies;
+import harborwatch.api.http.Routes;
+import harborwatch.control.Cluster;
+import harborwatch.model.ByteWriter;
+import java.util.List;
+
+/** What any node tells of the cluster. It needs no controller. */
+public final class ClusterEndpoints implements Endpoints {
+    private record Address(int id, String url, boolean up) {}
+
+    /** {@code workers} holds a node for each shard, or 0. */
+    private record ClientRoutes(byte[] cellMap, List<Address> nodes, List<Integer> workers) {}
+
+    private final Cluster cluster;
+
+    public ClusterEndpoints(Cluster cluster) {
+        this.cluster = cluster;
+    }
+
+    @Override
+    public void addTo(Routes routes) {
+        routes.get("/v1/cluster", Access.READ, request -> Replies.json(request, ClusterStatus.of(cluster)));
+        routes.get("/v1/routes", Access.ANY_TOKEN, request -> Replies.json(request, clientRoutes()));
+        routes.get(
+                "/v1/cells",
+                Access.READ,
+                request -> Replies.when(request, CellLoads.survey(cluster), cells -> Replies.json(request, cells)));
+    }
+
+    private ClientRoutes clientRoutes() {
+        var cells = new ByteWriter();
+        cluster.topology().cells().write(cells);
+        ClusterStatus status = ClusterStatus.of(cluster);
+        return new ClientRoutes(
+                cells.toBytes(),
+                status.nodes().stream()
+                        .map(node -> new Address(node.id(), node.url(), node.up()))
+                        .toList(),
+                status.shards().stream().map(ClusterStatus.Shard::worker).toList());
+    }
+}

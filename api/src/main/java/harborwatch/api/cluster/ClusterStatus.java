@@ -1,0 +1,125 @@
+package harborwatch.api.cluster;
+
+import harborwatch.control.Cluster;
+import harborwatch.control.plan.GroupReport;
+import harborwatch.control.topology.Member;
+import harborwatch.control.topology.Placement;
+import harborwatch.control.topology.Topology;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reply to {@code GET /v1/cluster}.
+ *
+ * @param node the one that answers
+ */
+public record ClusterStatus(int node, List<Node> nodes, List<Shard> shards, Controller controller) {
+    /** One node. If it is {@code waiting}, that says why some of its replicas may not vote yet. */
+    public record Node(
+            int id,
+            boolean up,
+            String url,
+            String zone,
+            String standing,
+            long clockOffsetMs,
+            @Nullable String waiting) {}
+
+    /**
+     * One shard.
+     *
+     * @param worker 0 while the shard has none that is up
+     * @param cells those in which the worker saw observations in its last second
+     * @param movingTo the nodes that are to hold it, while they differ from {@code replicas}
+     */
+    public record Shard(
+            int id,
+            int worker,
+            long epoch,
+            int cells,
+            int tracks,
+            long lagMs,
+            int load,
+            List<Integer> replicas,
+            @Nullable List<Integer> movingTo) {}
+
+    /** The controller, whose {@code leader} is 0 while it has none that is up. */
+    public record Controller(
+            int leader,
+            boolean balancing,
+            List<Integer> replicas,
+            @Nullable List<Integer> movingTo) {}
+
+    static ClusterStatus of(Cluster cluster) {
+        Topology topology = cluster.topology();
+        Placement controller = topology.groups().getOrDefault(Topology.CONTROLLER, Placement.on(List.of()));
+        return new ClusterStatus(
+                cluster.self(),
+                topology.members().values().stream()
+                        .map(member -> node(cluster, topology, member))
+                        .toList(),
+                IntStream.range(0, topology.shardCount())
+                        .mapToObj(shard -> shard(cluster, shard, topology.placement(shard)))
+                        .toList(),
+                new Controller(
+                        leader(cluster, Topology.CONTROLLER),
+                        topology.balancing(),
+                        sorted(controller.replicas()),
+                        movingTo(controller)));
+    }
+
+    /** Empty while this node can save observations anywhere on Earth. */
+    public static Optional<String> whyNotReady(Cluster cluster) {
+        ClusterStatus status = of(cluster);
+        if (!cluster.topology().members().containsKey(cluster.self())) {
+            return Optional.of("this node has not joined the cluster");
+        }
+        return status.shards().stream()
+                .filter(shard -> shard.worker() == 0)
+                .map(shard -> "shard " + shard.id() + " has no worker"
+                        + cluster.waiting(cluster.self()).map("; "::concat).orElse(""))
+                .findFirst();
+    }
+
+    static int leader(Cluster cluster, int group) {
+        return cluster.isLed(group)
+                ? cluster.lastReport(group).map(GroupReport::leader).orElse(0)
+                : 0;
+    }
+
+    private static Node node(Cluster cluster, Topology topology, Member member) {
+        int id = member.id();
+        return new Node(
+                id,
+                cluster.isUp(id),
+                member.url(),
+                member.zone(),
+                String.valueOf(topology.standings().get(id)).toLowerCase(Locale.ROOT),
+                cluster.clockOffsetMs(id),
+                cluster.waiting(id).orElse(null));
+    }
+
+    private static Shard shard(Cluster cluster, int id, Placement placement) {
+        GroupReport report = cluster.lastReport(id).orElse(new GroupReport(id, 0, 0, List.of(), List.of(), 0, 0, 0, 0));
+        return new Shard(
+                id,
+                leader(cluster, id),
+                report.epoch(),
+                report.cells(),
+                report.tracks(),
+                report.lagMs(),
+                report.load(),
+                sorted(placement.replicas()),
+                movingTo(placement));
+    }
+
+    private static @Nullable List<Integer> movingTo(Placement placement) {
+        return placement.settled() ? null : sorted(placement.target());
+    }
+
+    private static List<Integer> sorted(List<Integer> nodes) {
+        return nodes.stream().sorted().toList();
+    }
+}

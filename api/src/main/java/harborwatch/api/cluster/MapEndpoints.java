@@ -1,0 +1,37 @@
+package harborwatch.api.cluster;
+
+import harborwatch.api.access.Access;
+import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.Replies;
+import harborwatch.api.http.Routes;
+import harborwatch.model.FormatException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.node.ObjectNode;
+
+/** {@code GET /v1/map}: what the operator wants drawn under the tracks. */
+public final class MapEndpoints implements Endpoints {
+    private final byte[] reply;
+
+    public MapEndpoints(Optional<Path> geojson, Optional<String> tiles, Optional<String> attribution)
+            throws IOException {
+        ObjectNode map = Replies.JSON.createObjectNode().putNull("geojson");
+        map.put("tiles", tiles.orElse(null)).put("attribution", attribution.orElse(null));
+        if (geojson.isPresent()) {
+            try {
+                map.set("geojson", Replies.JSON.readTree(Files.readAllBytes(geojson.get())));
+            } catch (JacksonException e) {
+                throw new FormatException("map.geojson: " + geojson.get() + " is not JSON: " + e.getOriginalMessage());
+            }
+        }
+        reply = Replies.JSON.writeValueAsBytes(map);
+    }
+
+    @Override
+    public void addTo(Routes routes) {
+        routes.get("/v1/map", Access.READ, request -> Replies.bytes(request, "application/json", reply));
+    }
+}

@@ -1,0 +1,38 @@
+package harborwatch.control;
+
+import harborwatch.control.plan.GroupReport;
+import harborwatch.control.topology.Topology;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** The cluster as an operator sees and steers it from one node. Thread-safe, and no call blocks. */
+public interface Cluster {
+    int self();
+
+    Topology topology();
+
+    boolean isUp(int node);
+
+    /** Why some of a node's replicas may not vote yet, if any may not. */
+    Optional<String> waiting(int node);
+
+    /** How far a node's clock is ahead of this one's. */
+    long clockOffsetMs(int node);
+
+    /** The newest report of a group's newest leader. If that has gone silent, the lag includes the silence. */
+    Optional<GroupReport> lastReport(int group);
+
+    /** Whether a group has a leader that is up. */
+    boolean isLed(int group);
+
+    Workers workers();
+
+    CompletableFuture<Void> submit(Request request);
+
+    /** Completes once this node's topology passes a test. */
+    CompletableFuture<Void> await(Predicate<Topology> test, long timeoutMs);
+
+    /** Takes the operator's word that a node's disk is current. Gives the number of replicas that were waiting. */
+    CompletableFuture<Integer> vouch(int node);
+}

@@ -1,0 +1,200 @@
+package harborwatch.control;
+
+import harborwatch.control.plan.Health;
+import harborwatch.control.plan.Placer;
+import harborwatch.control.plan.WorkerSpread;
+import harborwatch.control.state.Change;
+import harborwatch.control.state.ClusterState;
+import harborwatch.control.state.Entry;
+import harborwatch.control.state.StateCopy;
+import harborwatch.control.topology.Topology;
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.stream.log.LogMachine;
+import harborwatch.stream.log.ReplicatedLog;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of the controller. Each applies the log to its state and passes that on to its node. The leader also
+ * decides: one change at a time, each fenced by the version that it was decided on.
+ */
+public final class Controller implements LogMachine {
+    private static final long LEADER_POLL_MS = 100;
+    private static final long FOLLOWER_POLL_MS = 1000;
+    private static final long PLACE_EVERY_MS = 300;
+    private static final long SPREAD_EVERY_MS = 1500;
+    private static final long STALL_MS = 5000;
+    private static final int MAX_WAITING_REQUESTS = 1000;
+
+    /**
+     * The world outside the log.
+     *
+     * @param founding the first topology, should this replica lead an empty log
+     * @param rebuildAfterMs how long a node may be down before its copies are made again elsewhere
+     */
+    public record Context(
+            Topology founding,
+            long rebuildAfterMs,
+            StateCopy copy,
+            Supplier<Health> health,
+            Workers workers,
+            LongSupplier monotonicMs) {}
+
+    private record Waiting(Request request, CompletableFuture<Long> version) {}
+
+    private record Appended(ByteBuffer entry, long atMs, CompletableFuture<Long> version) {}
+
+    private final ReplicatedLog log;
+    private final Context context;
+    private ClusterState state;
+    private @Nullable Reign reign;
+
+    public Controller(ReplicatedLog log, Context context) {
+        this.log = log;
+        this.context = context;
+        state = ClusterState.initial(context.founding());
+    }
+
+    /** On the log's thread. Gives the version that has the change, or fails: with {@link Refusal} if for good. */
+    public CompletableFuture<Long> submit(Request request) {
+        if (reign == null || reign.waiting.size() >= MAX_WAITING_REQUESTS) {
+            return CompletableFuture.failedFuture(new IOException("the controller is not taking requests here"));
+        }
+        var version = new CompletableFuture<Long>();
+        reign.waiting.add(new Waiting(request, version));
+        return version;
+    }
+
+    @Override
+    public void onCommitted(long index, long term, ByteBuffer bytes) {
+        Entry entry = Entry.read(new ByteReader(bytes));
+        if (entry.follows() != state.version()) {
+            return;
+        }
+        state = state.after(entry);
+        context.copy().apply(entry);
+        context.copy().install(state);
+        if (reign != null) {
+            reign.onApplied(bytes);
+        }
+    }
+
+    @Override
+    public void onLeader(long term) {
+        onFollower();
+        reign = new Reign(term);
+    }
+
+    @Override
+    public void onFollower() {
+        if (reign != null) {
+            reign.end();
+            reign = null;
+        }
+    }
+
+    @Override
+    public long poll() {
+        if (reign == null) {
+            return FOLLOWER_POLL_MS;
+        }
+        reign.poll(context.monotonicMs().getAsLong());
+        return LEADER_POLL_MS;
+    }
+
+    @Override
+    public byte[] checkpoint() {
+        return state.toBytes();
+    }
+
+    @Override
+    public void restore(byte[] checkpoint) {
+        state = ClusterState.read(new ByteReader(checkpoint));
+        context.copy().install(state);
+    }
+
+    /** What the leader holds for one term. */
+    private final class Reign {
+        private final long term;
+        private final Queue<Waiting> waiting = new ArrayDeque<>();
+        private final CellKeeper cellKeeper;
+        private @Nullable Appended appended;
+        private long placedAtMs;
+        private long spreadAtMs;
+
+        Reign(long term) {
+            this.term = term;
+            placedAtMs = spreadAtMs = context.monotonicMs().getAsLong();
+            cellKeeper = new CellKeeper(context.workers(), state.topology().cells(), placedAtMs);
+        }
+
+        void poll(long nowMs) {
+            if (appended != null) {
+                if (nowMs - appended.atMs() > STALL_MS) {
+                    onFollower();
+                    log.resign(term);
+                }
+                return;
+            }
+            Topology next = plan(nowMs);
+            if (state.version() == 0 || !next.equals(state.topology())) {
+                append(new Change.NewTopology(next), new CompletableFuture<>(), nowMs);
+            }
+            for (Waiting first; appended == null && (first = waiting.poll()) != null; ) {
+                try {
+                    append(first.request().decide(state), first.version(), nowMs);
+                } catch (Refusal refusal) {
+                    first.version().completeExceptionally(refusal);
+                }
+            }
+        }
+
+        void onApplied(ByteBuffer entry) {
+            if (appended != null && appended.entry().equals(entry)) {
+                appended.version().complete(state.version());
+            } else if (appended != null) {
+                appended.version().completeExceptionally(new IOException("an earlier leader's change came first"));
+            }
+            appended = null;
+        }
+
+        void end() {
+            var deposed = new IOException("the controller's leader changed");
+            waiting.forEach(request -> request.version().completeExceptionally(deposed));
+            if (appended != null) {
+                appended.version().completeExceptionally(deposed);
+            }
+        }
+
+        private Topology plan(long nowMs) {
+            Topology next = state.topology();
+            var cells = cellKeeper.step(next, nowMs);
+            if (!cells.moved().equals(next.cells().moved())) {
+                next = next.with(cells);
+            }
+            if (nowMs - placedAtMs >= PLACE_EVERY_MS) {
+                placedAtMs = nowMs;
+                next = Placer.next(next, context.health().get(), context.rebuildAfterMs());
+            }
+            if (nowMs - spreadAtMs >= SPREAD_EVERY_MS) {
+                spreadAtMs = nowMs;
+                WorkerSpread.plan(next, context.health().get()).forEach(context.workers()::handOver);
+            }
+            return next;
+        }
+
+        private void append(Change change, CompletableFuture<Long> version, long nowMs) {
+            var out = new ByteWriter();
+            new Entry(state.version(), change).write(out);
+            appended = new Appended(out.view(), nowMs, version);
+            log.append(term, out.view());
+        }
+    }
+}

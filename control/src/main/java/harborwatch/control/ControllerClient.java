@@ -1,0 +1,113 @@
+package harborwatch.control;
+
+import harborwatch.control.registry.Registry;
+import harborwatch.control.state.Change;
+import harborwatch.control.state.StateCopy;
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.stream.cluster.Peers;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.IntSupplier;
+
+/** Takes requests from any node to the controller's leader, through elections. */
+public final class ControllerClient implements Registry {
+    private static final String CHANNEL = "controller";
+    private static final int VERSION = 1;
+    private static final long TIMEOUT_MS = 2000;
+    private static final long RETRY_AFTER_MS = 250;
+    private static final long GIVE_UP_AFTER_MS = 5000;
+
+    private final Peers peers;
+    private final StateCopy copy;
+    private final IntSupplier leader;
+
+    public ControllerClient(Peers peers, StateCopy copy, IntSupplier leader) {
+        this.peers = peers;
+        this.copy = copy;
+        this.leader = leader;
+    }
+
+    /** Passes the requests that reach this node to its own {@link Controller#submit}. */
+    public static void serve(Peers peers, Function<Request, CompletableFuture<Long>> controller) {
+        peers.respond(
+                CHANNEL,
+                (_, bytes) -> controller
+                        .apply(Request.read(new ByteReader(bytes).expectVersion("a request", VERSION)))
+                        .thenApply(version -> reply(version, "", peers.self()))
+                        .exceptionallyCompose(failure -> failure.getCause() instanceof Refusal refusal
+                                ? CompletableFuture.completedFuture(reply(0, String.valueOf(refusal.getMessage()), 0))
+                                : CompletableFuture.failedFuture(failure)));
+    }
+
+    /**
+     * Completes once the change is in this node's copy, and in that of every node that answers promptly.
+     * Any failure but a {@link Refusal} leaves it unknown.
+     */
+    public CompletableFuture<Void> submit(Request request) {
+        var out = new ByteWriter().putByte(VERSION);
+        request.write(out);
+        var timeIsUp =
+                new CompletableFuture<Boolean>().completeOnTimeout(true, GIVE_UP_AFTER_MS, TimeUnit.MILLISECONDS);
+        return attempt(out.view(), timeIsUp).thenCompose(this::onReply);
+    }
+
+    @Override
+    public Map<String, String> table(String name) {
+        return copy.get().table(name);
+    }
+
+    @Override
+    public CompletableFuture<Void> update(String table, Map<String, String> puts, Set<String> removals) {
+        var edit = new Change.TableEdit(table, puts, removals);
+        return submit(new Request.EditTable(edit));
+    }
+
+    @Override
+    @SuppressWarnings("ReferenceEquality") // An unchanged table is the same object, and may be large.
+    public void watch(String table, Runnable listener) {
+        copy.listen((before, after) -> {
+            if (before.table(table) != after.table(table)) {
+                listener.run();
+            }
+        });
+    }
+
+    private CompletableFuture<ByteBuffer> attempt(ByteBuffer request, CompletableFuture<Boolean> timeIsUp) {
+        return peers.request(leader.getAsInt(), CHANNEL, request, TIMEOUT_MS)
+                .exceptionallyComposeAsync(
+                        failure -> {
+                            if (timeIsUp.isDone()) {
+                                throw new CompletionException(new IOException(
+                                        "the controller does not answer; most of its nodes must be up", failure));
+                            }
+                            return attempt(request, timeIsUp);
+                        },
+                        CompletableFuture.delayedExecutor(RETRY_AFTER_MS, TimeUnit.MILLISECONDS));
+    }
+
+    private CompletableFuture<Void> onReply(ByteBuffer bytes) {
+        var in = new ByteReader(bytes).expectVersion("the controller's reply", VERSION);
+        long version = in.getVarint();
+        String refusal = in.getString();
+        if (!refusal.isEmpty()) {
+            throw new Refusal(refusal);
+        }
+        return copy.fetch(in.getVarintAsInt(), version).thenCompose(_ -> copy.spread());
+    }
+
+    private static ByteBuffer reply(long version, String refusal, int from) {
+        return new ByteWriter()
+                .putByte(VERSION)
+                .putVarint(version)
+                .putString(refusal)
+                .putVarint(from)
+                .view();
+    }
+}

@@ -1,0 +1,120 @@
+package harborwatch.control;
+
+import harborwatch.control.plan.Placer;
+import harborwatch.control.registry.Registry;
+import harborwatch.control.state.Change;
+import harborwatch.control.state.ClusterState;
+import harborwatch.control.state.Entry;
+import harborwatch.control.topology.Member;
+import harborwatch.control.topology.Standing;
+import harborwatch.control.topology.Topology;
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.FormatException;
+
+/** Something that a node or an operator asks of the controller. Asking twice does no more than asking once. */
+public sealed interface Request {
+    /** The change that grants this request. Throws {@link Refusal} if none should. */
+    Change decide(ClusterState state);
+
+    void write(ByteWriter out);
+
+    static Request read(ByteReader in) {
+        int tag = in.getByte();
+        return switch (tag) {
+            case Join.TAG -> new Join(Member.read(in), in.getVarintAsInt());
+            case SetStanding.TAG -> new SetStanding(in.getVarintAsInt(), Standing.values()[in.getByte()]);
+            case SetBalancing.TAG -> new SetBalancing(in.getByte() == 1);
+            case EditTable.TAG -> new EditTable((Change.TableEdit) Change.read(in));
+            default -> throw new FormatException("unknown kind of request " + tag);
+        };
+    }
+
+    /**
+     * A node enters the cluster, or tells it of new addresses.
+     *
+     * @param replaces a node that is to leave in the same step, or 0
+     */
+    record Join(Member member, int replaces) implements Request {
+        static final int TAG = 0;
+
+        @Override
+        public Change decide(ClusterState state) {
+            Topology topology = state.topology();
+            if (topology.is(member.id(), Standing.REMOVED)) {
+                throw new Refusal("node " + member.id() + " was removed from the cluster; add a new node instead");
+            }
+            if (!topology.members().containsKey(member.id())
+                    && topology.members().containsKey(replaces)) {
+                topology = topology.with(replaces, Standing.LEAVING);
+            }
+            return new Change.NewTopology(topology.with(member));
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            member.write(out.putByte(TAG));
+            out.putVarint(replaces);
+        }
+    }
+
+    /** Drains a node, removes it, or calls either off. */
+    record SetStanding(int node, Standing standing) implements Request {
+        static final int TAG = 1;
+        private static final int FEWEST_NODES = 3;
+
+        @Override
+        public Change decide(ClusterState state) {
+            Topology topology = state.topology();
+            if (standing == Standing.LEAVING && topology.is(node, Standing.REMOVED)) {
+                return new Change.NewTopology(topology);
+            }
+            if (!topology.members().containsKey(node)) {
+                throw new Refusal("there is no node " + node);
+            }
+            Topology next = topology.with(node, standing);
+            int left = next.nodesThatAre(Standing.ACTIVE).size();
+            if (standing != Standing.ACTIVE && topology.is(node, Standing.ACTIVE) && left < FEWEST_NODES) {
+                throw new Refusal("only %d active nodes would be left, too few for %d copies; add or replace a node"
+                        .formatted(left, Placer.copiesFor(FEWEST_NODES)));
+            }
+            return new Change.NewTopology(next);
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.putByte(TAG).putVarint(node).putByte(standing.ordinal());
+        }
+    }
+
+    record SetBalancing(boolean on) implements Request {
+        static final int TAG = 2;
+
+        @Override
+        public Change decide(ClusterState state) {
+            return new Change.NewTopology(state.topology().withBalancing(on));
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.putByte(TAG).putByte(on ? 1 : 0);
+        }
+    }
+
+    record EditTable(Change.TableEdit edit) implements Request {
+        static final int TAG = 3;
+
+        @Override
+        public Change decide(ClusterState state) {
+            if (state.after(new Entry(state.version(), edit)).tableChars() > Registry.MAX_CHARS) {
+                throw new Refusal("the registry is full: it holds " + Registry.MAX_CHARS + " characters");
+            }
+            return edit;
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            edit.write(out.putByte(TAG));
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package harborwatch.control.plan;
+
+import harborwatch.control.topology.Lists;
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import java.util.List;
+
+/**
+ * What the leader of a replicated log says of it.
+ *
+ * @param members its voters, or none while they are being changed
+ * @param successors the followers that are up to date, and so could lead at once
+ * @param load observations a second
+ */
+public record GroupReport(
+        int group,
+        int leader,
+        long epoch,
+        List<Integer> members,
+        List<Integer> successors,
+        int tracks,
+        int cells,
+        int load,
+        long lagMs) {
+    public GroupReport laggingBy(long moreMs) {
+        return new GroupReport(group, leader, epoch, members, successors, tracks, cells, load, lagMs + moreMs);
+    }
+
+    public void write(ByteWriter out) {
+        out.putSignedVarint(group).putVarint(leader).putVarint(epoch);
+        Lists.writeInts(out, members);
+        Lists.writeInts(out, successors);
+        out.putVarint(tracks).putVarint(cells).putVarint(load).putVarint(lagMs);
+    }
+
+    public static GroupReport read(ByteReader in) {
+        return new GroupReport(
+                (int) in.getSignedVarint(),
+                in.getVarintAsInt(),
+                in.getVarint(),
+                Lists.readInts(in),
+                Lists.readInts(in),
+                in.getVarintAsInt(),
+                in.getVarintAsInt(),
+                in.getVarintAsInt(),
+                in.getVarint());
+    }
+}

@@ -1,0 +1,16 @@
+package harborwatch.control.plan;
+
+import java.util.Map;
+
+/**
+ * The cluster as one node hears it.
+ *
+ * @param upForMs the nodes that are up and not about to stop
+ * @param downForMs the nodes that are silent, counted from this node's own start at the earliest
+ * @param reports by group, for those groups whose newest leader is up and still leads
+ */
+public record Health(Map<Integer, Long> upForMs, Map<Integer, Long> downForMs, Map<Integer, GroupReport> reports) {
+    public boolean isUp(int node) {
+        return upForMs.containsKey(node);
+    }
+}

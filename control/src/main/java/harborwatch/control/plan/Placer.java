@@ -1,0 +1,221 @@
+package harborwatch.control.plan;
+
+import static java.util.Comparator.comparingLong;
+
+import harborwatch.control.topology.Member;
+import harborwatch.control.topology.Placement;
+import harborwatch.control.topology.Standing;
+import harborwatch.control.topology.Topology;
+import harborwatch.model.CellMap;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Decides which nodes hold each replicated log: enough copies first, then spread over zones, then even over nodes.
+ * A copy is given up only once those that replace it are whole, and every move is an improvement, so plans end.
+ */
+public final class Placer {
+    public static final int SHARDS_PER_NODE = 2;
+    private static final int MAX_INCOMING_COPIES = 2;
+
+    private final Health health;
+    private final long rebuildAfterMs;
+    private final Map<Integer, Integer> copies = new HashMap<>();
+    private final Map<Integer, Integer> incoming = new HashMap<>();
+    private Topology topology;
+
+    private Placer(Topology topology, Health health, long rebuildAfterMs) {
+        this.topology = topology;
+        this.health = health;
+        this.rebuildAfterMs = rebuildAfterMs;
+        topology.groups().values().forEach(placement -> count(placement, 1));
+    }
+
+    /** Any minority of up to six nodes may fail with these many copies; so may any two nodes of a larger cluster. */
+    public static int copiesFor(int nodes) {
+        return nodes >= 5 ? 5 : Math.min(nodes, 3);
+    }
+
+    /** The topology of a new cluster, which each of its founders works out alike. */
+    public static Topology found(List<Member> founders, int cellLevel) {
+        Topology topology = Topology.empty(new CellMap(cellLevel, SHARDS_PER_NODE * founders.size()));
+        var up = new HashMap<Integer, Long>();
+        for (Member founder : founders) {
+            topology = topology.with(founder);
+            up.put(founder.id(), 0L);
+        }
+        return next(topology, new Health(up, Map.of(), Map.of()), Long.MAX_VALUE);
+    }
+
+    /**
+     * The next step toward a good placement: an equal topology if there is nothing to do.
+     *
+     * @param rebuildAfterMs how long a node may be down before its copies are made again elsewhere
+     */
+    public static Topology next(Topology topology, Health health, long rebuildAfterMs) {
+        var placer = new Placer(topology, health, rebuildAfterMs);
+        topology.groups().keySet().forEach(placer::settle);
+        placer.addGroups();
+        topology.groups().keySet().forEach(placer::repair);
+        topology.groups().keySet().forEach(placer::improve);
+        placer.removeEmptyLeavers();
+        return placer.topology;
+    }
+
+    /** Ends a move that is done, and calls off one that can no longer be finished. */
+    private void settle(int group) {
+        Placement placement = topology.placement(group);
+        GroupReport report = health.reports().get(group);
+        if (placement.settled() || report == null) {
+            return;
+        }
+        boolean feasible = placement.joining().stream().allMatch(this::isUsable) && hasQuorum(placement.target());
+        if (placement.isDoneWith(report.members())) {
+            set(group, Placement.on(placement.target()));
+        } else if (Set.copyOf(report.members()).equals(Set.copyOf(placement.replicas())) && !feasible) {
+            set(group, Placement.on(placement.replicas()));
+        }
+    }
+
+    /** A new group's first replica is its first leader, so the newest nodes lead the newest shards. */
+    private void addGroups() {
+        List<Integer> active = topology.nodesThatAre(Standing.ACTIVE);
+        int first = Topology.CONTROLLER + topology.groups().size();
+        for (int group = first; group < SHARDS_PER_NODE * active.size(); group++) {
+            int founder = active.get(Math.max(group, 0) / SHARDS_PER_NODE);
+            List<Integer> nodes = filled(List.of(founder), group);
+            if (nodes.size() < wanted() || !health.isUp(founder)) {
+                return;
+            }
+            set(group, Placement.on(nodes));
+        }
+    }
+
+    /** Moves off nodes that are draining or lost, and keeps the number of copies in step with the cluster's size. */
+    private void repair(int group) {
+        List<Integer> replicas = topology.placement(group).replicas();
+        var kept = new ArrayList<>(replicas);
+        kept.removeIf(node -> !topology.is(node, Standing.ACTIVE) || isLost(node));
+        while (kept.size() > wanted()) {
+            kept.remove(/* element */ leastNeeded(kept));
+        }
+        List<Integer> target = filled(kept, group);
+        // With nowhere else to go, a copy stays where it is: its node may come back.
+        replicas.stream()
+                .filter(node -> !target.contains(node))
+                .sorted(Comparator.comparing(node -> !topology.is(node, Standing.ACTIVE)))
+                .limit(wanted() - target.size())
+                .toList()
+                .forEach(target::add);
+        // An even number of copies survives no more failures than one fewer, so growing waits for all of them.
+        if (target.size() == wanted()) {
+            begin(group, target);
+        }
+    }
+
+    /** Swaps one copy, if that spreads the group over more zones or evens out the nodes. */
+    private void improve(int group) {
+        List<Integer> replicas = topology.placement(group).replicas();
+        if (replicas.size() != wanted() || !replicas.stream().allMatch(this::isUsable)) {
+            return;
+        }
+        var others = new ArrayList<>(replicas);
+        Integer from = leastNeeded(replicas);
+        others.remove(/* element */ from);
+        best(others, group).ifPresent(to -> {
+            long zoneGain = zoneMates(from, others) - zoneMates(to, others);
+            if (zoneGain > 0 || (zoneGain == 0 && copiesOn(from) - copiesOn(to) >= 2)) {
+                others.add(to);
+                begin(group, others);
+            }
+        });
+    }
+
+    private void removeEmptyLeavers() {
+        for (int node : topology.nodesThatAre(Standing.LEAVING)) {
+            if (topology.groupsOn(node).isEmpty()) {
+                topology = topology.with(node, Standing.REMOVED);
+            }
+        }
+    }
+
+    private void begin(int group, List<Integer> target) {
+        Placement now = topology.placement(group);
+        Placement next = now.toward(target);
+        boolean room = next.joining().stream().allMatch(node -> incoming.getOrDefault(node, 0) < MAX_INCOMING_COPIES);
+        if (now.settled() && !next.settled() && health.reports().containsKey(group) && room && hasQuorum(target)) {
+            set(group, next);
+        }
+    }
+
+    private List<Integer> filled(List<Integer> start, int group) {
+        var nodes = new ArrayList<>(start);
+        for (int missing = wanted() - start.size(); missing > 0; missing--) {
+            best(nodes, group).ifPresent(nodes::add);
+        }
+        return nodes;
+    }
+
+    /** Ties are broken differently for each group, so that a dead node's load falls on many others. */
+    private Optional<Integer> best(List<Integer> beside, int group) {
+        return topology.members().keySet().stream()
+                .filter(node -> isUsable(node) && !beside.contains(node))
+                .min(comparingLong((Integer node) -> zoneMates(node, beside))
+                        .thenComparingInt(this::copiesOn)
+                        .thenComparingInt(node -> HashCommon.murmurHash3(group * 65_599 + node)));
+    }
+
+    private Integer leastNeeded(List<Integer> nodes) {
+        return nodes.stream()
+                .max(Comparator.comparing((Integer node) -> !health.isUp(node))
+                        .thenComparingLong(node -> zoneMates(node, nodes))
+                        .thenComparingInt(this::copiesOn))
+                .orElseThrow();
+    }
+
+    private long zoneMates(int node, List<Integer> nodes) {
+        String zone = topology.member(node).zone();
+        return nodes.stream()
+                .filter(other -> topology.member(other).zone().equals(zone))
+                .count();
+    }
+
+    private int wanted() {
+        return copiesFor(topology.nodesThatAre(Standing.ACTIVE).size());
+    }
+
+    private boolean isUsable(int node) {
+        return topology.is(node, Standing.ACTIVE) && health.isUp(node);
+    }
+
+    private boolean hasQuorum(List<Integer> nodes) {
+        return nodes.stream().filter(health::isUp).count() > nodes.size() / 2;
+    }
+
+    private boolean isLost(int node) {
+        return health.downForMs().getOrDefault(node, -1L) >= rebuildAfterMs;
+    }
+
+    private int copiesOn(int node) {
+        return copies.getOrDefault(node, 0);
+    }
+
+    private void set(int group, Placement placement) {
+        if (topology.groups().containsKey(group)) {
+            count(topology.placement(group), -1);
+        }
+        count(placement, 1);
+        topology = topology.with(group, placement);
+    }
+
+    private void count(Placement placement, int sign) {
+        placement.target().forEach(node -> copies.merge(node, sign, Integer::sum));
+        placement.joining().forEach(node -> incoming.merge(node, sign, Integer::sum));
+    }
+}

@@ -1,0 +1,72 @@
+package harborwatch.control.state;
+
+import harborwatch.control.topology.Lists;
+import harborwatch.control.topology.Topology;
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * All that the controller has decided. Immutable.
+ *
+ * @param version the number of changes so far. At 0 the topology is only what this node's settings imply.
+ */
+public record ClusterState(long version, Topology topology, Map<String, Map<String, String>> tables) {
+    private static final int FORMAT_VERSION = 1;
+
+    public static ClusterState initial(Topology topology) {
+        return new ClusterState(0, topology, Map.of());
+    }
+
+    public Map<String, String> table(String name) {
+        return tables.getOrDefault(name, Map.of());
+    }
+
+    public long tableChars() {
+        return tables.values().stream()
+                .flatMap(table -> table.entrySet().stream())
+                .mapToLong(entry ->
+                        (long) entry.getKey().length() + entry.getValue().length())
+                .sum();
+    }
+
+    /** The next state, or this one if the entry does not follow it. */
+    public ClusterState after(Entry entry) {
+        if (entry.follows() != version) {
+            return this;
+        }
+        return switch (entry.change()) {
+            case Change.NewTopology(Topology next) -> new ClusterState(version + 1, next, tables);
+            case Change.TableEdit edit -> {
+                var table = new HashMap<>(table(edit.table()));
+                edit.removals().forEach(table::remove);
+                table.putAll(edit.puts());
+                var next = new HashMap<>(tables);
+                next.put(edit.table(), Collections.unmodifiableMap(table));
+                yield new ClusterState(version + 1, topology, Map.copyOf(next));
+            }
+        };
+    }
+
+    public byte[] toBytes() {
+        var out = new ByteWriter().putByte(FORMAT_VERSION).putVarint(version);
+        topology.write(out);
+        Lists.write(
+                out,
+                tables.entrySet(),
+                (table, _) -> Change.writeTable(out.putString(table.getKey()), table.getValue()));
+        return out.toBytes();
+    }
+
+    public static ClusterState read(ByteReader in) {
+        long version = in.expectVersion("the cluster's state", FORMAT_VERSION).getVarint();
+        Topology topology = Topology.read(in);
+        var tables = new HashMap<String, Map<String, String>>();
+        for (int left = in.getCount(); left > 0; left--) {
+            tables.put(in.getString(), Collections.unmodifiableMap(Change.readTable(in)));
+        }
+        return new ClusterState(version, topology, Map.copyOf(tables));
+    }
+}

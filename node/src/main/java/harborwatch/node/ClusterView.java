@@ -1,0 +1,91 @@
+package harborwatch.node;
+
+import harborwatch.control.Cluster;
+import harborwatch.control.ControllerClient;
+import harborwatch.control.Request;
+import harborwatch.control.Workers;
+import harborwatch.control.plan.GroupReport;
+import harborwatch.control.state.StateCopy;
+import harborwatch.control.topology.Topology;
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.node.gossip.Gossip;
+import harborwatch.stream.cluster.Peers;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** The {@link Cluster} as this node's parts know it between them. */
+record ClusterView(Peers peers, StateCopy copy, Gossip gossip, ControllerClient controller, Workers workers)
+        implements Cluster {
+    private static final String VOUCH = "vouch";
+    private static final int VERSION = 1;
+    private static final long VOUCH_TIMEOUT_MS = 5000;
+
+    /** {@code vouch} opens this node's gates, and gives the groups that were waiting. */
+    static void serveVouching(Peers peers, Supplier<List<Integer>> vouch) {
+        peers.respond(VOUCH, (_, request) -> {
+            new ByteReader(request).expectVersion("a request to vouch", VERSION);
+            return CompletableFuture.supplyAsync(vouch)
+                    .thenApply(
+                            groups -> new ByteWriter().putVarint(groups.size()).view());
+        });
+    }
+
+    @Override
+    public int self() {
+        return peers.self();
+    }
+
+    @Override
+    public Topology topology() {
+        return copy.get().topology();
+    }
+
+    @Override
+    public boolean isUp(int node) {
+        return gossip.isUp(node);
+    }
+
+    @Override
+    public Optional<String> waiting(int node) {
+        return gossip.current(node)
+                .map(heartbeat -> heartbeat.condition().waiting())
+                .filter(reason -> !reason.isEmpty());
+    }
+
+    @Override
+    public long clockOffsetMs(int node) {
+        long ownMs = gossip.clocks().timeOf(self()).orElseThrow();
+        return gossip.clocks().timeOf(node).orElse(ownMs) - ownMs;
+    }
+
+    @Override
+    public Optional<GroupReport> lastReport(int group) {
+        return gossip.lastReport(group);
+    }
+
+    @Override
+    public boolean isLed(int group) {
+        return gossip.currentReport(group).isPresent();
+    }
+
+    @Override
+    public CompletableFuture<Void> submit(Request request) {
+        return controller.submit(request);
+    }
+
+    @Override
+    public CompletableFuture<Void> await(Predicate<Topology> test, long timeoutMs) {
+        return copy.reach(state -> test.test(state.topology()), timeoutMs);
+    }
+
+    @Override
+    public CompletableFuture<Integer> vouch(int node) {
+        return peers.request(node, VOUCH, ByteBuffer.wrap(new byte[] {VERSION}), VOUCH_TIMEOUT_MS)
+                .thenApply(reply -> new ByteReader(reply).getVarintAsInt());
+    }
+}

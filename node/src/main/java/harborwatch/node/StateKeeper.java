@@ -1,0 +1,51 @@
+package harborwatch.node;
+
+import harborwatch.control.state.ClusterState;
+import java.io.IOException;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides when the {@link StateFile} is written: at once for a new placement, otherwise at a bounded rate. */
+final class StateKeeper {
+    private static final Logger log = LoggerFactory.getLogger(StateKeeper.class);
+    private static final int BYTES_PER_MS = 500;
+    private static final long RETRY_AFTER_MS = 10_000;
+
+    private final StateFile file;
+    private final LongSupplier monotonicMs;
+    private ClusterState tried;
+    private boolean failed;
+    private long restUntilMs;
+
+    StateKeeper(StateFile file, ClusterState loaded, LongSupplier monotonicMs) {
+        this.file = file;
+        this.monotonicMs = monotonicMs;
+        tried = loaded;
+        restUntilMs = monotonicMs.getAsLong();
+    }
+
+    /** A replica that the saved placement did not list would be deleted at the next start, so call this first. */
+    synchronized void saveIfDue(ClusterState state) {
+        boolean placed = !state.topology().groups().equals(tried.topology().groups());
+        if (placed || monotonicMs.getAsLong() >= restUntilMs) {
+            save(state);
+        }
+    }
+
+    synchronized void save(ClusterState state) {
+        if (state.version() == tried.version() && !failed) {
+            return;
+        }
+        tried = state;
+        long restMs = RETRY_AFTER_MS;
+        try {
+            restMs = file.save(state) / BYTES_PER_MS;
+            failed = false;
+        } catch (IOException e) {
+            log.warn("state-not-saved reason=\"{}\"", e.getMessage());
+            failed = true;
+        }
+        restUntilMs = monotonicMs.getAsLong() + restMs;
+    }
+}

@@ -1,0 +1,201 @@
+package harborwatch.node.config;
+
+import harborwatch.api.access.Tokens;
+import harborwatch.control.topology.Member;
+import harborwatch.model.FormatException;
+import harborwatch.node.link.Address;
+import harborwatch.node.tls.Authority;
+import harborwatch.node.tls.Credentials;
+import harborwatch.node.tls.Pem;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The operator's folder for one cluster: its authority, its admin token, and a self-contained file for each node. */
+public record ClusterFolder(Path path) {
+    public static final String LOOPBACK = "127.0.0.1";
+    /** Node K's ports are the base port plus K, plus 300 + K and plus 600 + K. */
+    private static final int PORT_STRIDE = 300;
+
+    private static final Pattern NODE_FILE = Pattern.compile("node-([0-9]{1,6})\\.yaml(\\.removed)?");
+
+    /** A machine, as the other nodes and the clients reach it. */
+    public record Host(String name, String zone) {
+        public static final String DEFAULT_ZONE = "main";
+        public static final Host LOCAL = new Host(LOOPBACK, DEFAULT_ZONE);
+    }
+
+    /**
+     * Writes the files of a new cluster.
+     *
+     * @param settings further keys for each node's file
+     */
+    public static ClusterFolder create(Path path, List<Host> hosts, int basePort, Map<String, ?> settings)
+            throws IOException {
+        var folder = new ClusterFolder(path);
+        if (folder.exists()) {
+            throw new IOException(path + " already holds a cluster");
+        }
+        var members = new ArrayList<Member>();
+        hosts.forEach(host -> members.add(member(members.size() + 1, host, basePort)));
+        ObjectNode template = NodeFile.YAML.createObjectNode();
+        Stream.of("id", "data", "pid_file", "listen", "nodes").forEach(template::putNull);
+        String token = Tokens.mint();
+        template.put("founders", hosts.size()).setAll(NodeFile.YAML.<ObjectNode>valueToTree(settings));
+        template.put("admin_token_sha256", Tokens.hash(token));
+
+        Files.createDirectories(path);
+        var authority = Authority.create(Instant.now());
+        for (Member member : members) {
+            folder.writeNode(template, member, members, authority);
+        }
+        writePrivate(folder.authorityKey(), Pem.of(authority.key()));
+        Files.writeString(folder.authorityCertificate(), Pem.of(authority.certificate()));
+        // Last, since it marks the folder as complete.
+        writePrivate(folder.adminToken(), token + "\n");
+        return folder;
+    }
+
+    /**
+     * Writes the file of a new node, which joins when it first runs, and returns its id.
+     *
+     * @param replaces a node that is to leave then, or 0
+     */
+    public int add(Host host, int replaces) throws IOException {
+        List<Integer> known = nodes();
+        if (known.isEmpty()) {
+            throw new IOException(path + " holds no cluster");
+        }
+        var members = new ArrayList<Member>();
+        for (int node : known) {
+            members.add(config(node).self());
+        }
+        int id = ids(true).getLast() + 1;
+        members.add(member(id, host, basePort()));
+        var template = (ObjectNode) NodeFile.tree(nodeFile(known.getFirst()));
+        template.remove(List.of("replaces", "https"));
+        if (replaces != 0) {
+            template.put("replaces", replaces);
+        }
+        var authority = new Authority(
+                Pem.key(Files.readString(authorityKey())), Pem.certificate(Files.readString(authorityCertificate())));
+        writeNode(template, members.getLast(), members, authority);
+        return id;
+    }
+
+    /** Sets a removed node's file aside, if it is here. Its id stays taken. */
+    public void retire(int node) throws IOException {
+        if (Files.exists(nodeFile(node))) {
+            Files.move(nodeFile(node), path.resolve("node-" + node + ".yaml.removed"));
+        }
+    }
+
+    public boolean exists() {
+        return Files.exists(adminToken());
+    }
+
+    /** The nodes that have a file here, in order. */
+    public List<Integer> nodes() throws IOException {
+        return ids(false);
+    }
+
+    /** Where clients reach the nodes that have a file here. */
+    public List<URI> urls() throws IOException {
+        var urls = new ArrayList<URI>();
+        for (int node : nodes()) {
+            urls.add(URI.create(config(node).self().url()));
+        }
+        return urls;
+    }
+
+    public NodeConfig config(int node) throws IOException {
+        return NodeFile.read(nodeFile(node));
+    }
+
+    public int basePort() throws IOException {
+        NodeConfig first = config(nodes().getFirst());
+        return first.listen().http().port() - first.id();
+    }
+
+    public Path nodeFile(int node) {
+        return path.resolve("node-" + node + ".yaml");
+    }
+
+    public Path adminToken() {
+        return path.resolve("admin.token");
+    }
+
+    public Path authorityCertificate() {
+        return path.resolve("ca.pem");
+    }
+
+    private Path authorityKey() {
+        return path.resolve("ca.key");
+    }
+
+    private List<Integer> ids(boolean removedToo) throws IOException {
+        try (Stream<Path> files = Files.list(path)) {
+            return files.map(file -> NODE_FILE.matcher(file.getFileName().toString()))
+                    .filter(Matcher::matches)
+                    .filter(name -> removedToo || name.group(2) == null)
+                    .map(name -> Integer.valueOf(name.group(1)))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    private static Member member(int id, Host host, int basePort) {
+        if (id >= PORT_STRIDE || basePort < 1 || basePort + 2 * PORT_STRIDE + id > 65_535) {
+            throw new FormatException("node %d does not fit: ids end at %d, and ports run up to the base port + 999"
+                    .formatted(id, PORT_STRIDE - 1));
+        }
+        if (!host.zone().matches(NodeFile.ZONE)) {
+            throw new FormatException("the zone '" + host.zone() + "' is not a short word");
+        }
+        Address http = Address.parse(new Address(host.name(), basePort + id).toString());
+        boolean loopback = host.name().matches("localhost|::1|127\\.[0-9.]+");
+        return new Member(
+                id,
+                host.zone(),
+                (loopback ? "http://" : "https://") + http,
+                new Address(host.name(), http.port() + PORT_STRIDE).toString(),
+                new Address(host.name(), http.port() + 2 * PORT_STRIDE).toString());
+    }
+
+    private void writeNode(ObjectNode template, Member self, List<Member> members, Authority authority)
+            throws IOException {
+        String name = "node-" + self.id();
+        ObjectNode file =
+                template.deepCopy().put("id", self.id()).put("data", name).put("pid_file", name + ".pid");
+        file.putObject("listen")
+                .put("http", self.url().replaceFirst(".*//", ""))
+                .put("peers", self.peers())
+                .put("log", self.log());
+        file.set("nodes", NodeFile.YAML.valueToTree(members));
+        Credentials issued =
+                authority.issue(self.id(), Address.parse(self.peers()).host(), Instant.now());
+        file.putObject("tls")
+                .put("authority", Pem.of(issued.authority()))
+                .put("certificate", Pem.of(issued.certificate()))
+                .put("key", Pem.of(issued.key()));
+        writePrivate(nodeFile(self.id()), NodeFile.YAML.writeValueAsString(file));
+    }
+
+    /** A temporary file is readable by its owner alone. */
+    private static void writePrivate(Path file, String text) throws IOException {
+        Path draft = Files.createTempFile(file.toAbsolutePath().getParent(), ".draft", "");
+        Files.writeString(draft, text, StandardOpenOption.SYNC);
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+}

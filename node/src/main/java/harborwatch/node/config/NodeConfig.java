@@ -1,0 +1,55 @@
+package harborwatch.node.config;
+
+import harborwatch.control.topology.Member;
+import harborwatch.node.link.Address;
+import harborwatch.node.tls.Credentials;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * One node's settings. {@link NodeFile} reads them; the operations manual explains them.
+ *
+ * @param nodes this node as it advertises itself, and others as it is to dial them
+ * @param founders nodes 1 to this number founded the cluster
+ * @param replaces the node that leaves when this one joins, or 0
+ * @param https the operator's certificate for the client port, in place of the node's own
+ */
+public record NodeConfig(
+        int id,
+        Path data,
+        Path pidFile,
+        Listen listen,
+        List<Member> nodes,
+        int founders,
+        int replaces,
+        Tuning tuning,
+        Chart chart,
+        String adminTokenSha256,
+        Credentials credentials,
+        Optional<Https> https) {
+
+    /** The addresses to bind. */
+    public record Listen(Address http, Address peers, Address log) {}
+
+    public record Tuning(int cellLevel, int tickMs, Duration rebuildAfter, Duration historyAge, long historyBytes) {}
+
+    /** What the officers' map draws under the tracks. */
+    public record Chart(Optional<Path> geojson, Optional<String> tiles, Optional<String> attribution) {}
+
+    public record Https(Path certificateFile, Path keyFile) {}
+
+    public Member self() {
+        return listed(id).orElseThrow();
+    }
+
+    public Optional<Member> listed(int node) {
+        return nodes.stream().filter(member -> member.id() == node).findAny();
+    }
+
+    /** Differs between any two clusters. */
+    public String clusterId() {
+        return credentials.authority().getSerialNumber().toString(36);
+    }
+}

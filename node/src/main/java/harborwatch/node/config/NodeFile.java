@@ -1,0 +1,162 @@
+package harborwatch.node.config;
+
+import static harborwatch.node.config.Section.matching;
+import static harborwatch.node.config.Section.whole;
+
+import harborwatch.control.topology.Member;
+import harborwatch.model.FormatException;
+import harborwatch.node.link.Address;
+import harborwatch.node.tls.Credentials;
+import harborwatch.node.tls.Pem;
+import harborwatch.stream.shard.ShardConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.dataformat.yaml.YAMLMapper;
+import tools.jackson.dataformat.yaml.YAMLWriteFeature;
+
+/** Reads a node's YAML file. Paths in it are relative to the file. */
+public final class NodeFile {
+    static final YAMLMapper YAML = YAMLMapper.builder()
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .enable(YAMLWriteFeature.MINIMIZE_QUOTES, YAMLWriteFeature.ALWAYS_QUOTE_NUMBERS_AS_STRINGS)
+            .disable(YAMLWriteFeature.WRITE_DOC_START_MARKER)
+            .build();
+
+    static final String ZONE = "[\\w.-]{1,64}";
+
+    private static final int MAX_NODE_ID = 100_000;
+    private static final int DEFAULT_CELL_LEVEL = 9;
+    private static final int DEFAULT_REBUILD_AFTER_S = 300;
+    private static final int DEFAULT_HISTORY_HOURS = 7 * 24;
+    private static final int DEFAULT_HISTORY_GIB = 20;
+
+    private NodeFile() {}
+
+    /** Throws {@link FormatException}, naming the file and the key, if anything in it is wrong. */
+    public static NodeConfig read(Path file) throws IOException {
+        try {
+            return parse(
+                    tree(file),
+                    text -> file.toAbsolutePath().resolveSibling(text).normalize());
+        } catch (FormatException e) {
+            throw new FormatException(file + ": " + e.getMessage());
+        }
+    }
+
+    static JsonNode tree(Path file) throws IOException {
+        try {
+            return YAML.readTree(Files.readAllBytes(file));
+        } catch (JacksonException e) {
+            // The parser's own message quotes the text, which may be the key.
+            String line = e.getLocation() == null
+                    ? ""
+                    : " near line " + e.getLocation().getLineNr();
+            throw new FormatException("is not valid YAML" + line + ": "
+                    + e.getOriginalMessage().lines().findFirst().orElse(""));
+        }
+    }
+
+    private static NodeConfig parse(JsonNode tree, Function<String, Path> path) {
+        var top = new Section(
+                tree,
+                "",
+                "id data pid_file listen nodes founders replaces cell_level tick_ms rebuild_after_s history_hours"
+                        + " history_gib map https admin_token_sha256 tls");
+        int id = top.required("id", whole(1, MAX_NODE_ID));
+        int founders = top.required("founders", whole(1, MAX_NODE_ID));
+        Section listen = top.section("listen", "http peers log");
+        Path data = top.required("data", path);
+        return new NodeConfig(
+                id,
+                data,
+                top.required("pid_file", path),
+                new NodeConfig.Listen(
+                        listen.required("http", Address::parse),
+                        listen.required("peers", Address::parse),
+                        listen.required("log", Address::parse)),
+                nodes(top, id, founders),
+                founders,
+                top.optional("replaces", whole(1, MAX_NODE_ID)).orElse(0),
+                tuning(top),
+                chart(top.section("map", "geojson tiles attribution"), path.andThen(NodeFile::readable)),
+                top.required("admin_token_sha256", matching("[0-9a-f]{64}", "64 hexadecimal digits")),
+                credentials(top.section("tls", "authority certificate key"), id),
+                https(top.section("https", "certificate_file key_file"), path.andThen(NodeFile::readable)));
+    }
+
+    private static List<Member> nodes(Section top, int self, int founders) {
+        Function<String, String> address = text -> Address.parse(text).toString();
+        List<Member> nodes = top.sections("nodes", "id zone url peers log").stream()
+                .map(node -> new Member(
+                        node.required("id", whole(1, MAX_NODE_ID)),
+                        node.required("zone", matching(ZONE, "a short word")),
+                        node.required("url", matching("https?://[^/\\s]+", "like https://host:port")),
+                        node.required("peers", address),
+                        node.required("log", address)))
+                .sorted(Comparator.comparingInt(Member::id))
+                .toList();
+        List<Integer> ids = nodes.stream().map(Member::id).toList();
+        if (ids.stream().distinct().count() < ids.size()) {
+            throw top.error("nodes", "lists a node twice");
+        }
+        (self <= founders ? IntStream.rangeClosed(1, founders) : IntStream.of(self))
+                .filter(id -> !ids.contains(id))
+                .forEach(id -> {
+                    throw top.error("nodes", "has no entry for node " + id);
+                });
+        return nodes;
+    }
+
+    private static NodeConfig.Tuning tuning(Section top) {
+        return new NodeConfig.Tuning(
+                top.optional("cell_level", whole(4, 16)).orElse(DEFAULT_CELL_LEVEL),
+                top.optional("tick_ms", whole(1, 200)).orElse((int) ShardConfig.DEFAULT_TICK_MS),
+                Duration.ofSeconds(
+                        top.optional("rebuild_after_s", whole(5, 604_800)).orElse(DEFAULT_REBUILD_AFTER_S)),
+                Duration.ofHours(top.optional("history_hours", whole(1, 87_600)).orElse(DEFAULT_HISTORY_HOURS)),
+                (long) top.optional("history_gib", whole(1, 1_000_000)).orElse(DEFAULT_HISTORY_GIB) << 30);
+    }
+
+    private static NodeConfig.Chart chart(Section map, Function<String, Path> file) {
+        return new NodeConfig.Chart(
+                map.optional("geojson", file),
+                map.optional("tiles", matching("https?://[\\w.:-]+/\\S*", "like https://host/{z}/{x}/{y}.png")),
+                map.optional("attribution", Function.identity()));
+    }
+
+    private static Credentials credentials(Section tls, int id) {
+        var credentials = new Credentials(
+                tls.required("key", Pem::key),
+                tls.required("certificate", Pem::certificate),
+                tls.required("authority", Pem::certificate));
+        int holder = Credentials.nodeOf(credentials.certificate());
+        if (holder != id) {
+            throw tls.error("certificate", "is node " + holder + "'s, but id is " + id);
+        }
+        return credentials;
+    }
+
+    private static Optional<NodeConfig.Https> https(Section https, Function<String, Path> file) {
+        return https.optional("certificate_file", file)
+                .or(() -> https.optional("key_file", file))
+                .map(_ -> new NodeConfig.Https(
+                        https.required("certificate_file", file), https.required("key_file", file)));
+    }
+
+    private static Path readable(Path file) {
+        if (!Files.isReadable(file) || Files.isDirectory(file)) {
+            throw new FormatException("cannot read " + file);
+        }
+        return file;
+    }
+}

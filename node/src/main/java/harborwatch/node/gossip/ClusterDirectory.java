@@ -1,0 +1,56 @@
+package harborwatch.node.gossip;
+
+import harborwatch.control.state.StateCopy;
+import harborwatch.model.CellMap;
+import harborwatch.stream.cluster.Directory;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Placement and cells as the controller last decided them; leaders as they announce themselves, without it. */
+public final class ClusterDirectory implements Directory {
+    private final StateCopy copy;
+    private final Map<Integer, Leader> leaders = new ConcurrentHashMap<>();
+
+    public ClusterDirectory(StateCopy copy) {
+        this.copy = copy;
+    }
+
+    /** True if this is the group's newest leader yet. */
+    boolean note(int group, int node, long epoch) {
+        var heard = new Leader(node, epoch);
+        return epoch > leader(group).epoch()
+                && leaders.merge(group, heard, (known, _) -> epoch > known.epoch() ? heard : known)
+                        .equals(heard);
+    }
+
+    List<Heartbeat.Reading> ledBy(int node) {
+        return leaders.entrySet().stream()
+                .filter(entry -> entry.getValue().node() == node)
+                .map(entry ->
+                        new Heartbeat.Reading(entry.getKey(), entry.getValue().epoch()))
+                .toList();
+    }
+
+    @Override
+    public CellMap cells() {
+        return copy.get().topology().cells();
+    }
+
+    @Override
+    public int shardCount() {
+        return copy.get().topology().shardCount();
+    }
+
+    /** None for a shard so new that this node has not heard of it. */
+    @Override
+    public List<Integer> replicas(int shard) {
+        var placement = copy.get().topology().groups().get(shard);
+        return placement == null ? List.of() : placement.replicas();
+    }
+
+    @Override
+    public Leader leader(int group) {
+        return leaders.getOrDefault(group, Leader.UNKNOWN);
+    }
+}

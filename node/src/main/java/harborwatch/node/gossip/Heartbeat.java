@@ -1,0 +1,57 @@
+package harborwatch.node.gossip;
+
+import harborwatch.control.plan.GroupReport;
+import harborwatch.control.topology.Lists;
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * What each node tells every other, several times a second.
+ *
+ * @param clocks the sender's own wall clock, and what it takes those of silent nodes to show
+ * @param claims the groups that the sender was last elected to lead
+ */
+public record Heartbeat(List<Reading> clocks, List<Reading> claims, long stateVersion, Condition condition) {
+    private static final int VERSION = 1;
+
+    /** A node and its time, or a group and its epoch. */
+    public record Reading(int of, long value) {
+        private void write(ByteWriter out) {
+            out.putSignedVarint(of).putSignedVarint(value);
+        }
+
+        private static Reading read(ByteReader in) {
+            return new Reading((int) in.getSignedVarint(), in.getSignedVarint());
+        }
+    }
+
+    /**
+     * How a node's replicas are doing.
+     *
+     * @param waiting why some may not vote yet, or empty
+     * @param reports of the groups that it leads
+     */
+    public record Condition(boolean stopping, String waiting, List<GroupReport> reports) {
+        public static final Condition STARTING = new Condition(false, "", List.of());
+    }
+
+    ByteBuffer encode() {
+        var out = new ByteWriter().putByte(VERSION);
+        Lists.write(out, clocks, Reading::write);
+        Lists.write(out, claims, Reading::write);
+        out.putVarint(stateVersion).putByte(condition.stopping() ? 1 : 0).putString(condition.waiting());
+        Lists.write(out, condition.reports(), GroupReport::write);
+        return out.view();
+    }
+
+    static Heartbeat decode(ByteBuffer bytes) {
+        var in = new ByteReader(bytes).expectVersion("a heartbeat", VERSION);
+        return new Heartbeat(
+                Lists.read(in, Reading::read),
+                Lists.read(in, Reading::read),
+                in.getVarint(),
+                new Condition(in.getByte() == 1, in.getString(), Lists.read(in, GroupReport::read)));
+    }
+}
