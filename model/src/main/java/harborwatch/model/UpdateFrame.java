@@ -10,7 +10,7 @@ public sealed interface UpdateFrame {
     int FORMAT_VERSION = 1;
 
     /** The updates of one commit. The lineage is empty unless it was asked for. */
-    record Updates(int shard, long epoch, long logTime, TrackRows tracks, Lineage lineage) implements UpdateFrame {
+    record Updates(int shard, long epoch, TrackRows tracks, Lineage lineage) implements UpdateFrame {
         private static final int TAG = 1;
     }
 
@@ -26,7 +26,6 @@ public sealed interface UpdateFrame {
         switch (this) {
             case Updates updates -> {
                 out.putByte(Updates.TAG).putVarint(updates.shard()).putVarint(updates.epoch());
-                out.putLong(updates.logTime());
                 updates.tracks().write(out);
                 updates.lineage().write(out);
             }
@@ -41,8 +40,7 @@ public sealed interface UpdateFrame {
         var in = new ByteReader(body).expectVersion("an update frame", FORMAT_VERSION);
         int tag = in.getByte();
         return switch (tag) {
-            case Updates.TAG ->
-                new Updates(in.getVarintAsInt(), in.getVarint(), in.getLong(), TrackRows.read(in), Lineage.read(in));
+            case Updates.TAG -> new Updates(in.getVarintAsInt(), in.getVarint(), TrackRows.read(in), Lineage.read(in));
             case Cursor.TAG -> new Cursor(in.getString());
             default -> throw new FormatException("an update frame has the unknown type " + tag);
         };

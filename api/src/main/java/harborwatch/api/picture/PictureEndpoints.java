@@ -1,0 +1,89 @@
+package harborwatch.api.picture;
+
+import harborwatch.api.access.Access;
+import harborwatch.api.http.ApiException;
+import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.Params;
+import harborwatch.api.http.Replies;
+import harborwatch.api.http.Routes;
+import harborwatch.picture.Picture;
+import harborwatch.picture.updates.Cursor;
+import harborwatch.picture.updates.UpdateQuery;
+import harborwatch.picture.view.ViewQuery;
+import io.vertx.ext.web.RoutingContext;
+import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/** The update stream, views, the current tracks and search. */
+public final class PictureEndpoints implements Endpoints {
+    private static final int DEFAULT_MATCHES = 20;
+    private static final int MAX_MATCHES = 1_000;
+
+    private final Picture picture;
+    private final TrackReplies replies = new TrackReplies();
+
+    public PictureEndpoints(Picture picture) {
+        this.picture = picture;
+    }
+
+    @Override
+    public void addTo(Routes routes) {
+        routes.subscription("/v1/updates", Access.READ, this::updates);
+        routes.subscription("/v1/view", Access.READ, this::view);
+        routes.get("/v1/tracks", Access.READ, this::tracks);
+        routes.get("/v1/search", Access.READ, this::search);
+    }
+
+    private void updates(RoutingContext request) {
+        String after = request.queryParams().get("after");
+        var query = new UpdateQuery(
+                isBinary(request),
+                Params.flag(request, "lineage"),
+                shards(request),
+                after == null ? null : Cursor.parse(after.strip()));
+        picture.subscribe(query, new HttpSubscriber(request, query.binary()));
+    }
+
+    private void view(RoutingContext request) {
+        var query = new ViewQuery(Params.bbox(request), Params.flag(request, "plots"), isBinary(request));
+        picture.subscribe(query, new HttpSubscriber(request, query.binary()));
+    }
+
+    private void tracks(RoutingContext request) {
+        Replies.when(
+                request,
+                picture.tracks(Params.bbox(request), Params.flag(request, "partial")),
+                tracks -> replies.geoJson(request, tracks));
+    }
+
+    private void search(RoutingContext request) {
+        String text = request.queryParams().get("q");
+        if (text == null || text.isBlank()) {
+            throw new ApiException(400, "q must be part of a name, a callsign, an identity or a track id");
+        }
+        int limit = (int) Params.number(request, "limit", 1, MAX_MATCHES, DEFAULT_MATCHES);
+        Replies.when(request, picture.search(text, limit), tracks -> TrackReplies.matches(request, tracks));
+    }
+
+    private static boolean isBinary(RoutingContext request) {
+        return switch (Objects.requireNonNullElse(request.queryParams().get("format"), "json")) {
+            case "binary" -> true;
+            case "json" -> false;
+            default -> throw new ApiException(400, "format must be json or binary");
+        };
+    }
+
+    private static SortedSet<Integer> shards(RoutingContext request) {
+        var shards = new TreeSet<Integer>();
+        for (String list : request.queryParams().getAll("shards")) {
+            for (String shard : list.split(",", -1)) {
+                if (!shard.strip().matches("\\d{1,9}")) {
+                    throw new ApiException(400, "shards must be shard numbers between commas, as in 1,4");
+                }
+                shards.add(Integer.valueOf(shard.strip()));
+            }
+        }
+        return shards;
+    }
+}

@@ -1,0 +1,78 @@
+package harborwatch.api.picture;
+
+import static harborwatch.model.JsonBytes.literal;
+
+import harborwatch.api.http.ApiException;
+import harborwatch.api.http.Replies;
+import harborwatch.model.JsonBytes;
+import harborwatch.model.TrackRows;
+import harborwatch.picture.view.TrackList;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.ext.web.RoutingContext;
+import java.util.concurrent.Semaphore;
+
+/** Sends lists of tracks. A long one goes a slice at a time, as the client takes it, so it stalls no event loop. */
+final class TrackReplies {
+    /** About 200 MB of copies. */
+    private static final int MAX_ROWS_IN_FLIGHT = 2_000_000;
+
+    private static final int SLICE_BYTES = 256 << 10;
+    private static final int DEGREE_DECIMALS = 7;
+    private static final byte[] FEATURE = literal("{\"type\":\"Feature\",\"id\":");
+    private static final byte[] GEOMETRY = literal(",\"geometry\":{\"type\":\"Point\",\"coordinates\":[");
+    private static final byte[] PROPERTIES = literal("]},\"properties\":");
+
+    private final Semaphore rowsInFlight = new Semaphore(MAX_ROWS_IN_FLIGHT);
+
+    void geoJson(RoutingContext request, TrackList tracks) {
+        int rows = Math.min(tracks.size(), MAX_ROWS_IN_FLIGHT);
+        if (request.response().closed()) {
+            return;
+        }
+        if (!rowsInFlight.tryAcquire(rows)) {
+            throw new ApiException(429, "this node is sending too many large pictures; use a bbox, or /v1/view");
+        }
+        request.addEndHandler(_ -> rowsInFlight.release(rows));
+        request.response().setChunked(true).putHeader(HttpHeaders.CONTENT_TYPE, "application/geo+json");
+        var out = new JsonBytes().put(literal("{\"type\":\"FeatureCollection\"," + about(tracks) + ",\"features\":["));
+        sendFeatures(request, tracks, 0, out);
+    }
+
+    static void matches(RoutingContext request, TrackList tracks) {
+        var out = new JsonBytes().put(literal("{" + about(tracks) + ",\"tracks\":["));
+        for (int row = 0; row < tracks.size(); row++) {
+            tracks.openObject(row == 0 ? out : out.put(','), row);
+            out.put('}');
+        }
+        Replies.bytes(request, "application/json", out.put(']').put('}').take());
+    }
+
+    private static String about(TrackList tracks) {
+        String missing = tracks.missingShards().isEmpty() ? "" : ",\"missing_shards\":" + tracks.missingShards();
+        return "\"log_time\":" + tracks.logTime() + missing;
+    }
+
+    private static void sendFeatures(RoutingContext request, TrackList tracks, int from, JsonBytes out) {
+        int row = from;
+        while (row < tracks.size() && out.size() < SLICE_BYTES) {
+            writeFeature(row == 0 ? out : out.put(','), tracks, row++);
+        }
+        int next = row;
+        if (next == tracks.size()) {
+            request.response().end(Buffer.buffer(out.put(']').put('}').take()));
+        } else {
+            request.response()
+                    .write(Buffer.buffer(out.take()))
+                    .onSuccess(_ -> request.vertx().runOnContext(_ -> sendFeatures(request, tracks, next, out)));
+        }
+    }
+
+    private static void writeFeature(JsonBytes out, TrackList tracks, int row) {
+        TrackRows rows = tracks.rows();
+        out.put(FEATURE).putId(rows.id(row)).put(GEOMETRY);
+        out.putFixed(rows.lonE7(row), DEGREE_DECIMALS).put(',').putFixed(rows.latE7(row), DEGREE_DECIMALS);
+        tracks.openObject(out.put(PROPERTIES), row);
+        out.put('}').put('}');
+    }
+}

@@ -1,0 +1,132 @@
+paths:
+  /v1/updates:
+    get:
+      operationId: streamUpdates
+      summary: Every published update, endlessly
+      description: >-
+        A cursor line comes at once, after each batch, and at least every second. Act on a batch when its cursor
+        arrives. When the stream ends, resume from the last cursor, on any node.
+      parameters:
+        - {name: after, in: query, description: A cursor to resume from., schema: {type: string}}
+        - {name: lineage, in: query, description: Adds `applied`., schema: {type: boolean, default: false}}
+        - {name: shards, in: query, description: 'Only these shards, as in `1,4`.', schema: {type: string}}
+        - {name: format, in: query, schema: {type: string, enum: [json, binary], default: json}}
+      responses:
+        '200':
+          description: Lines that are each an update or a cursor.
+          content:
+            application/x-ndjson:
+              schema:
+                oneOf:
+                  - $ref: '#/components/schemas/Update'
+                  - {type: object, required: [cursor], properties: {cursor: {type: string}}}
+            application/octet-stream:
+              schema: {type: string, format: binary}
+        '410': {$ref: '#/components/responses/Error'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/view:
+    get:
+      operationId: streamView
+      summary: The live tracks in a box, and then frames of what changed
+      parameters:
+        - {name: bbox, in: query, description: 'west,south,east,north; else the world.', schema: {type: string}}
+        - {name: plots, in: query, description: Adds tentative tracks., schema: {type: boolean, default: false}}
+        - {name: format, in: query, schema: {type: string, enum: [json, binary], default: json}}
+      responses:
+        '200':
+          description: Lines that are each an update, a track that is gone, or the end of a frame.
+          content:
+            application/x-ndjson:
+              schema:
+                oneOf:
+                  - $ref: '#/components/schemas/Update'
+                  - type: object
+                    required: [track, gone]
+                    properties: {track: {type: string}, gone: {type: boolean}, into: {type: string}}
+                  - type: object
+                    required: [frame]
+                    properties:
+                      frame: {type: integer, format: int64, description: The log time of the stalest shard.}
+                      stale_shards: {type: array, items: {type: integer}}
+            application/octet-stream:
+              schema: {type: string, format: binary}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/tracks:
+    get:
+      operationId: listTracks
+      summary: The live tracks, never older than anything that a client has seen
+      parameters:
+        - {name: bbox, in: query, description: 'west,south,east,north; else the world.', schema: {type: string}}
+        - name: partial
+          in: query
+          description: Leaves out a shard that has no quorum, where the status would otherwise be 503.
+          schema: {type: boolean, default: false}
+      responses:
+        '200':
+          description: A GeoJSON FeatureCollection of points.
+          content:
+            application/geo+json:
+              schema:
+                type: object
+                required: [type, log_time, features]
+                properties:
+                  type: {type: string, enum: [FeatureCollection]}
+                  log_time: {type: integer, format: int64}
+                  missing_shards: {type: array, items: {type: integer}}
+                  features:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        id: {type: string}
+                        geometry: {type: object}
+                        properties: {$ref: '#/components/schemas/Update'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/search:
+    get:
+      operationId: searchTracks
+      summary: Live tracks by name, callsign, identity or id
+      parameters:
+        - {name: q, in: query, required: true, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 20}}
+      responses:
+        '200':
+          description: Whole matches first, then prefixes, then parts.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [log_time, tracks]
+                properties:
+                  log_time: {type: integer, format: int64}
+                  missing_shards: {type: array, items: {type: integer}}
+                  tracks: {type: array, items: {$ref: '#/components/schemas/Update'}}
+        default: {$ref: '#/components/responses/Error'}
+components:
+  schemas:
+    Update:
+      type: object
+      required: [track, version, status, shard, epoch]
+      properties:
+        track: {type: string}
+        version: {type: integer, format: int64}
+        status: {type: string, enum: [tentative, live, merged, ended]}
+        into: {type: string, description: The track that survives a merge.}
+        time: {type: integer, format: int64}
+        lat: {type: number}
+        lon: {type: number}
+        alt_m: {type: number}
+        speed_mps: {type: number}
+        course_deg: {type: number}
+        err_m: {type: number}
+        kind: {type: string, enum: [vessel, aircraft, drone]}
+        identity: {type: string}
+        name: {type: string}
+        callsign: {type: string}
+        coasting: {type: boolean}
+        identity_conflict: {type: boolean}
+        shard: {type: integer}
+        epoch: {type: integer, format: int64}
+        applied:
+          type: object
+          additionalProperties: {type: array, items: {type: integer, format: int64}}

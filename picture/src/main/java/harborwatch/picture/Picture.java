@@ -1,0 +1,97 @@
+package harborwatch.picture;
+
+import harborwatch.model.Bbox;
+import harborwatch.picture.follow.Feeds;
+import harborwatch.picture.follow.Loop;
+import harborwatch.picture.follow.Relay;
+import harborwatch.picture.port.PictureContext;
+import harborwatch.picture.port.PictureException;
+import harborwatch.picture.port.Subscriber;
+import harborwatch.picture.updates.UpdateQuery;
+import harborwatch.picture.updates.UpdateStreams;
+import harborwatch.picture.view.TrackDetail;
+import harborwatch.picture.view.TrackList;
+import harborwatch.picture.view.ViewQuery;
+import harborwatch.picture.view.Views;
+import harborwatch.stream.commit.Commit;
+import harborwatch.stream.shard.CommitListener;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * All that a node publishes, made from committed records alone. Thread-safe, and no call blocks.
+ *
+ * <p>Reads are never older than anything that any client has seen. Their futures fail with {@link
+ * PictureException}, and complete on the views' thread, so take long work elsewhere.
+ */
+public final class Picture implements CommitListener {
+    /** How often {@link #poll} should be called. */
+    public static final long POLL_INTERVAL_MS = 25;
+
+    private final Feeds updateFeeds;
+    private final Feeds viewFeeds;
+    private final UpdateStreams updates;
+    private final Views views;
+
+    /**
+     * Each executor must queue its tasks and run them one at a time. With a thread for each, no number of officers
+     * delays the update stream. A simulation passes its one event queue twice.
+     */
+    public Picture(PictureContext context, Executor updatesThread, Executor viewsThread) {
+        updateFeeds = new Feeds(new Loop(context, updatesThread));
+        viewFeeds = new Feeds(new Loop(context, viewsThread));
+        updates = new UpdateStreams(updateFeeds);
+        views = new Views(viewFeeds);
+        var relay = new Relay(updateFeeds.loop(), updateFeeds);
+        updateFeeds.loop().setWork(() -> {
+            relay.poll();
+            updates.poll();
+            updateFeeds.poll();
+        });
+        viewFeeds.loop().setWork(() -> {
+            views.poll();
+            viewFeeds.poll();
+        });
+    }
+
+    /** Takes the commits of every replica on this node. */
+    @Override
+    public void onCommit(Commit commit) {
+        updateFeeds.loop().post(() -> updateFeeds.onLocalCommit(commit));
+        viewFeeds.loop().post(() -> viewFeeds.onLocalCommit(commit));
+    }
+
+    /** Lets time pass. Commits are sent on as they come, without waiting for this. */
+    public void poll() {
+        updateFeeds.loop().post(() -> {});
+        viewFeeds.loop().post(() -> {});
+    }
+
+    public void subscribe(UpdateQuery query, Subscriber subscriber) {
+        updateFeeds.loop().post(() -> updates.open(query, subscriber));
+    }
+
+    public void subscribe(ViewQuery query, Subscriber subscriber) {
+        viewFeeds.loop().post(() -> views.open(query, subscriber));
+    }
+
+    /**
+     * The live tracks in a box, in no order.
+     *
+     * @param mayBePartial leave out a shard that has no quorum, where the read would otherwise fail
+     */
+    public CompletableFuture<TrackList> tracks(Bbox box, boolean mayBePartial) {
+        return views.reads().tracks(box, mayBePartial);
+    }
+
+    /** Empty if the track has ended, was merged or never was. */
+    public CompletableFuture<Optional<TrackDetail>> track(long id) {
+        return views.reads().track(id);
+    }
+
+    /** The live tracks whose name, callsign, identity or id matches, the best first. May be partial. */
+    public CompletableFuture<TrackList> search(String text, int limit) {
+        return views.reads().search(text, limit);
+    }
+}

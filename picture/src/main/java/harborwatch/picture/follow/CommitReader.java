@@ -1,0 +1,104 @@
+package harborwatch.picture.follow;
+
+import harborwatch.stream.commit.Commit;
+import harborwatch.stream.commit.Position;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Yields every commit of one shard after a position, in order: from the {@link Tail} while it keeps up, else from
+ * any replica's log. It holds two pages at most, however far behind it is.
+ */
+public final class CommitReader {
+    private static final long RETRY_MS = 100;
+
+    private final Feeds feeds;
+    private final int shard;
+    private final Tail tail;
+    private final Deque<Commit> fetched = new ArrayDeque<>();
+    private Position position;
+    /** Entries up to here are delivered, fetched or fenced out. */
+    private long scannedIndex;
+
+    private int lastPageSize;
+    private long fetchAtMs = Long.MIN_VALUE;
+    private boolean gone;
+
+    public CommitReader(Feeds feeds, int shard, Position after) {
+        this.feeds = feeds;
+        this.shard = shard;
+        tail = feeds.tail(shard);
+        position = after;
+        scannedIndex = after.index();
+    }
+
+    public int shard() {
+        return shard;
+    }
+
+    /** Of the last commit taken. */
+    public Position position() {
+        return position;
+    }
+
+    /** True if no replica has the next commit any more. */
+    public boolean isGone() {
+        return gone && fetched.isEmpty();
+    }
+
+    /** The next commit, or null if it is not here yet. */
+    public @Nullable Commit peek() {
+        if (!gone
+                && fetched.size() <= lastPageSize
+                && tail.hasDropped(fetchedSequence() + 1)
+                && feeds.loop().nowMs() >= fetchAtMs) {
+            fetchAtMs = Long.MAX_VALUE;
+            fetch(feeds.sources(shard), 0, 0);
+        }
+        return fetched.isEmpty() ? tail.at(position.sequence() + 1) : fetched.getFirst();
+    }
+
+    /** Moves past the commit that {@link #peek} returned. */
+    public void take(Commit commit) {
+        position = commit.position();
+        scannedIndex = Math.max(scannedIndex, position.index());
+        fetched.pollFirst();
+    }
+
+    /** A rebuilt replica's log is short while its peers' are not, so all are asked before giving up. */
+    private void fetch(List<Integer> sources, int asked, int cut) {
+        if (asked == sources.size()) {
+            gone = cut * 2 > sources.size();
+            fetchAtMs = feeds.loop().nowMs() + RETRY_MS;
+            return;
+        }
+        feeds.loop()
+                .when(
+                        feeds.readLog(sources.get(asked), shard, scannedIndex),
+                        page -> {
+                            if (page.entries().isEmpty()) {
+                                fetch(sources, asked + 1, cut + (page.isCut() ? 1 : 0));
+                            } else {
+                                accept(page);
+                            }
+                        },
+                        _ -> fetch(sources, asked + 1, cut));
+    }
+
+    private void accept(Page page) {
+        List<Commit> commits = page.commits(shard, fetchedSequence());
+        fetched.addAll(commits);
+        lastPageSize = commits.size();
+        scannedIndex = page.entries().getLast().index();
+        fetchAtMs = Long.MIN_VALUE;
+        // Only a position from another cluster's log can pass the tail without meeting its successor.
+        Position kept = tail.commits().getFirst().position();
+        gone = scannedIndex >= kept.index() && fetchedSequence() < kept.sequence();
+    }
+
+    private long fetchedSequence() {
+        return position.sequence() + fetched.size();
+    }
+}

@@ -1,0 +1,172 @@
+package harborwatch.picture.follow;
+
+import harborwatch.model.ByteReader;
+import harborwatch.stream.cluster.Directory;
+import harborwatch.stream.commit.Commit;
+import harborwatch.stream.shard.ShardSnapshot;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Keeps a {@link Tail} of each shard. A replica on this node fills it for free. While that is missing, silent or
+ * behind, and only while somebody wants the shard, it is filled from other nodes.
+ */
+public final class Feeds {
+    /** An idle shard commits four times a second. */
+    private static final long LOCAL_SILENCE_MS = 400;
+
+    private static final long LOCAL_LAG_MS = 1_000;
+    private static final long WANTED_FOR_MS = 1_000;
+    private static final long RETRY_MS = 50;
+    private static final long NEWS_TIMEOUT_MS = Relay.HOLD_MS + 400;
+    private static final long READ_TIMEOUT_MS = 2_000;
+    private static final long ALONE_LIMIT_MS = 1_200;
+    /** Longer than any election. Peers that answer but commit nothing are a minority too. */
+    private static final long NO_COMMIT_LIMIT_MS = 4_000;
+
+    private static final long LONG_AGO = Long.MIN_VALUE / 2;
+
+    private static final class Feed {
+        final Tail tail = new Tail();
+        long localAtMs = LONG_AGO;
+        long localLogTime;
+        long wantedAtMs = LONG_AGO;
+        long askAtMs = LONG_AGO;
+        int fruitlessAsks;
+    }
+
+    private final Loop loop;
+    private final List<Feed> feeds = new ArrayList<>();
+    private long commitAtAwakeMs = LONG_AGO;
+    private long answerAtAwakeMs = LONG_AGO;
+    private long newestLogTime;
+
+    public Feeds(Loop loop) {
+        this.loop = loop;
+    }
+
+    public Loop loop() {
+        return loop;
+    }
+
+    public Tail tail(int shard) {
+        return feed(shard).tail;
+    }
+
+    /** The newest of any shard. */
+    public long newestLogTime() {
+        return newestLogTime;
+    }
+
+    /** Keeps a shard's tail current for a while. */
+    public void want(int shard, long nowMs) {
+        feed(shard).wantedAtMs = nowMs;
+    }
+
+    public void onLocalCommit(Commit commit) {
+        Feed feed = feed(commit.shard());
+        feed.localAtMs = loop.nowMs();
+        feed.localLogTime = commit.logTime();
+        add(commit);
+    }
+
+    /** True if a commit or a peer was heard just now. */
+    public boolean isInTouch() {
+        return loop.awakeMs() - Math.max(commitAtAwakeMs, answerAtAwakeMs) <= ALONE_LIMIT_MS;
+    }
+
+    /** True if a subscriber who came at that moment would be better off on another node. */
+    public boolean isCutOff(long sinceAwakeMs) {
+        long now = loop.awakeMs();
+        return (!isInTouch() && now - sinceAwakeMs > ALONE_LIMIT_MS)
+                || now - Math.max(commitAtAwakeMs, sinceAwakeMs) > NO_COMMIT_LIMIT_MS;
+    }
+
+    public void poll() {
+        long now = loop.nowMs();
+        for (int shard = 0; shard < feeds.size(); shard++) {
+            Feed feed = feeds.get(shard);
+            if (now - feed.wantedAtMs < WANTED_FOR_MS && now >= feed.askAtMs && !isLocalCurrent(feed)) {
+                askForNews(shard, feed);
+            }
+        }
+    }
+
+    /** Each attempt goes to another replica. */
+    public CompletableFuture<ShardSnapshot> snapshot(int shard, int attempt) {
+        List<Integer> sources = sources(shard);
+        return ask(sources.get(attempt % sources.size()), new Question(Question.Type.SNAPSHOT, shard, 0))
+                .thenApply(bytes -> ShardSnapshot.read(new ByteReader(bytes)));
+    }
+
+    CompletableFuture<Page> readLog(int node, int shard, long afterIndex) {
+        return ask(node, new Question(Question.Type.LOG, shard, afterIndex)).thenApply(Page::decode);
+    }
+
+    /** A shard's replicas, those first that are likely to be current. Never empty. */
+    List<Integer> sources(int shard) {
+        Directory directory = loop.context().directory();
+        int self = loop.context().peers().self();
+        int best = isLocalCurrent(feed(shard)) ? self : directory.leader(shard).node();
+        // A commit can name a new shard before the directory has it.
+        List<Integer> replicas = shard < directory.shardCount() ? directory.replicas(shard) : List.of();
+        return replicas.isEmpty()
+                ? List.of(self)
+                : replicas.stream()
+                        .sorted(Comparator.comparing(node -> node != best))
+                        .toList();
+    }
+
+    private void askForNews(int shard, Feed feed) {
+        var others = new ArrayList<>(sources(shard));
+        others.remove(Integer.valueOf(loop.context().peers().self()));
+        if (others.isEmpty()) {
+            return;
+        }
+        feed.askAtMs = Long.MAX_VALUE;
+        var question = new Question(Question.Type.NEWS, shard, feed.tail.sequence());
+        loop.when(
+                ask(others.get(Math.floorMod(feed.fruitlessAsks, others.size())), question)
+                        .thenApply(Page::decode),
+                page -> {
+                    answerAtAwakeMs = loop.awakeMs();
+                    page.commits(shard, page.follows()).forEach(this::add);
+                    feed.askAtMs = LONG_AGO;
+                    feed.fruitlessAsks += page.entries().isEmpty() || isOld(feed.tail.logTime()) ? 1 : 0;
+                },
+                _ -> {
+                    feed.askAtMs = loop.nowMs() + RETRY_MS;
+                    feed.fruitlessAsks++;
+                });
+    }
+
+    private CompletableFuture<ByteBuffer> ask(int node, Question question) {
+        long timeoutMs = question.type() == Question.Type.NEWS ? NEWS_TIMEOUT_MS : READ_TIMEOUT_MS;
+        return loop.context().peers().request(node, Question.CHANNEL, question.encode(), timeoutMs);
+    }
+
+    private void add(Commit commit) {
+        if (tail(commit.shard()).add(commit)) {
+            commitAtAwakeMs = loop.awakeMs();
+            newestLogTime = Math.max(newestLogTime, commit.logTime());
+        }
+    }
+
+    private boolean isLocalCurrent(Feed feed) {
+        return loop.nowMs() - feed.localAtMs < LOCAL_SILENCE_MS && !isOld(feed.localLogTime);
+    }
+
+    private boolean isOld(long logTime) {
+        return loop.context().wallTimeMs().getAsLong() - logTime > LOCAL_LAG_MS;
+    }
+
+    private Feed feed(int shard) {
+        while (feeds.size() <= shard) {
+            feeds.add(new Feed());
+        }
+        return feeds.get(shard);
+    }
+}

@@ -1,0 +1,61 @@
+package harborwatch.picture.follow;
+
+import harborwatch.stream.commit.Commit;
+import harborwatch.stream.commit.ShardCounters;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The newest commits of one shard that this node knows, without gaps. */
+public final class Tail {
+    // Older commits are read back from the log's page cache, which costs less than a collector copying them.
+    private static final long KEPT_MS = 1_500;
+    private static final int MAX_COMMITS = 256;
+
+    private final List<Commit> commits = new ArrayList<>();
+
+    /** The newest commit's, or 0. */
+    public long sequence() {
+        return commits.isEmpty() ? 0 : commits.getLast().position().sequence();
+    }
+
+    /** The newest commit's, or 0. */
+    public long logTime() {
+        return commits.isEmpty() ? 0 : commits.getLast().logTime();
+    }
+
+    public ShardCounters dependencies() {
+        return commits.isEmpty() ? ShardCounters.ZERO : commits.getLast().dependencies();
+    }
+
+    public @Nullable Commit at(long sequence) {
+        long behind = sequence() - sequence;
+        return behind < 0 || behind >= commits.size() ? null : commits.get(commits.size() - 1 - (int) behind);
+    }
+
+    /** True if that commit exists, but must be read from a log. */
+    public boolean hasDropped(long sequence) {
+        return sequence <= sequence() - commits.size();
+    }
+
+    public List<Commit> commits() {
+        return Collections.unmodifiableList(commits);
+    }
+
+    /** Returns false for a commit that is not news. After a gap the tail starts again. */
+    boolean add(Commit commit) {
+        long ahead = commit.position().sequence() - sequence();
+        if (ahead <= 0) {
+            return false;
+        }
+        if (ahead > 1) {
+            commits.clear();
+        }
+        commits.add(commit);
+        while (commits.size() > MAX_COMMITS || commits.getFirst().logTime() < commit.logTime() - KEPT_MS) {
+            commits.removeFirst();
+        }
+        return true;
+    }
+}

@@ -1,0 +1,14 @@
+package harborwatch.picture.port;
+
+import harborwatch.stream.log.LogReader;
+import harborwatch.stream.shard.ShardSnapshot;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The replicas that this node hosts. Thread-safe, and no call blocks. For any other shard the futures fail. */
+public interface LocalShards {
+    CompletableFuture<ShardSnapshot> snapshot(int shard);
+
+    /** {@link LogReader#read}, off the caller's thread. Fails with what that throws. */
+    CompletableFuture<List<LogReader.Entry>> read(int shard, long fromIndex, int maxBytes);
+}

@@ -1,0 +1,24 @@
+package harborwatch.picture.port;
+
+import harborwatch.model.Names;
+import harborwatch.stream.cluster.Directory;
+import harborwatch.stream.cluster.Peers;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
+
+/**
+ * All that the picture needs from the world.
+ *
+ * @param barrier for a shard, the sequence of a commit that was appended after the call
+ * @param nanoTime a monotonic clock
+ * @param wallTimeMs this node's idea of the time, which no answer's correctness rests on
+ */
+public record PictureContext(
+        LocalShards local,
+        Peers peers,
+        Directory directory,
+        IntFunction<CompletableFuture<Long>> barrier,
+        Names names,
+        LongSupplier nanoTime,
+        LongSupplier wallTimeMs) {}

@@ -1,0 +1,74 @@
+package harborwatch.picture.updates;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.FormatException;
+import harborwatch.stream.commit.Position;
+import harborwatch.stream.shard.ShardConfig;
+import java.nio.ByteBuffer;
+import java.util.Base64;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.zip.CRC32;
+
+/**
+ * A place in the update stream: a position in each shard's log. It is closed under dependencies, so whatever a
+ * covered commit depends on is covered too.
+ *
+ * @param isWhole the stream was not narrowed, so a shard with no position was added later
+ */
+public record Cursor(boolean isWhole, SortedMap<Integer, Position> positions) {
+    private static final int VERSION = 1;
+
+    /** Safe in a URL as it is. */
+    public String text() {
+        var out = new ByteWriter().putByte(VERSION).putByte(isWhole ? 1 : 0).putVarint(positions.size());
+        positions.forEach((shard, position) -> out.putVarint(shard)
+                .putVarint(position.sequence())
+                .putSignedVarint(position.index() - position.sequence()));
+        out.putInt(checksum(out.view()));
+        return Base64.getUrlEncoder().withoutPadding().encodeToString(out.toBytes());
+    }
+
+    /** Throws {@link FormatException} for any text but a cursor's. */
+    public static Cursor parse(String text) {
+        var whole = new ByteReader(decode(text));
+        if (whole.remaining() <= Integer.BYTES) {
+            throw notACursor();
+        }
+        ByteBuffer content = whole.take(whole.remaining() - Integer.BYTES);
+        if (whole.getInt() != checksum(content.duplicate())) {
+            throw notACursor();
+        }
+        var in = new ByteReader(content).expectVersion("the cursor", VERSION);
+        var cursor = new Cursor(in.getByte() != 0, new TreeMap<>());
+        for (int left = in.getCount(); left > 0; left--) {
+            int shard = in.getVarintAsInt();
+            long sequence = in.getVarint();
+            long index = sequence + in.getSignedVarint();
+            if (shard < 0 || shard >= ShardConfig.MAX_SHARDS || sequence < 0 || index < Position.START.index()) {
+                throw notACursor();
+            }
+            cursor.positions.put(shard, new Position(index, sequence));
+        }
+        return cursor;
+    }
+
+    private static byte[] decode(String text) {
+        try {
+            return Base64.getUrlDecoder().decode(text);
+        } catch (IllegalArgumentException e) {
+            throw notACursor();
+        }
+    }
+
+    private static int checksum(ByteBuffer bytes) {
+        var crc = new CRC32();
+        crc.update(bytes);
+        return (int) crc.getValue();
+    }
+
+    private static FormatException notACursor() {
+        return new FormatException("after is not a cursor; pass the text of a cursor line, whole and unchanged");
+    }
+}

@@ -1,0 +1,98 @@
+package harborwatch.picture.updates;
+
+import harborwatch.picture.follow.Barriers;
+import harborwatch.picture.follow.Feeds;
+import harborwatch.picture.follow.Tail;
+import harborwatch.picture.port.PictureException;
+import harborwatch.picture.port.PictureException.Reason;
+import harborwatch.stream.commit.Commit;
+import harborwatch.stream.commit.Position;
+import harborwatch.stream.commit.ShardCounters;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the cursor from which a subscription begins. */
+final class Start {
+    private static final long DEADLINE_MS = 3_000;
+
+    private final Feeds feeds;
+    private final UpdateQuery query;
+    private final Barriers barriers;
+    private final long deadlineMs;
+    /** The newest commits at some moment after the barriers, and all that they depend on. */
+    private @Nullable ShardCounters goal;
+
+    Start(Feeds feeds, UpdateQuery query, Barriers barriers) {
+        this.feeds = feeds;
+        this.query = query;
+        this.barriers = barriers;
+        deadlineMs = feeds.loop().nowMs() + DEADLINE_MS;
+    }
+
+    /** Null while it is too early to say. Throws {@link PictureException} to refuse the subscription. */
+    @Nullable
+    Cursor poll(long nowMs) {
+        int shardCount = feeds.loop().context().directory().shardCount();
+        if (!query.shards().isEmpty() && query.shards().last() >= shardCount) {
+            throw new PictureException(
+                    Reason.INVALID,
+                    "there is no shard %d; the shards are 0 to %d"
+                            .formatted(query.shards().last(), shardCount - 1));
+        }
+        if (query.after() != null) {
+            return narrowed(query.after());
+        }
+        List<Integer> shards = query.shards().isEmpty()
+                ? IntStream.range(0, shardCount).boxed().toList()
+                : List.copyOf(query.shards());
+        shards.forEach(shard -> feeds.want(shard, nowMs));
+        List<Integer> behind = shards.stream()
+                .filter(shard -> feeds.tail(shard).sequence() < barriers.sequence(shard))
+                .toList();
+        Cursor now = behind.isEmpty() ? closedCursor(shards) : null;
+        if (now == null && nowMs >= deadlineMs) {
+            throw PictureException.unconfirmed(behind.isEmpty() ? shards : behind);
+        }
+        return now;
+    }
+
+    private @Nullable Cursor closedCursor(List<Integer> shards) {
+        if (goal == null) {
+            goal = ShardCounters.ZERO;
+            for (int shard : shards) {
+                Tail tail = feeds.tail(shard);
+                goal = goal.raise(tail.dependencies()).raise(shard, tail.sequence());
+            }
+        }
+        var cursor = new Cursor(query.shards().isEmpty(), new TreeMap<>());
+        for (int shard : shards) {
+            Commit commit = feeds.tail(shard).at(goal.get(shard));
+            if (commit == null) {
+                goal = feeds.tail(shard).hasDropped(goal.get(shard)) ? null : goal;
+                return null;
+            }
+            cursor.positions().put(shard, commit.position());
+        }
+        boolean namesUnknownShard = cursor.isWhole() && goal.shardLimit() > shards.size();
+        return namesUnknownShard ? null : cursor;
+    }
+
+    private Cursor narrowed(Cursor after) {
+        if (query.shards().isEmpty()) {
+            return after;
+        }
+        var narrowed = new Cursor(false, new TreeMap<>());
+        for (int shard : query.shards()) {
+            if (!after.isWhole() && !after.positions().containsKey(shard)) {
+                throw new PictureException(
+                        Reason.INVALID,
+                        "the cursor is of a stream of shards %s, so it has no place in shard %d"
+                                .formatted(after.positions().keySet(), shard));
+            }
+            narrowed.positions().put(shard, after.positions().getOrDefault(shard, Position.START));
+        }
+        return narrowed;
+    }
+}

@@ -1,0 +1,56 @@
+package harborwatch.picture.updates;
+
+import harborwatch.model.JsonBytes;
+import harborwatch.model.Lineage;
+import harborwatch.model.Names;
+import harborwatch.model.UpdateFrame;
+import harborwatch.model.UpdateJson;
+import harborwatch.stream.commit.Commit;
+import java.util.LinkedHashMap;
+
+/** Encodes each commit once for all the subscribers that keep up. */
+final class UpdateEncoder {
+    private static final long CACHE_BYTES = 8 << 20;
+    private static final byte[] CURSOR = JsonBytes.literal("{\"cursor\":");
+
+    private record Key(int shard, long sequence, boolean binary, boolean lineage) {}
+
+    private final Names names;
+    private final JsonBytes json = new JsonBytes();
+    private final LinkedHashMap<Key, byte[]> recent = new LinkedHashMap<>();
+    private long recentBytes;
+
+    UpdateEncoder(Names names) {
+        this.names = names;
+    }
+
+    byte[] updates(Commit commit, UpdateQuery query) {
+        var key = new Key(commit.shard(), commit.position().sequence(), query.binary(), query.lineage());
+        byte[] bytes = recent.get(key);
+        if (bytes == null) {
+            while (recentBytes > CACHE_BYTES) {
+                recentBytes -= recent.pollFirstEntry().getValue().length;
+            }
+            bytes = encode(commit, query);
+            recent.put(key, bytes);
+            recentBytes += bytes.length;
+        }
+        return bytes;
+    }
+
+    byte[] cursor(Cursor cursor, UpdateQuery query) {
+        return query.binary()
+                ? new UpdateFrame.Cursor(cursor.text()).toBytes()
+                : json.put(CURSOR).putString(cursor.text()).put('}').put('\n').take();
+    }
+
+    private byte[] encode(Commit commit, UpdateQuery query) {
+        Lineage lineage = query.lineage() ? commit.lineage() : null;
+        if (query.binary()) {
+            Lineage applied = lineage == null ? new Lineage() : lineage;
+            return new UpdateFrame.Updates(commit.shard(), commit.epoch(), commit.tracks(), applied).toBytes();
+        }
+        UpdateJson.writeLines(json, commit.tracks(), lineage, commit.shard(), commit.epoch(), names);
+        return json.take();
+    }
+}

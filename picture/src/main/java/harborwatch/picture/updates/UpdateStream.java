@@ -1,0 +1,127 @@
+package harborwatch.picture.updates;
+
+import harborwatch.picture.follow.Barriers;
+import harborwatch.picture.follow.CommitReader;
+import harborwatch.picture.follow.Feeds;
+import harborwatch.picture.port.PictureException;
+import harborwatch.picture.port.PictureException.Reason;
+import harborwatch.picture.port.Subscriber;
+import harborwatch.stream.commit.Commit;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One subscriber's update stream. Its whole state is a cursor, so a slow subscriber only falls behind. */
+final class UpdateStream {
+    private static final long MAX_UNSENT_BYTES = 2 << 20;
+    private static final long CURSOR_INTERVAL_MS = 250;
+    /** How long the first line waits to learn whether the cursor can be served, which only a status can tell. */
+    private static final long PROBE_MS = 1_000;
+
+    private final Feeds feeds;
+    private final UpdateEncoder encoder;
+    private final UpdateQuery query;
+    private final Subscriber subscriber;
+    private final Barriers barriers;
+    private final Start start;
+    private final long cameAtAwakeMs;
+    private @Nullable Merge merge;
+    private boolean hasSent;
+    private boolean cursorIsChecked;
+    private long cursorDueAtMs;
+
+    UpdateStream(Feeds feeds, UpdateEncoder encoder, UpdateQuery query, Subscriber subscriber) {
+        this.feeds = feeds;
+        this.encoder = encoder;
+        this.query = query;
+        this.subscriber = subscriber;
+        barriers = new Barriers(feeds.loop());
+        start = new Start(feeds, query, barriers);
+        cameAtAwakeMs = feeds.loop().awakeMs();
+    }
+
+    /** Sends what is due. Returns false when the stream is over. */
+    boolean poll(long nowMs) {
+        if (subscriber.isClosed()) {
+            return false;
+        }
+        try {
+            advance(nowMs);
+            return true;
+        } catch (PictureException e) {
+            subscriber.end(e);
+            return false;
+        }
+    }
+
+    private void advance(long nowMs) {
+        if (feeds.isCutOff(cameAtAwakeMs)) {
+            throw PictureException.cutOff();
+        }
+        if (merge == null) {
+            Cursor after = start.poll(nowMs);
+            if (after == null) {
+                return;
+            }
+            merge = new Merge(feeds, after);
+        }
+        merge.poll(nowMs);
+        boolean isServable = checkCursor(merge);
+        if (hasSent) {
+            sendBatch(merge, nowMs);
+        } else if (feeds.isInTouch() && (isServable || feeds.loop().awakeMs() - cameAtAwakeMs > PROBE_MS)) {
+            hasSent = true;
+            sendWithCursor(new ArrayList<>(), merge, nowMs);
+            sendBatch(merge, nowMs);
+        }
+    }
+
+    /** True once every shard is known to go on from the cursor. */
+    private boolean checkCursor(Merge merge) {
+        boolean checked = true;
+        for (CommitReader reader : merge.readers()) {
+            if (reader.isGone()) {
+                throw new PictureException(
+                        Reason.GONE,
+                        "the log of shard %d no longer reaches back to the cursor; subscribe without one"
+                                .formatted(reader.shard()));
+            }
+            checked &= cursorIsChecked || goesOn(reader);
+        }
+        cursorIsChecked = checked;
+        return checked;
+    }
+
+    private boolean goesOn(CommitReader reader) {
+        long sequence = reader.position().sequence();
+        long known = feeds.tail(reader.shard()).sequence();
+        if (sequence > known && sequence > barriers.sequence(reader.shard())) {
+            throw new PictureException(
+                    Reason.GONE, "the cursor lies beyond the end of the log, so it is another cluster's");
+        }
+        return (sequence == known && known > 0) || reader.peek() != null;
+    }
+
+    private void sendBatch(Merge merge, long nowMs) {
+        long room = MAX_UNSENT_BYTES - subscriber.unsentBytes();
+        if (room <= 0) {
+            return;
+        }
+        var pieces = new ArrayList<byte[]>();
+        for (Commit commit = merge.next(); commit != null; commit = room > 0 ? merge.next() : null) {
+            if (commit.tracks().size() > 0) {
+                pieces.add(encoder.updates(commit, query));
+                room -= pieces.getLast().length;
+            }
+        }
+        if (!pieces.isEmpty() || nowMs >= cursorDueAtMs) {
+            sendWithCursor(pieces, merge, nowMs);
+        }
+    }
+
+    private void sendWithCursor(List<byte[]> pieces, Merge merge, long nowMs) {
+        pieces.add(encoder.cursor(merge.cursor(), query));
+        subscriber.send(pieces);
+        cursorDueAtMs = nowMs + CURSOR_INTERVAL_MS;
+    }
+}

@@ -1,0 +1,27 @@
+package harborwatch.picture.updates;
+
+import harborwatch.picture.follow.Feeds;
+import harborwatch.picture.port.Subscriber;
+import java.util.ArrayList;
+import java.util.List;
+
+/** All of a node's update streams. */
+public final class UpdateStreams {
+    private final Feeds feeds;
+    private final UpdateEncoder encoder;
+    private final List<UpdateStream> streams = new ArrayList<>();
+
+    public UpdateStreams(Feeds feeds) {
+        this.feeds = feeds;
+        encoder = new UpdateEncoder(feeds.loop().context().names());
+    }
+
+    public void open(UpdateQuery query, Subscriber subscriber) {
+        streams.add(new UpdateStream(feeds, encoder, query, subscriber));
+    }
+
+    public void poll() {
+        long now = feeds.loop().nowMs();
+        streams.removeIf(stream -> !stream.poll(now));
+    }
+}

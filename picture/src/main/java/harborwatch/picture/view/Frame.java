@@ -1,0 +1,92 @@
+package harborwatch.picture.view;
+
+import com.google.common.geometry.S2Cell;
+import com.google.common.geometry.S2CellId;
+import com.google.common.geometry.S2LatLngRect;
+import harborwatch.model.Bbox;
+import harborwatch.model.CellMap;
+import harborwatch.model.Cells;
+import harborwatch.picture.view.ViewFormat.StaleArea;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** One moment of the table, which must not change while this is in use. It encodes a tile once for all viewers. */
+final class Frame {
+    /** A tile's changes, and the tracks among them that a viewer may not have had before. */
+    record Section(byte[] bytes, long[] introduced) {}
+
+    private record Key(Tile tile, long since, ViewFormat format) {}
+
+    final long stamp;
+    /** By the wall clock. */
+    final long now;
+
+    private final TileTable table;
+    private final CellMap cells;
+    private final Map<Key, Section> sections = new HashMap<>();
+    private final Map<Integer, Map<Long, Bbox>> cellsByShard = new HashMap<>();
+    private final LongArrayList introduced = new LongArrayList();
+
+    Frame(TileTable table, CellMap cells, long now) {
+        this.table = table;
+        this.cells = cells;
+        this.now = now;
+        stamp = table.cut();
+    }
+
+    Section section(Tile tile, long since, ViewFormat format) {
+        return sections.computeIfAbsent(new Key(tile, since, format), _ -> encode(tile, since, format));
+    }
+
+    /** The cells in a box in which those shards have tracks. */
+    List<StaleArea> areas(List<Integer> shards, Bbox box) {
+        var areas = new ArrayList<StaleArea>();
+        for (int shard : shards) {
+            cellsByShard.computeIfAbsent(shard, this::occupiedCells).forEach((cell, bounds) -> {
+                if (box.intersects(bounds)) {
+                    areas.add(new StaleArea(shard, cell));
+                }
+            });
+        }
+        return areas;
+    }
+
+    private Section encode(Tile tile, long since, ViewFormat format) {
+        introduced.clear();
+        for (Entry entry : tile.entries) {
+            if (entry != null && entry.changedAt > since) {
+                format.addTrack(entry, entry.introducedAt > since, now);
+                if (entry.introducedAt > since) {
+                    introduced.add(entry.id);
+                }
+            }
+        }
+        return new Section(format.takeSection(), introduced.toLongArray());
+    }
+
+    private Map<Long, Bbox> occupiedCells(int shard) {
+        var occupied = new LinkedHashMap<Long, Bbox>();
+        for (Entry entry : table.entries()) {
+            if (entry.shard == shard) {
+                long leaf = Cells.leafAt(entry.tile.rows.latE7(entry.slot), entry.tile.rows.lonE7(entry.slot));
+                if (cells.ownerOf(leaf) == shard) {
+                    occupied.computeIfAbsent(cells.cellAround(leaf), Frame::boundsOf);
+                }
+            }
+        }
+        return occupied;
+    }
+
+    private static Bbox boundsOf(long cell) {
+        S2LatLngRect bounds = new S2Cell(new S2CellId(cell)).getRectBound();
+        return Bbox.ofDegrees(
+                bounds.lngLo().degrees(),
+                bounds.latLo().degrees(),
+                bounds.lngHi().degrees(),
+                bounds.latHi().degrees());
+    }
+}

@@ -1,0 +1,55 @@
+package harborwatch.picture.view;
+
+import static harborwatch.model.JsonBytes.literal;
+
+import harborwatch.model.JsonBytes;
+import harborwatch.model.Status;
+import harborwatch.model.UpdateJson;
+import harborwatch.picture.view.Tombstones.Tombstone;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A view as JSON Lines. */
+final class JsonView implements ViewFormat {
+    private static final byte[] TRACK = literal("{\"track\":");
+    private static final byte[] GONE = literal(",\"gone\":true");
+    private static final byte[] INTO = literal(",\"into\":");
+    private static final byte[] FRAME = literal("{\"frame\":");
+    private static final byte[] STALE_SHARDS = literal(",\"stale_shards\":[");
+    private static final byte[] END = literal("}\n");
+
+    private final JsonBytes out = new JsonBytes();
+
+    @Override
+    public void addTrack(Entry entry, boolean full, long now) {
+        UpdateJson.openObject(out, entry.tile.rows, entry.slot, entry.shard, entry.epoch, entry.name);
+        out.put(END);
+    }
+
+    @Override
+    public byte[] takeSection() {
+        return out.take();
+    }
+
+    @Override
+    public byte[] gone(long id, @Nullable Tombstone tombstone) {
+        out.put(TRACK).putId(id).put(GONE);
+        if (tombstone != null && tombstone.status() == Status.MERGED) {
+            out.put(INTO).putId(tombstone.survivor());
+        }
+        return out.put(END).take();
+    }
+
+    @Override
+    public void enclose(List<byte[]> pieces, Header header) {
+        out.put(FRAME).putNumber(header.logTime());
+        List<StaleShard> stale = header.staleShards();
+        if (!stale.isEmpty()) {
+            out.put(STALE_SHARDS);
+            for (int i = 0; i < stale.size(); i++) {
+                out.putNumber(stale.get(i).shard()).put(i + 1 < stale.size() ? ',' : ']');
+            }
+        }
+        pieces.add(out.put(END).take());
+    }
+}

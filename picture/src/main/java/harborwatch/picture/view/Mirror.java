@@ -1,0 +1,127 @@
+package harborwatch.picture.view;
+
+import harborwatch.picture.follow.CommitReader;
+import harborwatch.picture.follow.Feeds;
+import harborwatch.picture.follow.Tail;
+import harborwatch.stream.commit.Commit;
+import harborwatch.stream.shard.ShardSnapshot;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the {@link TileTable} current for the shards that somebody wants: a snapshot first, then every commit. */
+final class Mirror {
+    /** Long enough that a client who polls finds the table warm. */
+    private static final long WANTED_FOR_MS = 30_000;
+    /** Anything older might bring back a track whose tombstone has expired. */
+    private static final long MAX_LAG_MS = Tombstones.KEPT_MS / 2;
+
+    private static final long STALE_AFTER_MS = 5_000;
+    private static final long RETRY_MS = 100;
+    private static final long SWEEP_INTERVAL_MS = 1_000;
+
+    private static final class Shard {
+        @Nullable
+        CommitReader reader;
+
+        long logTime;
+        long wantedAtMs;
+        long loadAtMs = Long.MIN_VALUE;
+        int failedLoads;
+    }
+
+    private final Feeds feeds;
+    private final TileTable table;
+    private final Int2ObjectLinkedOpenHashMap<Shard> shards = new Int2ObjectLinkedOpenHashMap<>();
+    private long sweepAtMs = Long.MIN_VALUE;
+
+    Mirror(Feeds feeds, TileTable table) {
+        this.feeds = feeds;
+        this.table = table;
+    }
+
+    Feeds feeds() {
+        return feeds;
+    }
+
+    void want(int shard, long nowMs) {
+        shards.computeIfAbsent(shard, _ -> new Shard()).wantedAtMs = nowMs;
+    }
+
+    /** Of the last commit applied, or 0 if the shard is not loaded. */
+    long sequence(int shard) {
+        Shard state = shards.get(shard);
+        return state == null || state.reader == null
+                ? 0
+                : state.reader.position().sequence();
+    }
+
+    /** Of the last commit applied, or 0. */
+    long logTime(int shard) {
+        Shard state = shards.get(shard);
+        return state == null ? 0 : state.logTime;
+    }
+
+    boolean isStale(int shard) {
+        return feeds.newestLogTime() - logTime(shard) > STALE_AFTER_MS;
+    }
+
+    void poll(long nowMs) {
+        shards.int2ObjectEntrySet().removeIf(shard -> !follow(shard.getIntKey(), shard.getValue(), nowMs));
+        if (nowMs >= sweepAtMs) {
+            sweepAtMs = nowMs + SWEEP_INTERVAL_MS;
+            table.sweep(feeds.newestLogTime());
+        }
+    }
+
+    private boolean follow(int shard, Shard state, long nowMs) {
+        if (nowMs - state.wantedAtMs > WANTED_FOR_MS && state.loadAtMs != Long.MAX_VALUE) {
+            table.unload(shard);
+            return false;
+        }
+        feeds.want(shard, nowMs);
+        if (state.reader != null && !applyCommits(state, state.reader)) {
+            state.reader = null;
+        }
+        Tail tail = feeds.tail(shard);
+        if (state.reader == null && nowMs >= state.loadAtMs && tail.sequence() > 0 && !isTooOld(tail.logTime())) {
+            state.loadAtMs = Long.MAX_VALUE;
+            feeds.loop().when(feeds.snapshot(shard, state.failedLoads), got -> load(state, got), _ -> retryLoad(state));
+        }
+        return true;
+    }
+
+    /** Returns false if it is better to start again from a snapshot. */
+    private boolean applyCommits(Shard state, CommitReader reader) {
+        for (Commit commit = reader.peek(); commit != null; commit = reader.peek()) {
+            if (isTooOld(commit.logTime())) {
+                return false;
+            }
+            table.apply(commit);
+            reader.take(commit);
+            state.logTime = commit.logTime();
+        }
+        return !reader.isGone();
+    }
+
+    private void load(Shard state, ShardSnapshot snapshot) {
+        if (isTooOld(snapshot.logTime()) || snapshot.logTime() < state.logTime) {
+            retryLoad(state);
+            return;
+        }
+        table.load(snapshot);
+        feeds.tail(snapshot.shard()).commits().forEach(table::noteSensors);
+        state.reader = new CommitReader(feeds, snapshot.shard(), snapshot.position());
+        state.logTime = snapshot.logTime();
+        state.loadAtMs = feeds.loop().nowMs() + RETRY_MS;
+        state.failedLoads = 0;
+    }
+
+    private void retryLoad(Shard state) {
+        state.loadAtMs = feeds.loop().nowMs() + RETRY_MS;
+        state.failedLoads++;
+    }
+
+    private boolean isTooOld(long logTime) {
+        return feeds.newestLogTime() - logTime > MAX_LAG_MS;
+    }
+}

@@ -1,0 +1,103 @@
+package harborwatch.picture.view;
+
+import harborwatch.model.Bbox;
+import harborwatch.model.Name;
+import harborwatch.model.TrackRows;
+import harborwatch.picture.port.PictureException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** One-off reads of the table. Each waits until its {@link Scope} is confirmed, so none is older than anything seen. */
+public final class Reads {
+    private record Read<T>(Scope scope, boolean mayBePartial, Function<Scope, T> answer, CompletableFuture<T> result) {
+        /** Returns true once it is answered. */
+        boolean poll(long nowMs) {
+            scope.poll(nowMs);
+            try {
+                if (scope.isConfirmed() || (mayBePartial && scope.isPartlyConfirmedForGood(nowMs))) {
+                    result.complete(answer.apply(scope));
+                } else if (scope.isOverdue(nowMs)) {
+                    throw PictureException.unconfirmed(scope.unconfirmed());
+                }
+            } catch (PictureException e) {
+                result.completeExceptionally(e);
+            }
+            return result.isDone();
+        }
+    }
+
+    private final TileTable table;
+    private final Mirror mirror;
+    private final List<Read<?>> waiting = new ArrayList<>();
+
+    Reads(TileTable table, Mirror mirror) {
+        this.table = table;
+        this.mirror = mirror;
+    }
+
+    public CompletableFuture<TrackList> tracks(Bbox box, boolean mayBePartial) {
+        return read(box, mayBePartial, scope -> copy(liveIn(box, scope), scope));
+    }
+
+    public CompletableFuture<TrackList> search(String text, int limit) {
+        return read(
+                Bbox.WORLD, true, scope -> copy(new Search(table, text).best(liveIn(Bbox.WORLD, scope), limit), scope));
+    }
+
+    public CompletableFuture<Optional<TrackDetail>> track(long id) {
+        return read(Bbox.WORLD, true, scope -> {
+            Entry entry = table.find(id);
+            if (entry != null && !scope.withholds(entry)) {
+                return Optional.of(
+                        new TrackDetail(copy(List.of(entry), scope), entry.contributions(mirror.logTime(entry.shard))));
+            }
+            if (!scope.isConfirmed()) {
+                throw PictureException.unconfirmed(scope.unconfirmed());
+            }
+            return Optional.empty();
+        });
+    }
+
+    void poll(long nowMs) {
+        waiting.removeIf(read -> read.poll(nowMs));
+    }
+
+    private <T> CompletableFuture<T> read(Bbox box, boolean mayBePartial, Function<Scope, T> answer) {
+        var result = new CompletableFuture<T>();
+        mirror.feeds().loop().post(() -> waiting.add(new Read<>(new Scope(mirror, box), mayBePartial, answer, result)));
+        return result;
+    }
+
+    private List<Entry> liveIn(Bbox box, Scope scope) {
+        var found = new ArrayList<Entry>();
+        for (Tile tile : table.tilesIn(box, false)) {
+            for (Entry entry : tile.entries) {
+                if (entry != null && entry.isIn(box) && !scope.withholds(entry)) {
+                    found.add(entry);
+                }
+            }
+        }
+        return found;
+    }
+
+    private TrackList copy(List<Entry> entries, Scope scope) {
+        int size = entries.size();
+        var list = new TrackList(
+                new TrackRows(size),
+                new int[size],
+                new long[size],
+                new Name[size],
+                scope.logTime(),
+                scope.unconfirmed());
+        for (Entry entry : entries) {
+            int row = list.rows().add(entry.tile.rows, entry.slot);
+            list.shards()[row] = entry.shard;
+            list.epochs()[row] = entry.epoch;
+            list.names()[row] = table.nameOf(list.rows(), row);
+        }
+        return list;
+    }
+}

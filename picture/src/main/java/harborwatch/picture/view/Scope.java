@@ -1,0 +1,98 @@
+package harborwatch.picture.view;
+
+import harborwatch.model.Bbox;
+import harborwatch.model.CellMap;
+import harborwatch.picture.follow.Barriers;
+import harborwatch.picture.follow.Loop;
+import harborwatch.stream.cluster.Directory;
+import java.util.List;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The shards that one read or view needs, and which of them are confirmed: applied up to a barrier asked for after
+ * the request came. A track that is not confirmed might be older than what a client has seen, so it is withheld.
+ */
+final class Scope {
+    /** Longer than an election. After it, the confirmed shards are worth showing without the rest. */
+    private static final long PATIENCE_MS = 2_000;
+
+    private static final long DEADLINE_MS = 3_000;
+    private static final long LOAD_PATIENCE_MS = 1_000;
+
+    private final Mirror mirror;
+    private final Loop loop;
+    private final Bbox box;
+    private final Barriers barriers;
+    private final long cameAtMs;
+    private final TreeSet<Integer> unconfirmed = new TreeSet<>();
+    private List<Integer> shards = List.of();
+    private @Nullable CellMap cells;
+    private int shardCount;
+
+    Scope(Mirror mirror, Bbox box) {
+        this.mirror = mirror;
+        this.box = box;
+        loop = mirror.feeds().loop();
+        barriers = new Barriers(loop);
+        cameAtMs = loop.nowMs();
+    }
+
+    void poll(long nowMs) {
+        followCellMap();
+        shards.forEach(shard -> mirror.want(shard, nowMs));
+        // Snapshots are of different moments, so a track on its way can be in neither. A later barrier brings it.
+        if (nowMs - cameAtMs > LOAD_PATIENCE_MS || unconfirmed.stream().allMatch(shard -> mirror.sequence(shard) > 0)) {
+            unconfirmed.removeIf(shard -> mirror.sequence(shard) >= barriers.sequence(shard));
+        }
+    }
+
+    boolean isConfirmed() {
+        return unconfirmed.isEmpty();
+    }
+
+    boolean isPartlyConfirmedForGood(long nowMs) {
+        return nowMs - cameAtMs > PATIENCE_MS && unconfirmed.size() < shards.size();
+    }
+
+    boolean isOverdue(long nowMs) {
+        return nowMs - cameAtMs > DEADLINE_MS;
+    }
+
+    List<Integer> unconfirmed() {
+        return List.copyOf(unconfirmed);
+    }
+
+    /** A released track may have a newer version in any shard. */
+    boolean withholds(Entry entry) {
+        return !unconfirmed.isEmpty() && (entry.releasedAt != Entry.OWNED || unconfirmed.contains(entry.shard));
+    }
+
+    List<Integer> staleShards() {
+        return shards.stream()
+                .filter(shard -> mirror.isStale(shard) || unconfirmed.contains(shard))
+                .toList();
+    }
+
+    /** That of the stalest shard that has one. */
+    long logTime() {
+        return shards.stream()
+                .mapToLong(mirror::logTime)
+                .filter(time -> time > 0)
+                .min()
+                .orElse(0);
+    }
+
+    @SuppressWarnings("ReferenceEquality") // A map is immutable, and replaced when a cell moves.
+    private void followCellMap() {
+        Directory directory = loop.context().directory();
+        if (cells != directory.cells() || shardCount != directory.shardCount()) {
+            cells = directory.cells();
+            shardCount = directory.shardCount();
+            List<Integer> needed = Coverage.shardsFor(box, cells, shardCount);
+            needed.stream().filter(shard -> !shards.contains(shard)).forEach(unconfirmed::add);
+            unconfirmed.retainAll(needed);
+            shards = needed;
+        }
+    }
+}

@@ -1,0 +1,102 @@
+package harborwatch.picture.view;
+
+import harborwatch.model.Bbox;
+import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The live tracks, or the plots, in a square of about 0.05 degrees. A track keeps its slot while it stays. */
+final class Tile {
+    /** A tile is 2 to this power units of 1e-7 degrees wide. */
+    static final int SIZE_BITS = 19;
+
+    private record Departure(long id, long stamp) {}
+
+    final long key;
+    final Bbox bounds;
+    /** By slot. */
+    final TrackRows rows = new TrackRows(4);
+    /** By slot; null where it is free. */
+    final List<@Nullable Entry> entries = new ArrayList<>();
+
+    /** The stamp of the last change or departure. */
+    long changedAt;
+
+    private final IntArrayList freeSlots = new IntArrayList();
+    private final Deque<Departure> departures = new ArrayDeque<>();
+
+    Tile(long key) {
+        this.key = key;
+        int size = 1 << SIZE_BITS;
+        bounds = new Bbox(x() * size, y() * size, x() * size + size - 1, y() * size + size - 1);
+    }
+
+    static long key(int y, int x, boolean plots) {
+        return (long) y << 32 | Integer.toUnsignedLong(x << 1) | (plots ? 1 : 0);
+    }
+
+    static long keyOf(TrackRows rows, int row) {
+        return key(rows.latE7(row) >> SIZE_BITS, rows.lonE7(row) >> SIZE_BITS, rows.status(row) == Status.TENTATIVE);
+    }
+
+    int y() {
+        return (int) (key >> 32);
+    }
+
+    int x() {
+        return (int) key >> 1;
+    }
+
+    boolean holdsPlots() {
+        return (key & 1) != 0;
+    }
+
+    boolean liesWithin(Bbox box) {
+        boolean spansGap =
+                box.crossesAntimeridian() && bounds.westE7() <= box.eastE7() && bounds.eastE7() >= box.westE7();
+        return !spansGap
+                && box.contains(bounds.southE7(), bounds.westE7())
+                && box.contains(bounds.northE7(), bounds.eastE7());
+    }
+
+    /** Returns the entry's slot. */
+    int admit(Entry entry) {
+        if (freeSlots.isEmpty()) {
+            entries.add(entry);
+            return rows.add(entry.id);
+        }
+        int slot = freeSlots.popInt();
+        entries.set(slot, entry);
+        return slot;
+    }
+
+    void dismiss(Entry entry, long stamp) {
+        entries.set(entry.slot, null);
+        freeSlots.push(entry.slot);
+        departures.addFirst(new Departure(entry.id, stamp));
+        changedAt = stamp;
+    }
+
+    void forEachDeparture(long afterStamp, LongConsumer visitor) {
+        for (Departure departure : departures) {
+            if (departure.stamp() <= afterStamp) {
+                return;
+            }
+            visitor.accept(departure.id());
+        }
+    }
+
+    /** Returns true if nothing is left of the tile. */
+    boolean forgetDepartures(long upToStamp) {
+        while (!departures.isEmpty() && departures.getLast().stamp() <= upToStamp) {
+            departures.removeLast();
+        }
+        return departures.isEmpty() && freeSlots.size() == entries.size();
+    }
+}

@@ -1,0 +1,259 @@
+package harborwatch.picture.view;
+
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
+import harborwatch.model.Bbox;
+import harborwatch.model.Identity;
+import harborwatch.model.Lineage;
+import harborwatch.model.Name;
+import harborwatch.model.Names;
+import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
+import harborwatch.picture.view.Tombstones.Tombstone;
+import harborwatch.stream.commit.Commit;
+import harborwatch.stream.shard.ShardSnapshot;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The highest version of each track, by tile. Shards may be applied in any order. Each change bears the current
+ * stamp, and {@link #cut} starts a new one, so "what changed after stamp S" serves a first picture, a frame and a
+ * client that skipped frames alike.
+ */
+final class TileTable {
+    /** A track whose new shard never shows it is dropped after this much log time. */
+    private static final long TRANSIT_LIMIT_MS = 5_000;
+
+    private static final long NAME_REFRESH_MS = 2_000;
+    private static final int SWEEPS_OF_DEPARTURES = 5;
+
+    private final Names names;
+    private final Long2ObjectOpenHashMap<Entry> entries = new Long2ObjectOpenHashMap<>(16, 0.5f);
+    private final Long2ObjectOpenHashMap<Tile> tiles = new Long2ObjectOpenHashMap<>();
+    private final Tombstones tombstones = new Tombstones();
+    private final Interner<String> sensorNames = Interners.newWeakInterner();
+    private final LongArrayFIFOQueue sweepStamps = new LongArrayFIFOQueue();
+    private long stamp = 1;
+    private long forgottenStamp;
+
+    TileTable(Names names) {
+        this.names = names;
+    }
+
+    /** Returns the stamp of all changes so far. Later changes get higher ones. */
+    long cut() {
+        return stamp++;
+    }
+
+    /** True if the tiles still list every departure after that stamp. */
+    boolean remembersDeparturesAfter(long earlierStamp) {
+        return earlierStamp >= forgottenStamp;
+    }
+
+    @Nullable
+    Entry find(long id) {
+        return entries.get(id);
+    }
+
+    @Nullable
+    Tombstone tombstone(long id) {
+        return tombstones.find(id);
+    }
+
+    Collection<Entry> entries() {
+        return entries.values();
+    }
+
+    List<Tile> tilesIn(Bbox box, boolean plots) {
+        int south = box.southE7() >> Tile.SIZE_BITS;
+        int north = box.northE7() >> Tile.SIZE_BITS;
+        int west = box.westE7() >> Tile.SIZE_BITS;
+        int east = box.eastE7() >> Tile.SIZE_BITS;
+        var found = new ArrayList<Tile>();
+        if (box.crossesAntimeridian() || (long) (north - south + 1) * (east - west + 1) > tiles.size()) {
+            tiles.values().stream()
+                    .filter(tile -> (plots || !tile.holdsPlots()) && box.intersects(tile.bounds))
+                    .forEach(found::add);
+            return found;
+        }
+        for (int y = south; y <= north; y++) {
+            for (int x = west; x <= east; x++) {
+                addIfPresent(found, Tile.key(y, x, false));
+                if (plots) {
+                    addIfPresent(found, Tile.key(y, x, true));
+                }
+            }
+        }
+        return found;
+    }
+
+    void apply(Commit commit) {
+        TrackRows rows = commit.tracks();
+        for (int row = 0; row < rows.size(); row++) {
+            put(rows, row, commit.shard(), commit.epoch(), commit.logTime());
+        }
+        for (long id : commit.released()) {
+            release(id, commit.shard(), commit.logTime());
+        }
+        noteSensors(commit);
+    }
+
+    void noteSensors(Commit commit) {
+        Lineage lineage = commit.lineage();
+        var interned = new IdentityHashMap<String, String>();
+        for (int i = 0; i < lineage.size(); i++) {
+            Entry entry = entries.get(commit.tracks().id(lineage.trackRow(i)));
+            if (entry != null) {
+                entry.noteSensor(interned.computeIfAbsent(lineage.sensor(i), sensorNames::intern), commit.logTime());
+            }
+        }
+    }
+
+    /** Replaces what is known from one shard. */
+    void load(ShardSnapshot snapshot) {
+        int shard = snapshot.shard();
+        var present = new LongOpenHashSet();
+        putAll(snapshot.tracks(), snapshot, present);
+        for (ShardSnapshot.InTransit letter : snapshot.inTransit()) {
+            TrackRows sent = letter.tracks();
+            for (int row = 0; row < sent.size(); row++) {
+                // It may have come back before the letter was known to have arrived.
+                if (present.add(sent.id(row))) {
+                    put(sent, row, shard, snapshot.epoch(), snapshot.logTime());
+                    release(sent.id(row), shard, snapshot.logTime());
+                }
+            }
+        }
+        matching(entry -> entry.shard == shard && !present.contains(entry.id)).forEach(this::lose);
+    }
+
+    /** Drops a shard's tracks, so that a later {@link #load} brings them back. */
+    void unload(int shard) {
+        matching(entry -> entry.shard == shard).forEach(this::remove);
+    }
+
+    /** Due about once a second. */
+    void sweep(long logTime) {
+        matching(entry -> entry.releasedAt < logTime - TRANSIT_LIMIT_MS).forEach(this::lose);
+        tombstones.expire(logTime);
+        sweepStamps.enqueue(cut());
+        if (sweepStamps.size() > SWEEPS_OF_DEPARTURES) {
+            forgottenStamp = sweepStamps.dequeueLong();
+            tiles.values().removeIf(tile -> tile.forgetDepartures(forgottenStamp));
+        }
+    }
+
+    @Nullable
+    Name nameOf(TrackRows rows, int row) {
+        return rows.identity(row) == Identity.NONE ? null : names.find(rows.identity(row));
+    }
+
+    private void putAll(TrackRows rows, ShardSnapshot snapshot, LongOpenHashSet ids) {
+        for (int row = 0; row < rows.size(); row++) {
+            ids.add(rows.id(row));
+            put(rows, row, snapshot.shard(), snapshot.epoch(), snapshot.logTime());
+        }
+    }
+
+    private void put(TrackRows rows, int row, int shard, long epoch, long logTime) {
+        long id = rows.id(row);
+        Entry entry = entries.get(id);
+        if (rows.version(row) <= (entry == null ? buriedVersion(id) : entry.version())) {
+            return;
+        }
+        Status status = rows.status(row);
+        if (status.isFinal()) {
+            tombstones.put(id, new Tombstone(rows.version(row), status, rows.mergedInto(row)));
+            if (entry != null) {
+                remove(entry);
+            }
+            return;
+        }
+        long key = Tile.keyOf(rows, row);
+        if (entry == null || entry.tile.key != key) {
+            entry = place(entry, id, tiles.computeIfAbsent(key, Tile::new));
+        }
+        if (entry.introducedAt == stamp || entry.shard != shard || needsIntroducing(entry, rows, row)) {
+            entry.introducedAt = stamp;
+            rename(entry, nameOf(rows, row), logTime);
+        } else if (logTime - entry.namedAt > NAME_REFRESH_MS) {
+            rename(entry, nameOf(rows, row), logTime);
+        }
+        entry.tile.rows.set(entry.slot, rows, row);
+        entry.shard = shard;
+        entry.epoch = epoch;
+        entry.releasedAt = Entry.OWNED;
+        entry.changedAt = stamp;
+        entry.tile.changedAt = stamp;
+    }
+
+    private static boolean needsIntroducing(Entry entry, TrackRows rows, int row) {
+        TrackRows before = entry.tile.rows;
+        return before.identity(entry.slot) != rows.identity(row)
+                || before.kind(entry.slot) != rows.kind(row)
+                || entry.version() >>> BinaryView.SHORT_VERSION_BITS
+                        != rows.version(row) >>> BinaryView.SHORT_VERSION_BITS;
+    }
+
+    private void rename(Entry entry, @Nullable Name name, long logTime) {
+        entry.namedAt = logTime;
+        if (!Objects.equals(name, entry.name)) {
+            entry.name = name;
+            entry.introducedAt = stamp;
+        }
+    }
+
+    private Entry place(@Nullable Entry known, long id, Tile tile) {
+        Entry entry = known == null ? new Entry(id, tile) : known;
+        if (known == null) {
+            entries.put(id, entry);
+        } else {
+            known.tile.dismiss(known, stamp);
+        }
+        entry.tile = tile;
+        entry.slot = tile.admit(entry);
+        entry.introducedAt = stamp;
+        return entry;
+    }
+
+    private void release(long id, int shard, long logTime) {
+        Entry entry = entries.get(id);
+        if (entry != null && entry.shard == shard) {
+            entry.releasedAt = logTime;
+        }
+    }
+
+    private long buriedVersion(long id) {
+        Tombstone tombstone = tombstones.find(id);
+        return tombstone == null ? -1 : tombstone.version();
+    }
+
+    private void lose(Entry entry) {
+        tombstones.put(entry.id, new Tombstone(entry.version(), entry.tile.rows.status(entry.slot), 0));
+        remove(entry);
+    }
+
+    private void remove(Entry entry) {
+        entries.remove(entry.id);
+        entry.tile.dismiss(entry, stamp);
+    }
+
+    private List<Entry> matching(Predicate<Entry> test) {
+        return entries.values().stream().filter(test).toList();
+    }
+
+    private void addIfPresent(List<Tile> found, long key) {
+        Tile tile = tiles.get(key);
+        if (tile != null) {
+            found.add(tile);
+        }
+    }
+}

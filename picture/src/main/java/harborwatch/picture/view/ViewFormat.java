@@ -1,0 +1,34 @@
+package harborwatch.picture.view;
+
+import harborwatch.picture.view.Tombstones.Tombstone;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** How a view is spelled. {@link Viewer} decides what goes into it. */
+interface ViewFormat {
+    /** The ordinals are sent. */
+    enum State {
+        WAITING,
+        WHOLE,
+        CHANGES
+    }
+
+    record StaleShard(int shard, long logTime) {}
+
+    /** An S2 cell of a stale shard. */
+    record StaleArea(int shard, long cell) {}
+
+    /** What a frame says besides its tracks. */
+    record Header(State state, long logTime, long now, List<StaleShard> staleShards, List<StaleArea> staleAreas) {}
+
+    /** Adds a track to the section being written. It is full if the client cannot know the track from before. */
+    void addTrack(Entry entry, boolean full, long now);
+
+    /** Ends the section, which is of one tile. Returns no bytes if it has no tracks. */
+    byte[] takeSection();
+
+    byte[] gone(long id, @Nullable Tombstone tombstone);
+
+    /** Makes the pieces a whole frame. */
+    void enclose(List<byte[]> pieces, Header header);
+}

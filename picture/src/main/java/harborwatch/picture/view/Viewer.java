@@ -1,0 +1,161 @@
+package harborwatch.picture.view;
+
+import harborwatch.picture.port.PictureException;
+import harborwatch.picture.port.Subscriber;
+import harborwatch.picture.view.ViewFormat.Header;
+import harborwatch.picture.view.ViewFormat.StaleShard;
+import harborwatch.picture.view.ViewFormat.State;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One open view. It remembers the stamp of its last frame and the ids on the screen, and nothing else, so a client
+ * that reads slowly costs no memory: its next frame covers more.
+ */
+final class Viewer {
+    private static final int LARGE_VIEW_TRACKS = 10_000;
+    private static final long MAX_UNSENT_BYTES = 64 << 10;
+
+    private final ViewQuery query;
+    private final Subscriber subscriber;
+    private final ViewFormat format;
+    private final TileTable table;
+    private final Mirror mirror;
+    private final Scope scope;
+    private final long cameAtAwakeMs;
+    private final LongOpenHashSet shown = new LongOpenHashSet();
+    /** The stamp of the last frame that carried tracks, or 0 before the first. */
+    private long since;
+
+    private long logTime;
+    private boolean hasWithheld;
+
+    Viewer(ViewQuery query, Subscriber subscriber, ViewFormat format, TileTable table, Mirror mirror) {
+        this.query = query;
+        this.subscriber = subscriber;
+        this.format = format;
+        this.table = table;
+        this.mirror = mirror;
+        scope = new Scope(mirror, query.box());
+        cameAtAwakeMs = mirror.feeds().loop().awakeMs();
+    }
+
+    boolean hasStarted() {
+        return since > 0;
+    }
+
+    /** Returns false when the view is over. */
+    boolean poll(long nowMs) {
+        if (subscriber.isClosed()) {
+            return false;
+        }
+        scope.poll(nowMs);
+        if (mirror.feeds().isCutOff(cameAtAwakeMs)) {
+            subscriber.end(PictureException.cutOff());
+            return false;
+        }
+        if (!hasStarted() && !canStart(nowMs) && scope.isOverdue(nowMs)) {
+            subscriber.end(PictureException.unconfirmed(scope.unconfirmed()));
+            return false;
+        }
+        return true;
+    }
+
+    boolean canStart(long nowMs) {
+        return scope.isConfirmed() || scope.isPartlyConfirmedForGood(nowMs);
+    }
+
+    void start(Frame frame) {
+        send(changes(frame), State.WHOLE, frame);
+    }
+
+    /** Large views take only some frames, and all take the same ones, so that they share sections. */
+    void onFrame(Frame frame, boolean isForLargeViews) {
+        if (subscriber.unsentBytes() > MAX_UNSENT_BYTES) {
+            return;
+        }
+        if (hasStarted()) {
+            boolean isDue = isForLargeViews || shown.size() <= LARGE_VIEW_TRACKS;
+            send(isDue ? changes(frame) : new ArrayList<>(), State.CHANGES, frame);
+        } else if (query.binary()) {
+            send(new ArrayList<>(), State.WAITING, frame);
+        }
+    }
+
+    private void send(List<byte[]> pieces, State state, Frame frame) {
+        List<Integer> stale = state == State.WAITING ? List.of() : scope.staleShards();
+        List<StaleShard> staleShards = stale.stream()
+                .map(shard -> new StaleShard(shard, mirror.logTime(shard)))
+                .toList();
+        format.enclose(pieces, new Header(state, logTime, frame.now, staleShards, frame.areas(stale, query.box())));
+        subscriber.send(pieces);
+    }
+
+    private List<byte[]> changes(Frame frame) {
+        var pieces = new ArrayList<byte[]>();
+        if (!table.remembersDeparturesAfter(since)) {
+            for (long id : shown.toLongArray()) {
+                dropIfOutOfView(id, pieces);
+            }
+        }
+        // What was withheld must be sent once it is confirmed, whether or not it has changed.
+        boolean looksAtAll = hasWithheld || !scope.isConfirmed();
+        for (Tile tile : table.tilesIn(query.box(), query.plots())) {
+            if (looksAtAll || tile.changedAt > since) {
+                addTile(tile, frame, !looksAtAll && tile.liesWithin(query.box()), pieces);
+            }
+        }
+        hasWithheld = !scope.isConfirmed();
+        since = frame.stamp;
+        logTime = scope.logTime();
+        return pieces;
+    }
+
+    private void addTile(Tile tile, Frame frame, boolean takesAll, List<byte[]> pieces) {
+        if (hasStarted()) {
+            tile.forEachDeparture(since, id -> dropIfOutOfView(id, pieces));
+        }
+        byte[] bytes = takesAll ? shared(tile, frame) : selected(tile, frame, pieces);
+        if (bytes.length > 0) {
+            pieces.add(bytes);
+        }
+    }
+
+    private byte[] shared(Tile tile, Frame frame) {
+        Frame.Section section = frame.section(tile, since, format);
+        for (long id : section.introduced()) {
+            shown.add(id);
+        }
+        return section.bytes();
+    }
+
+    private byte[] selected(Tile tile, Frame frame, List<byte[]> pieces) {
+        var left = new ArrayList<Entry>();
+        for (Entry entry : tile.entries) {
+            if (entry == null || (entry.changedAt <= since && !hasWithheld)) {
+                continue;
+            }
+            if (!entry.isIn(query.box())) {
+                if (shown.remove(entry.id)) {
+                    left.add(entry);
+                }
+            } else if (!scope.withholds(entry) && shown.add(entry.id)) {
+                format.addTrack(entry, true, frame.now);
+            } else if (entry.changedAt > since && shown.contains(entry.id)) {
+                format.addTrack(entry, entry.introducedAt > since, frame.now);
+            }
+        }
+        byte[] section = format.takeSection();
+        left.forEach(entry -> pieces.add(format.gone(entry.id, null)));
+        return section;
+    }
+
+    private void dropIfOutOfView(long id, List<byte[]> pieces) {
+        Entry entry = table.find(id);
+        boolean isInView = entry != null && entry.isIn(query.box()) && (query.plots() || !entry.tile.holdsPlots());
+        if (!isInView && shown.remove(id)) {
+            pieces.add(format.gone(id, table.tombstone(id)));
+        }
+    }
+}
