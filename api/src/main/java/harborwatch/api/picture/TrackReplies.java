@@ -13,7 +13,7 @@ import io.vertx.ext.web.RoutingContext;
 import java.util.concurrent.Semaphore;
 
 /** Sends lists of tracks. A long one goes a slice at a time, as the client takes it, so it stalls no event loop. */
-final class TrackReplies {
+public final class TrackReplies {
     /** About 200 MB of copies. */
     private static final int MAX_ROWS_IN_FLIGHT = 2_000_000;
 
@@ -68,7 +68,8 @@ final class TrackReplies {
         }
     }
 
-    private static void writeFeature(JsonBytes out, TrackList tracks, int row) {
+    /** One track as a GeoJSON feature. */
+    public static void writeFeature(JsonBytes out, TrackList tracks, int row) {
         TrackRows rows = tracks.rows();
         out.put(FEATURE).putId(rows.id(row)).put(GEOMETRY);
         out.putFixed(rows.lonE7(row), DEGREE_DECIMALS).put(',').putFixed(rows.latE7(row), DEGREE_DECIMALS);
