@@ -1,0 +1,285 @@
+package harborwatch.storage;
+
+import harborwatch.storage.copy.Exports;
+import harborwatch.storage.disk.Checkpoint;
+import harborwatch.storage.disk.DurableFiles;
+import harborwatch.storage.disk.ReplicaFolder;
+import harborwatch.storage.gate.Gate;
+import harborwatch.storage.machine.Delivery;
+import harborwatch.storage.raft.Ids;
+import harborwatch.storage.raft.RaftMember;
+import harborwatch.stream.log.VoteGate.Progress;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The thread that keeps one replica running. It repairs the disk, passes the gate, starts Ratis, and then writes
+ * checkpoints and cuts the log. Whatever goes wrong, it stops Ratis and begins again, after copying a peer's checkpoint
+ * if its own state will not do. So there is one way to recover, and every start takes it.
+ */
+final class Keeper implements RaftMember.Owner {
+    private static final Logger log = LoggerFactory.getLogger(Keeper.class);
+    private static final Duration TICK = Duration.ofSeconds(1);
+    private static final Duration GATED_TICK = Duration.ofMillis(100);
+    private static final Duration GATE_NOTICE_EVERY = Duration.ofSeconds(10);
+
+    private final int group;
+    private final List<Integer> membersHint;
+    private final Services services;
+    private final ReplicaFolder folder;
+    private final Gate gate;
+    private final Delivery delivery;
+    private final Exports exports;
+    private final LogCutter cutter;
+    private final Thread thread;
+    private volatile boolean running = true;
+    private volatile @Nullable RaftMember member;
+    private volatile @Nullable Throwable failure;
+    private volatile long neededIndex = -1;
+    private long nextCutNs = System.nanoTime();
+    private long nextCheckpointNs;
+    private long nextNoticeNs = System.nanoTime() + GATE_NOTICE_EVERY.toNanos();
+
+    Keeper(
+            int group,
+            List<Integer> membersHint,
+            Services services,
+            ReplicaFolder folder,
+            Gate gate,
+            Delivery delivery) {
+        this.group = group;
+        this.membersHint = membersHint;
+        this.services = services;
+        this.folder = folder;
+        this.gate = gate;
+        this.delivery = delivery;
+        exports = new Exports(folder, delivery);
+        cutter = new LogCutter(services.retention());
+        // Logs that start together should not all write their checkpoints together.
+        nextCheckpointNs = System.nanoTime()
+                + ThreadLocalRandom.current()
+                        .nextLong(services.retention().checkpointEvery().toNanos());
+        thread = Thread.ofPlatform().name("log-" + group + "-keeper").daemon().unstarted(this::keep);
+    }
+
+    void start() {
+        thread.start();
+    }
+
+    /** Null while Ratis is not running. */
+    @Nullable
+    RaftMember member() {
+        return member;
+    }
+
+    Exports exports() {
+        return exports;
+    }
+
+    private void keep() {
+        while (running) {
+            try {
+                runOnce();
+            } catch (IOException | RuntimeException e) {
+                if (running) {
+                    log.warn("replica stopped, and will try again group={} cause=\"{}\"", group, e.toString());
+                    log.debug("the failure in full", e);
+                    gate.shut("it stopped after a failure, and is trying again: " + e.getMessage());
+                    pause(TICK);
+                }
+            }
+        }
+    }
+
+    private void runOnce() throws IOException {
+        ReplicaFolder.Contents disk = folder.inspect();
+        List<Set<Integer>> voters =
+                disk.members() == null ? List.of(Set.copyOf(membersHint)) : Ids.voters(disk.members());
+        gate.inspected(new Gate.Holdings(disk.progress(), voters));
+        String damage = folder.store().damage();
+        if (damage != null) {
+            log.warn("replacing the store group={} why=\"{}\"", group, damage);
+            install(fetch(voters.getFirst(), 0).orElseThrow(() -> new IOException(damage + "; no peer has a copy")));
+            return;
+        }
+        Optional<Progress> floor = gate.seekFloor();
+        while (floor.isEmpty()) {
+            if (!running) {
+                return;
+            }
+            pause(GATED_TICK);
+            noticeGate();
+            floor = gate.seekFloor();
+        }
+        folder.prepare(Math.max(disk.progress().term(), floor.get().term()), services.self());
+        failure = null;
+        neededIndex = -1;
+        boolean yields = membersHint.getFirst() != services.self();
+        RaftMember started = services.raft().start(group, gate.voters(), yields, folder, gate, delivery, this);
+        Optional<Checkpoint> copy;
+        try {
+            gate.watch(started::holdings);
+            member = started;
+            copy = serve(started);
+        } finally {
+            member = null;
+            gate.shut("checking its disk");
+            delivery.follower();
+            services.raft().stop(group);
+        }
+        if (copy.isPresent()) {
+            install(copy.get());
+        }
+    }
+
+    /** Returns when Ratis should stop, with a copy if there is one to install. */
+    private Optional<Checkpoint> serve(RaftMember raft) throws IOException {
+        while (running) {
+            Throwable failed = failure;
+            if (failed != null || !raft.isAlive()) {
+                throw new IOException(failed == null ? "the log closed itself" : rootMessage(failed), failed);
+            }
+            if (folder.store().damage() != null) {
+                raft.retire().exceptionally(_ -> null).join();
+                break;
+            }
+            gate.review();
+            noticeGate();
+            if (neededIndex > raft.commitIndex()) {
+                Optional<Checkpoint> copy = fetch(raft.voters().getFirst(), raft.leader());
+                if (copy.isPresent()) {
+                    return copy;
+                }
+                neededIndex = -1;
+                pause(TICK);
+            }
+            checkpointIfDue();
+            cutIfDue(raft);
+            pause(gate.isOpen() ? TICK : GATED_TICK);
+        }
+        return Optional.empty();
+    }
+
+    private void checkpointIfDue() {
+        if (System.nanoTime() - nextCheckpointNs < 0
+                || delivery.lastIndex() <= folder.checkpointEnd().index()) {
+            return;
+        }
+        nextCheckpointNs =
+                System.nanoTime() + services.retention().checkpointEvery().toNanos();
+        try {
+            folder.save(delivery.capture());
+        } catch (IOException e) {
+            log.warn("checkpoint failed, so the log is kept group={} cause=\"{}\"", group, e.toString());
+        }
+    }
+
+    private void cutIfDue(RaftMember raft) throws IOException {
+        if (System.nanoTime() - nextCutNs >= 0) {
+            nextCutNs = System.nanoTime() + TICK.toNanos();
+            long expired = cutter.lastExpired(raft.commitIndex(), folder.raft().segmentStarts());
+            // The checkpoint's own entry stays, so the log is never empty.
+            raft.cut(Math.min(
+                    Math.min(expired, exports.expire()), folder.checkpointEnd().index() - 1));
+        }
+    }
+
+    /** Tries the leader first, since its log is the one that must be pinned. */
+    private Optional<Checkpoint> fetch(Set<Integer> voters, int leader) throws IOException {
+        Set<Integer> sources = new LinkedHashSet<>(List.of(leader));
+        sources.addAll(voters);
+        sources.removeAll(Set.of(0, services.self()));
+        for (int node : sources) {
+            try {
+                long startNs = System.nanoTime();
+                long least = Math.max(neededIndex, delivery.lastIndex());
+                long bytes = services.copies().fetch(node, group, least, folder.incoming(), () -> running);
+                Checkpoint copy = folder.verifyIncoming();
+                long ms = Duration.ofNanos(System.nanoTime() - startNs).toMillis();
+                log.info("checkpoint copied group={} from={} bytes={} ms={}", group, node, bytes, ms);
+                return Optional.of(copy);
+            } catch (IOException e) {
+                log.warn("checkpoint copy failed group={} from={} cause=\"{}\"", group, node, e.getMessage());
+                DurableFiles.delete(folder.incoming());
+            }
+        }
+        return Optional.empty();
+    }
+
+    private void install(Checkpoint copy) throws IOException {
+        // A new leader with a longer log may have taken this replica past the copy meanwhile.
+        if (copy.end().index() < delivery.lastIndex()) {
+            DurableFiles.delete(folder.incoming());
+            return;
+        }
+        gate.shut("installing a peer's checkpoint");
+        delivery.await(delivery.restore(copy, () -> {
+            try {
+                folder.install(copy);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }));
+    }
+
+    private void noticeGate() {
+        if (gate.isOpen() || System.nanoTime() - nextNoticeNs >= 0) {
+            nextNoticeNs = System.nanoTime() + GATE_NOTICE_EVERY.toNanos();
+            if (!gate.isOpen()) {
+                log.warn("replica is waiting group={} why=\"{}\"", group, gate.waitingFor());
+            }
+        }
+    }
+
+    private static String rootMessage(Throwable failure) {
+        return failure.getCause() == null ? String.valueOf(failure.getMessage()) : rootMessage(failure.getCause());
+    }
+
+    private void pause(Duration time) {
+        if (running) {
+            LockSupport.parkNanos(time.toNanos());
+        }
+    }
+
+    @Override
+    public void onLeader(int node, long term) {
+        services.listener().onLeader(group, node, term);
+    }
+
+    @Override
+    public void onTooFarBehind(long leadersFirstIndex) {
+        boolean news = neededIndex < 0;
+        neededIndex = leadersFirstIndex;
+        if (news) {
+            LockSupport.unpark(thread);
+        }
+    }
+
+    @Override
+    public void onFailure(Throwable cause) {
+        if (failure == null) {
+            failure = cause;
+            LockSupport.unpark(thread);
+        }
+    }
+
+    /** Stops Ratis, without waiting. */
+    void requestStop() {
+        running = false;
+        LockSupport.unpark(thread);
+    }
+
+    void awaitStop() throws InterruptedException {
+        thread.join();
+    }
+}

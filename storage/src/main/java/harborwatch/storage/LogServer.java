@@ -1,0 +1,216 @@
+package harborwatch.storage;
+
+import harborwatch.storage.copy.Copies;
+import harborwatch.storage.disk.DurableFiles;
+import harborwatch.storage.disk.ProgressMark;
+import harborwatch.storage.disk.RaftFiles;
+import harborwatch.storage.disk.ReplicaFolder;
+import harborwatch.storage.gate.Reports;
+import harborwatch.storage.raft.Ids;
+import harborwatch.storage.raft.RaftHost;
+import harborwatch.stream.cluster.Peers;
+import harborwatch.stream.log.KeyValueStore;
+import harborwatch.stream.log.LogMachine;
+import harborwatch.stream.log.ReplicatedLog;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.InetSocketAddress;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.IntFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** A node's replicas of the cluster's logs. Each log is known by a number, its group. Thread-safe. */
+public final class LogServer implements Closeable {
+    private static final Pattern GROUP_FOLDER = Pattern.compile("group_(-?\\d{1,9})");
+    private static final long HANDOVER_TIMEOUT_MS = 2000;
+
+    /**
+     * Where and how a node keeps its logs.
+     *
+     * @param dataFolder for the logs alone
+     * @param markFolder outside the data folder, and cleared by a reboot: see {@link #markFolder}
+     * @param addresses where each node's log server listens, or null if that is not known yet
+     */
+    public record Settings(
+            Path dataFolder,
+            Path markFolder,
+            InetSocketAddress listen,
+            IntFunction<@Nullable InetSocketAddress> addresses,
+            Credentials credentials,
+            Retention retention) {}
+
+    /** Calls come on the logs' own threads, and must not block. */
+    public interface Listener {
+        /** A replica here has learnt who leads its log. */
+        void onLeader(int group, int node, long term);
+
+        /** A machine threw, or its store cannot be written. That replica has stopped, and the node should. */
+        void onFatal(int group, Throwable failure);
+    }
+
+    private final Settings settings;
+    private final FileChannel lock;
+    private final Services services;
+    private final Map<Integer, Replica<?>> replicas = new ConcurrentSkipListMap<>();
+    private final ExecutorService workers = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("log-worker-", 1).daemon().factory());
+
+    private LogServer(Settings settings, FileChannel lock, Peers peers, Listener listener) throws IOException {
+        this.settings = settings;
+        this.lock = lock;
+        RaftHost raft = new RaftHost(
+                peers.self(),
+                settings.dataFolder.resolve("raft"),
+                settings.listen,
+                settings.addresses,
+                settings.credentials,
+                workers);
+        Reports reports = new Reports(peers, group -> hosted(group).gate(), workers);
+        Copies copies = new Copies(peers, group -> hosted(group).exports(), workers);
+        services = new Services(peers.self(), raft, reports, copies, settings.retention, listener);
+    }
+
+    public static LogServer start(Settings settings, Peers peers, Listener listener) throws IOException {
+        DurableFiles.createFolder(settings.dataFolder);
+        Files.createDirectories(
+                settings.markFolder,
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        FileChannel lock = FileChannel.open(
+                settings.dataFolder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        try {
+            if (lock.tryLock() == null) {
+                throw new IOException("another process is using " + settings.dataFolder);
+            }
+            return new LogServer(settings, lock, peers, listener);
+        } catch (IOException | RuntimeException e) {
+            lock.close();
+            throw e;
+        }
+    }
+
+    /**
+     * A folder in memory for a node's progress marks. A system without one gets a new folder at each start, so that
+     * the node always asks its peers.
+     */
+    public static Path markFolder(String clusterId, int node) throws IOException {
+        String name = "harbor-watch-" + clusterId + "-" + node;
+        Path memory = Path.of("/dev/shm");
+        return Files.isWritable(memory) ? memory.resolve(name) : Files.createTempDirectory(name);
+    }
+
+    /**
+     * Opens or creates this node's replica of a log. It takes part once its gate allows; a new log starts when all its
+     * members host it, and the first of them leads.
+     *
+     * @param members whom to ask; what the log itself records has the last word. To join, leave this node out.
+     */
+    public <M extends LogMachine> Replica<M> host(
+            int group, List<Integer> members, BiFunction<ReplicatedLog, KeyValueStore, M> factory) throws IOException {
+        if (members.isEmpty() || replicas.containsKey(group)) {
+            throw new IllegalArgumentException("log " + group + " is already hosted, or has no members");
+        }
+        ReplicaFolder folder = new ReplicaFolder(folder(group), raftFiles(group));
+        Replica<M> replica = new Replica<>(group, members, factory, folder, new ProgressMark(mark(group)), services);
+        replicas.put(group, replica);
+        return replica;
+    }
+
+    /** Stops a replica, if it is hosted, and deletes its data. The log should first have removed this member. */
+    public void drop(int group) throws IOException {
+        Replica<?> replica = replicas.remove(group);
+        if (replica != null) {
+            stop(List.of(replica));
+        }
+        raftFiles(group).delete();
+        DurableFiles.delete(folder(group));
+        Files.deleteIfExists(mark(group));
+    }
+
+    public Set<Integer> groupsOnDisk() throws IOException {
+        Set<Integer> groups = new TreeSet<>();
+        for (Path folder : DurableFiles.list(settings.dataFolder)) {
+            Matcher name = GROUP_FOLDER.matcher(folder.getFileName().toString());
+            if (name.matches()) {
+                groups.add(Integer.parseInt(name.group(1)));
+            }
+        }
+        return groups;
+    }
+
+    /**
+     * Takes an operator's word that the replicas which are waiting have lost nothing that only a silent node still has.
+     * If that is false, acknowledged entries are lost. Returns the groups that were waiting.
+     */
+    public List<Integer> vouch() {
+        return replicas.entrySet().stream()
+                .filter(replica -> replica.getValue().gate().vouch())
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /** Hands over the logs that this node leads, then stops. */
+    @Override
+    public void close() throws IOException {
+        try (lock;
+                RaftHost _ = services.raft()) {
+            stop(List.copyOf(replicas.values()));
+            replicas.clear();
+        } finally {
+            workers.shutdown();
+        }
+    }
+
+    private static void stop(Collection<Replica<?>> stopping) throws IOException {
+        CompletableFuture.allOf(stopping.stream().map(Replica::retire).toArray(CompletableFuture[]::new))
+                .completeOnTimeout(null, HANDOVER_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                .join();
+        stopping.forEach(Replica::requestStop);
+        try {
+            for (Replica<?> replica : stopping) {
+                replica.awaitStop();
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("interrupted while stopping the logs");
+        }
+    }
+
+    private Replica<?> hosted(int group) {
+        Replica<?> replica = replicas.get(group);
+        if (replica == null) {
+            throw new IllegalArgumentException("log " + group + " is not hosted here");
+        }
+        return replica;
+    }
+
+    private Path folder(int group) {
+        return settings.dataFolder.resolve("group_" + group);
+    }
+
+    private RaftFiles raftFiles(int group) {
+        return new RaftFiles(
+                settings.dataFolder.resolve("raft").resolve(Ids.uuid(group).toString()));
+    }
+
+    private Path mark(int group) {
+        return settings.markFolder.resolve("group_" + group);
+    }
+}

@@ -1,0 +1,14 @@
+package harborwatch.storage;
+
+import java.time.Duration;
+
+/**
+ * How much of each log a replica keeps. Nothing after the newest checkpoint is ever cut.
+ *
+ * @param age counts only time in which the log grew, so an outage does not use it up
+ * @param bytes cuts sooner than {@code age} if need be
+ * @param checkpointEvery also how much log a restart replays
+ */
+public record Retention(Duration age, long bytes, Duration checkpointEvery) {
+    public static final Retention DEFAULT = new Retention(Duration.ofSeconds(90), 2L << 30, Duration.ofSeconds(10));
+}

@@ -1,0 +1,33 @@
+package harborwatch.storage.disk;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.stream.log.VoteGate.LogEnd;
+
+/**
+ * A replica's state as of one entry.
+ *
+ * @param members the log's last membership entry up to there, in Ratis's encoding
+ * @param storeWrites how many writes the store had taken; a store with fewer is not this checkpoint's
+ */
+public record Checkpoint(LogEnd end, byte[] members, long storeWrites, byte[] state) {
+    private static final int VERSION = 1;
+
+    public byte[] encode() {
+        return DurableFiles.seal(new ByteWriter(state.length + 1024)
+                .putByte(VERSION)
+                .putLong(end.term())
+                .putLong(end.index())
+                .putBlob(members)
+                .putLong(storeWrites)
+                .putBlob(state)
+                .toBytes());
+    }
+
+    /** Throws {@link harborwatch.model.FormatException} for a checkpoint of another version. */
+    public static Checkpoint decode(byte[] bytes) throws DamageException {
+        ByteReader in =
+                new ByteReader(DurableFiles.unseal(bytes, "the checkpoint")).expectVersion("checkpoint", VERSION);
+        return new Checkpoint(new LogEnd(in.getLong(), in.getLong()), in.getBlob(), in.getLong(), in.getBlob());
+    }
+}

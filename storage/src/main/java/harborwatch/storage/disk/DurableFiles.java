@@ -1,0 +1,80 @@
+package harborwatch.storage.disk;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.apache.ratis.util.FileUtils;
+
+/** File operations that survive a power cut, and the checksum that ends each of our own files. */
+public final class DurableFiles {
+    private DurableFiles() {}
+
+    /** Leaves either the old content or the new. */
+    public static void write(Path file, byte[] content) throws IOException {
+        Path draft = file.resolveSibling(file.getFileName() + ".draft");
+        Files.write(draft, content);
+        sync(draft);
+        move(draft, file);
+    }
+
+    public static void move(Path from, Path to) throws IOException {
+        Files.move(from, to, StandardCopyOption.ATOMIC_MOVE);
+        sync(to.resolveSibling("."));
+    }
+
+    public static void sync(Path fileOrFolder) throws IOException {
+        try (FileChannel channel = FileChannel.open(fileOrFolder, StandardOpenOption.READ)) {
+            channel.force(true);
+        }
+    }
+
+    public static void createFolder(Path folder) throws IOException {
+        Path parent = folder.toAbsolutePath().getParent();
+        if (parent != null && !Files.isDirectory(folder)) {
+            createFolder(parent);
+            Files.createDirectories(folder);
+            sync(parent);
+        }
+    }
+
+    /** Deletes a file, or a folder with all in it, if it is there. */
+    public static void delete(Path path) throws IOException {
+        FileUtils.deleteFully(path);
+    }
+
+    public static List<Path> list(Path folder) throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.toList();
+        }
+    }
+
+    static byte[] seal(byte[] content) {
+        return ByteBuffer.allocate(content.length + Integer.BYTES)
+                .put(content)
+                .putInt(checksum(ByteBuffer.wrap(content)))
+                .array();
+    }
+
+    static ByteBuffer unseal(byte[] sealed, String name) throws DamageException {
+        int length = sealed.length - Integer.BYTES;
+        if (length < 0
+                || checksum(ByteBuffer.wrap(sealed, 0, length))
+                        != ByteBuffer.wrap(sealed).getInt(length)) {
+            throw new DamageException(name + " does not match its checksum");
+        }
+        return ByteBuffer.wrap(sealed, 0, length);
+    }
+
+    static int checksum(ByteBuffer bytes) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes);
+        return (int) crc.getValue();
+    }
+}

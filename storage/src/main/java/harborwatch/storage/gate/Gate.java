@@ -1,0 +1,163 @@
+package harborwatch.storage.gate;
+
+import harborwatch.storage.disk.ProgressMark;
+import harborwatch.storage.disk.ReplicaFolder;
+import harborwatch.stream.log.VoteGate;
+import harborwatch.stream.log.VoteGate.LogEnd;
+import harborwatch.stream.log.VoteGate.Progress;
+import harborwatch.stream.log.VoteGate.Report;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One replica's {@link VoteGate}. It takes the floor from the progress mark, from the peers' reports or from an
+ * operator's word, whichever gives the lowest. Only the replica's keeper thread changes it.
+ */
+public final class Gate {
+    private static final Logger log = LoggerFactory.getLogger(Gate.class);
+
+    /** What the replica holds now. */
+    public record Holdings(Progress progress, List<Set<Integer>> voters) {}
+
+    private final int group;
+    private final int self;
+    private final ReplicaFolder folder;
+    private final ProgressMark mark;
+    private final Reports reports;
+    private final Set<Integer> nodesToAsk = new TreeSet<>();
+    private final Map<Integer, Report> heard = new HashMap<>();
+    private volatile @Nullable Supplier<Holdings> holdings;
+    private volatile @Nullable Progress floor;
+    private volatile boolean open;
+    private volatile boolean vouched;
+    private volatile String waitingFor = "checking its disk";
+
+    public Gate(int group, int self, List<Integer> members, ReplicaFolder folder, ProgressMark mark, Reports reports) {
+        this.group = group;
+        this.self = self;
+        this.folder = folder;
+        this.mark = mark;
+        this.reports = reports;
+        nodesToAsk.addAll(members);
+    }
+
+    /** Shuts the gate, and answers no peer until the disk has been {@link #inspected}. */
+    public void shut(String why) {
+        holdings = null;
+        open = false;
+        waitingFor = why;
+    }
+
+    public void inspected(Holdings disk) throws IOException {
+        floor = mark.get().orElse(null);
+        if (floor != null && !admits(disk.progress().end())) {
+            folder.markIncomplete("its disk is older than what it acknowledged");
+        }
+        heard.clear();
+        holdings = () -> disk;
+    }
+
+    /** From now on, the log is running and changes. */
+    public void watch(Supplier<Holdings> running) {
+        holdings = running;
+    }
+
+    /** Asks the peers once, unless the mark shows that the disk is current. Returns the floor, if it is known. */
+    public Optional<Progress> seekFloor() throws IOException {
+        Report own = report();
+        if (admits(own.progress().end())) {
+            return Optional.ofNullable(floor);
+        }
+        VoteGate.voters(own, heard).forEach(nodesToAsk::addAll);
+        nodesToAsk.remove(self);
+        Map<Integer, Report> answers = reports.ask(group, nodesToAsk);
+        heard.putAll(answers);
+        Optional<Progress> found =
+                vouched ? Optional.of(VoteGate.highest(own, answers)) : VoteGate.floor(own, self, heard);
+        Progress known = floor;
+        if (found.isPresent() && (known == null || found.get().end().isBefore(known.end()))) {
+            if (known != null && found.get().end().equals(LogEnd.EMPTY)) {
+                log.error("no replica has this log any more, so it starts again empty group={}", group);
+            }
+            mark.set(found.get());
+            floor = found.get();
+        }
+        vouched = false;
+        explain(own, answers);
+        return Optional.ofNullable(floor);
+    }
+
+    /** Opens the gate if the running log has reached the floor. */
+    public void review() throws IOException {
+        if (!open && seekFloor().isPresent() && admits(report().progress().end())) {
+            folder.markComplete();
+            open = true;
+            vouched = false;
+            log.info("gate open group={}", group);
+        }
+    }
+
+    private void explain(Report own, Map<Integer, Report> answers) throws IOException {
+        Set<Integer> silent = new TreeSet<>();
+        VoteGate.voters(own, heard).forEach(silent::addAll);
+        silent.remove(self);
+        silent.removeAll(answers.keySet());
+        Progress known = floor;
+        String need = known != null
+                ? "it must catch up to entry " + known.end().index()
+                : silent.isEmpty()
+                        ? "too few replicas have an intact disk to show that nothing is lost"
+                        : "it must hear from nodes " + silent + " what it may have missed";
+        waitingFor = folder.incomplete().orElse("its disk may be an old copy") + ": " + need;
+    }
+
+    /** Whether the replica may vote for such a log, or stand with it. */
+    public boolean admits(LogEnd candidate) {
+        Progress known = floor;
+        return open || (known != null && VoteGate.admits(known, candidate));
+    }
+
+    /** Must return before the promise leaves the node. */
+    public void promise(Progress progress) throws IOException {
+        mark.raise(progress);
+    }
+
+    public Report report() throws IOException {
+        Supplier<Holdings> source = holdings;
+        if (source == null) {
+            throw new IOException("log " + group + " is not ready: " + waitingFor);
+        }
+        boolean intact = folder.incomplete().isEmpty();
+        Holdings now = source.get();
+        return new Report(now.progress(), intact, now.voters());
+    }
+
+    /** The members as far as is known, for a log that has no membership entry yet. */
+    public Set<Integer> voters() throws IOException {
+        return VoteGate.voters(report(), heard).getFirst();
+    }
+
+    /** Takes the operator's word that no silent or damaged disk holds more. False if the gate was open. */
+    public boolean vouch() {
+        vouched = !open;
+        return !open;
+    }
+
+    public boolean isOpen() {
+        return open;
+    }
+
+    /** Empty when the gate is open. */
+    public String waitingFor() {
+        return open ? "" : waitingFor;
+    }
+}

@@ -1,0 +1,130 @@
+package harborwatch.storage.machine;
+
+import harborwatch.storage.disk.Checkpoint;
+import harborwatch.storage.disk.RocksStore;
+import harborwatch.stream.log.LogMachine;
+import harborwatch.stream.log.LogReader;
+import harborwatch.stream.log.VoteGate.LogEnd;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Turns a log's events into calls of its machine, as {@link LogMachine} promises them. It outlives restarts of the
+ * log, which deliver entries again.
+ */
+public final class Delivery {
+    private static final int MAX_WAITING_BYTES = 64 << 20;
+    private static final int BYTES_PER_ENTRY = 1024;
+
+    private final MachineThread<?> thread;
+    private final LogMachine machine;
+    private final RocksStore store;
+    private final Semaphore room = new Semaphore(MAX_WAITING_BYTES);
+    private volatile long lastIndex = -1;
+
+    // On the machine's thread.
+    private LogEnd applied = LogEnd.EMPTY;
+    private byte[] members = {};
+    private long ledTerm;
+
+    public Delivery(MachineThread<?> thread, RocksStore store) {
+        this.thread = thread;
+        this.store = store;
+        machine = thread.machine();
+    }
+
+    /** The last index handed to the machine's thread. */
+    public long lastIndex() {
+        return lastIndex;
+    }
+
+    /** Blocks while the machine is far behind. */
+    public void committed(LogReader.Entry entry) throws InterruptedException {
+        if (entry.index() <= lastIndex) {
+            return;
+        }
+        int bytes = entry.bytes().remaining() + BYTES_PER_ENTRY;
+        while (!room.tryAcquire(bytes, 100, TimeUnit.MILLISECONDS)) {
+            if (!thread.isRunning()) {
+                return;
+            }
+        }
+        lastIndex = entry.index();
+        thread.enqueue(() -> {
+            room.release(bytes);
+            applied = new LogEnd(entry.term(), entry.index());
+            machine.onCommitted(entry.index(), entry.term(), entry.bytes());
+        });
+    }
+
+    /** A committed membership entry, which the machine does not see but its checkpoints hold. */
+    public void committedMembers(LogEnd position, byte[] entry) {
+        if (position.index() > lastIndex) {
+            lastIndex = position.index();
+            thread.enqueue(() -> {
+                applied = position;
+                members = entry;
+            });
+        }
+    }
+
+    /** Leading can end before the machine's turn comes, and the two events arrive on different threads. */
+    public void leader(long term, BooleanSupplier stillLeads) {
+        thread.enqueue(() -> {
+            if (term > ledTerm && stillLeads.getAsBoolean()) {
+                ledTerm = term;
+                machine.onLeader(term);
+            }
+        });
+    }
+
+    public void follower() {
+        thread.enqueue(machine::onFollower);
+    }
+
+    /** Waits for the state after all that has been delivered. The store's part is not yet durable. */
+    public Checkpoint capture() throws IOException {
+        CompletableFuture<Checkpoint> captured = new CompletableFuture<>();
+        thread.enqueue(() -> {
+            try {
+                captured.complete(new Checkpoint(applied, members, store.writes(), machine.checkpoint()));
+            } catch (IOException e) {
+                captured.completeExceptionally(e);
+            }
+        });
+        return await(captured);
+    }
+
+    /** Replaces the machine's state, just after a step that readies its store. A failure of either is fatal. */
+    public CompletableFuture<Void> restore(Checkpoint checkpoint, Runnable readyStore) {
+        CompletableFuture<Void> restored = new CompletableFuture<>();
+        lastIndex = checkpoint.end().index();
+        thread.enqueue(() -> {
+            readyStore.run();
+            applied = checkpoint.end();
+            members = checkpoint.members();
+            machine.restore(checkpoint.state());
+            restored.complete(null);
+        });
+        return restored;
+    }
+
+    /** Waits for something that the machine's thread completes, unless that thread ends first. */
+    public <T> T await(CompletableFuture<T> result) throws IOException {
+        while (thread.isRunning()) {
+            try {
+                return result.get(100, TimeUnit.MILLISECONDS);
+            } catch (TimeoutException e) {
+                // Look again whether the thread runs.
+            } catch (ExecutionException | InterruptedException e) {
+                throw new IOException(e.getMessage(), e);
+            }
+        }
+        throw new IOException("the machine has stopped");
+    }
+}

@@ -1,0 +1,136 @@
+package harborwatch.storage.machine;
+
+import harborwatch.stream.log.LogMachine;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** The one thread that calls a machine: it runs tasks in order, and polls after each and when the machine asks. */
+public final class MachineThread<M extends LogMachine> {
+    private static final int MAX_POSTED_TASKS = 10_000;
+
+    private final M machine;
+    private final Consumer<Throwable> onFatal;
+    private final Thread thread;
+    private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+    private final AtomicInteger posted = new AtomicInteger();
+    private volatile boolean running = true;
+
+    public MachineThread(String name, M machine, Consumer<Throwable> onFatal) {
+        this.machine = machine;
+        this.onFatal = onFatal;
+        thread = Thread.ofPlatform().name(name).daemon().unstarted(this::run);
+    }
+
+    public void start() {
+        thread.start();
+    }
+
+    public M machine() {
+        return machine;
+    }
+
+    /** False if the task was dropped, because too many are waiting or the machine has stopped. */
+    public boolean post(Consumer<M> task) {
+        if (!running || posted.get() >= MAX_POSTED_TASKS) {
+            return false;
+        }
+        posted.incrementAndGet();
+        enqueue(() -> {
+            posted.decrementAndGet();
+            task.accept(machine);
+        });
+        return true;
+    }
+
+    /** The future fails if the question throws, or cannot be asked. That does not stop the machine. */
+    public <T> CompletableFuture<T> ask(Function<M, T> question) {
+        Question<T> task = new Question<>(question);
+        if (posted.get() >= MAX_POSTED_TASKS) {
+            task.refuse("too much work is waiting for " + thread.getName());
+        } else {
+            posted.incrementAndGet();
+            enqueue(task);
+        }
+        return task.answer;
+    }
+
+    /** For the log's own calls, which are never dropped while the machine runs. The caller bounds them. */
+    void enqueue(Runnable task) {
+        tasks.add(task);
+        if (!running) {
+            refuseWaiting();
+        }
+    }
+
+    boolean isRunning() {
+        return running;
+    }
+
+    private void run() {
+        try {
+            // A checkpoint may be waiting to be restored, and that comes before the first poll.
+            Runnable task = tasks.poll();
+            while (running) {
+                if (task != null) {
+                    task.run();
+                }
+                task = tasks.poll(machine.poll(), TimeUnit.MILLISECONDS);
+            }
+            if (task != null) {
+                tasks.add(task);
+            }
+        } catch (Throwable failure) {
+            running = false;
+            onFatal.accept(failure);
+        }
+        refuseWaiting();
+    }
+
+    private void refuseWaiting() {
+        for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+            if (task instanceof MachineThread<?>.Question<?> question) {
+                question.refuse(thread.getName() + " has stopped");
+            }
+        }
+    }
+
+    /** Runs what is waiting, then ends the thread. */
+    public void stop() throws InterruptedException {
+        tasks.add(() -> {
+            running = false;
+            tasks.add(() -> {});
+        });
+        if (!thread.equals(Thread.currentThread())) {
+            thread.join();
+        }
+    }
+
+    private final class Question<T> implements Runnable {
+        private final Function<M, T> question;
+        private final CompletableFuture<T> answer = new CompletableFuture<>();
+
+        Question(Function<M, T> question) {
+            this.question = question;
+        }
+
+        @Override
+        public void run() {
+            posted.decrementAndGet();
+            try {
+                answer.complete(question.apply(machine));
+            } catch (RuntimeException e) {
+                answer.completeExceptionally(e);
+            }
+        }
+
+        void refuse(String why) {
+            answer.completeExceptionally(new RejectedExecutionException(why));
+        }
+    }
+}

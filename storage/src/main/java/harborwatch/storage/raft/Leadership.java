@@ -1,0 +1,219 @@
+package harborwatch.storage.raft;
+
+import harborwatch.storage.machine.Delivery;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What a replica does while it leads: append, change the members, and give up when another would do better. */
+public final class Leadership {
+    private static final Logger log = LoggerFactory.getLogger(Leadership.class);
+    private static final long DISK_STALL_MS = 600;
+    private static final long MAJORITY_SILENT_MS = 1000;
+    private static final long FOLLOWER_SILENT_MS = 500;
+    private static final long TRANSFER_TIMEOUT_MS = 500;
+    private static final long CAUGHT_UP_ENTRIES = 8;
+
+    private final int group;
+    private final RaftServer.Division division;
+    private final Delivery delivery;
+    private final Executor executor;
+    private final ClientId client = ClientId.randomId();
+    private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
+    private final AtomicLong resignedTerm = new AtomicLong();
+    private long appended;
+
+    // On the watching thread.
+    private long watchedTerm;
+    private long leadingSinceMs;
+    private long awaitedFlush = -1;
+    private long awaitedSinceMs;
+
+    Leadership(int group, RaftServer.Division division, Delivery delivery, Executor executor) {
+        this.group = group;
+        this.division = division;
+        this.delivery = delivery;
+        this.executor = executor;
+    }
+
+    void track(FollowerInfo follower) {
+        followers.put(follower.getId(), follower);
+    }
+
+    public boolean leads(long term) {
+        return term > resignedTerm.get()
+                && division.getInfo().isLeader()
+                && division.getInfo().getCurrentTerm() == term;
+    }
+
+    /** May block. Calls must come one at a time. */
+    public void append(long term, ByteBuffer entry) {
+        ByteString bytes = UnsafeByteOperations.unsafeWrap(entry);
+        int pieces = Math.max(1, Math.ceilDiv(bytes.size(), Pieces.BYTES));
+        appended++;
+        for (int piece = 0; piece < pieces && leads(term); piece++) {
+            int from = piece * Pieces.BYTES;
+            RaftClientRequest request = RaftClientRequest.newBuilder()
+                    .setClientId(client)
+                    .setServerId(division.getId())
+                    .setGroupId(division.getMemberId().getGroupId())
+                    .setCallId(Pieces.callId(appended, piece, pieces))
+                    .setType(RaftClientRequest.writeRequestType())
+                    .setMessage(Message.valueOf(bytes.substring(from, Math.min(from + Pieces.BYTES, bytes.size()))))
+                    .build();
+            var _ = call(() -> ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request))
+                    .exceptionally(failure -> {
+                        resign(term, "an append failed: " + failure.getMessage());
+                        return null;
+                    });
+        }
+    }
+
+    /** Never blocks. */
+    public void resign(long term, String why) {
+        var _ = handOver(term, bestSuccessor(), why);
+    }
+
+    /** Completes when this replica no longer leads, or has failed to stop. */
+    public CompletableFuture<Void> handOver(String why) {
+        return handOver(division.getInfo().getCurrentTerm(), bestSuccessor(), why);
+    }
+
+    public CompletableFuture<Void> transferTo(int node) {
+        if (!caughtUp().contains(node)) {
+            return CompletableFuture.failedFuture(new IOException("node " + node + " is not a caught-up follower"));
+        }
+        return handOver(division.getInfo().getCurrentTerm(), Ids.peer(node), "it was asked to");
+    }
+
+    private CompletableFuture<Void> handOver(long term, @Nullable RaftPeerId successor, String why) {
+        if (!leads(term) || resignedTerm.getAndAccumulate(term, Math::max) >= term) {
+            return CompletableFuture.completedFuture(null);
+        }
+        log.info("resigning group={} term={} successor={} why=\"{}\"", group, term, successor, why);
+        delivery.follower();
+        return transfer(term, successor)
+                .exceptionallyCompose(
+                        failure -> transfer(term, null).thenCompose(_ -> CompletableFuture.failedFuture(failure)));
+    }
+
+    /** With no successor, this steps down. */
+    private CompletableFuture<Void> transfer(long term, @Nullable RaftPeerId successor) {
+        TransferLeadershipRequest request = new TransferLeadershipRequest(
+                client, division.getId(), Ids.group(group), 0, successor, TRANSFER_TIMEOUT_MS);
+        return CompletableFuture.completedFuture(null)
+                .thenComposeAsync(
+                        _ -> division.getInfo().isLeader() && division.getInfo().getCurrentTerm() == term
+                                ? call(() -> division.getRaftServer().transferLeadershipAsync(request))
+                                : CompletableFuture.completedFuture(null),
+                        executor);
+    }
+
+    public CompletableFuture<Void> setMembers(List<Integer> nodes) {
+        SetConfigurationRequest request =
+                new SetConfigurationRequest(client, division.getId(), Ids.group(group), 0, Ids.peers(nodes));
+        return CompletableFuture.completedFuture(null)
+                .thenComposeAsync(_ -> call(() -> division.getRaftServer().setConfigurationAsync(request)), executor);
+    }
+
+    public List<Integer> caughtUp() {
+        long committed = division.getRaftLog().getLastCommittedIndex();
+        return answering(FOLLOWER_SILENT_MS).stream()
+                .filter(follower -> follower.getMatchIndex() >= Math.max(0, committed - CAUGHT_UP_ENTRIES))
+                .map(follower -> Ids.node(follower.getId()))
+                .sorted()
+                .toList();
+    }
+
+    private @Nullable RaftPeerId bestSuccessor() {
+        return answering(FOLLOWER_SILENT_MS).stream()
+                .max(Comparator.comparingLong(FollowerInfo::getMatchIndex))
+                .map(FollowerInfo::getId)
+                .orElse(null);
+    }
+
+    private List<FollowerInfo> answering(long withinMs) {
+        if (!division.getInfo().isLeader()) {
+            return List.of();
+        }
+        return division.getRaftConf().getCurrentPeers().stream()
+                .map(peer -> followers.get(peer.getId()))
+                .filter(follower ->
+                        follower != null && follower.getLastRpcResponseTime().elapsedTimeMs() < withinMs)
+                .toList();
+    }
+
+    /** Called several times a second, on one thread. It takes no lock that a stalled disk can hold. */
+    void watch() {
+        long nowMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+        long term = division.getInfo().getCurrentTerm();
+        if (!leads(term)) {
+            return;
+        }
+        if (term != watchedTerm) {
+            watchedTerm = term;
+            leadingSinceMs = nowMs;
+            awaitedFlush = -1;
+        }
+        int majority = division.getRaftConf().getCurrentPeers().size() / 2 + 1;
+        List<FollowerInfo> answering = answering(MAJORITY_SILENT_MS);
+        // Ratis checks this only while nothing is appended.
+        if (answering.size() + 1 < majority && nowMs - leadingSinceMs > MAJORITY_SILENT_MS) {
+            var _ = handOver(term, null, "a majority does not answer");
+        } else if (diskStalled(answering, majority, nowMs)) {
+            resign(term, "its disk has stalled");
+        }
+    }
+
+    /** Timed from when a majority without this replica has an entry: if all disks are slow, no one would do better. */
+    private boolean diskStalled(List<FollowerInfo> answering, int majority, long nowMs) {
+        if (division.getRaftLog().getFlushIndex() < awaitedFlush) {
+            return nowMs - awaitedSinceMs >= DISK_STALL_MS;
+        }
+        awaitedSinceMs = nowMs;
+        awaitedFlush = answering.stream()
+                .map(FollowerInfo::getMatchIndex)
+                .sorted(Comparator.reverseOrder())
+                .skip(majority - 1)
+                .findFirst()
+                .orElse(-1L);
+        return false;
+    }
+
+    private interface Call {
+        CompletableFuture<RaftClientReply> start() throws IOException;
+    }
+
+    private static CompletableFuture<Void> call(Call call) {
+        try {
+            return call.start()
+                    .thenCompose(reply -> reply.isSuccess()
+                            ? CompletableFuture.completedFuture(null)
+                            : CompletableFuture.failedFuture(reply.getException()));
+        } catch (IOException | RuntimeException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+}

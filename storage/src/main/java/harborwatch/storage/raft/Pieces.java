@@ -1,0 +1,47 @@
+package harborwatch.storage.raft;
+
+import harborwatch.stream.log.LogReader;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Joins the pieces of large entries. Ratis keeps a buffer of the largest entry's size for each log, so an entry goes
+ * in as pieces of 2 MiB. Their call ids say which of how many each is, and an entry has the index of its last piece.
+ */
+final class Pieces {
+    static final int BYTES = 2 << 20;
+
+    private ByteString joined = ByteString.EMPTY;
+    private long expectedCallId = -1;
+    private long term;
+
+    static long callId(long entryNumber, int piece, int pieces) {
+        return entryNumber << 16 | (long) (pieces - 1) << 8 | piece;
+    }
+
+    /** How many pieces of the same entry come before this one. */
+    static int before(LogEntryProto piece) {
+        return (int) (piece.getStateMachineLogEntry().getCallId() & 0xff);
+    }
+
+    /** The entry that this piece completes, if any. An entry that lacks a piece is lost as a whole. */
+    LogReader.@Nullable Entry add(LogEntryProto piece) {
+        long callId = piece.getStateMachineLogEntry().getCallId();
+        if (before(piece) == 0) {
+            joined = ByteString.EMPTY;
+            term = piece.getTerm();
+        } else if (callId != expectedCallId || piece.getTerm() != term) {
+            return null;
+        }
+        joined = joined.concat(piece.getStateMachineLogEntry().getLogData());
+        expectedCallId = callId + 1;
+        if (before(piece) != (callId >> 8 & 0xff)) {
+            return null;
+        }
+        ByteString whole = joined;
+        joined = ByteString.EMPTY;
+        return new LogReader.Entry(
+                piece.getIndex(), term, whole.asReadOnlyByteBuffer().slice());
+    }
+}

@@ -1,0 +1,48 @@
+package harborwatch.storage.raft;
+
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/** Where we depart from Ratis's defaults. */
+public final class RaftSettings {
+    public static final int SEGMENT_BYTES = 4 << 20;
+
+    private RaftSettings() {}
+
+    static RaftProperties properties() {
+        RaftProperties p = new RaftProperties();
+        RaftServerConfigKeys.Rpc.setTimeoutMin(p, ms(300));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(p, ms(450));
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(p, ms(600));
+        RaftServerConfigKeys.setCloseThreshold(p, TimeDuration.valueOf(36_500, TimeUnit.DAYS));
+        RaftServerConfigKeys.RetryCache.setExpiryTime(p, ms(5000));
+        // Ratis counts each waiting append as at least 1 MiB.
+        RaftServerConfigKeys.Write.setByteLimit(p, SizeInBytes.valueOf("512MB"));
+
+        // A newcomer votes only when it is this few entries behind. It is silent while it installs a copy.
+        RaftServerConfigKeys.setStagingCatchupGap(p, 20);
+        RaftServerConfigKeys.setStagingTimeout(p, ms(15_000));
+        RaftServerConfigKeys.LeaderElection.setMemberMajorityAdd(p, true);
+
+        Log.setLogMetadataEnabled(p, false);
+        Log.setAppendEntriesComposeEnabled(p, false);
+        Log.setSegmentSizeMax(p, SizeInBytes.valueOf(SEGMENT_BYTES));
+        Log.setSegmentCacheNumMax(p, 2);
+        Log.setPreallocatedSize(p, SizeInBytes.valueOf("64KB"));
+        Log.setPurgeGap(p, 1);
+        Log.Appender.setBufferByteLimit(p, SizeInBytes.valueOf(Pieces.BYTES + 1024));
+        Log.setWriteBufferSize(p, SizeInBytes.valueOf(Pieces.BYTES + 2048));
+        Log.Appender.setWaitTimeMin(p, TimeDuration.ZERO);
+        Log.Appender.setRetryPolicy(p, "1ms,10, 100ms,2000000000");
+        Log.Appender.setInstallSnapshotEnabled(p, false);
+        return p;
+    }
+
+    private static TimeDuration ms(long millis) {
+        return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
+    }
+}

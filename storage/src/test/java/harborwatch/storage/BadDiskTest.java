@@ -1,0 +1,156 @@
+package harborwatch.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import harborwatch.storage.disk.DurableFiles;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BadDiskTest extends LogFixture {
+    /** Only nodes 1 and 2 have the last entries. Node 2 forgets them, and node 1 is down. */
+    @ParameterizedTest(name = "{0} disk, rebooted: {1}")
+    @CsvSource({"old,true", "old,false", "empty,true", "empty,false"})
+    void aReplicaThatForgotElectsNoLeaderThatLacksItsEntries(String disk, boolean rebooted) throws Exception {
+        start(1, 2, 3);
+        write(3, 100);
+        awaitComplete(1, 2, 3);
+        stop(2, 3);
+        copyFolder(nodes.data(2), root.resolve("old"));
+        start(2);
+        write(3, 100);
+        stop(1, 2);
+        DurableFiles.delete(nodes.data(2));
+        if (disk.equals("old")) {
+            copyFolder(root.resolve("old"), nodes.data(2));
+        }
+        if (rebooted) {
+            nodes.clearMarks(2);
+        }
+
+        start(2, 3);
+        Thread.sleep(2500);
+        assertThat(currentLeader()).isEmpty();
+        assertThat(replica(2).status().gate()).contains(rebooted ? "must hear from nodes [1]" : "must catch up");
+
+        start(1);
+        write(1, 100);
+        awaitComplete(1, 2, 3);
+    }
+
+    @Test
+    void besideADeadPeerARestartCarriesOnButARebootNeedsTheOperator() throws Exception {
+        start(1, 2, 3);
+        write(3, 100);
+        awaitComplete(1, 2, 3);
+        stop(3, 2);
+        start(2);
+        write(1, 100);
+
+        stop(2);
+        nodes.clearMarks(2);
+        start(2);
+        await("the reason", () -> replica(2).status().gate().contains("must hear from nodes [3]"));
+        assertThat(nodes.server(2).vouch()).containsExactly(GROUP);
+        write(1, 100);
+        awaitComplete(1, 2);
+    }
+
+    @Test
+    void aPowerCutThatTearsEveryTailLosesNothing() throws Exception {
+        start(1, 2, 3);
+        write(5, 1000);
+        awaitComplete(1, 2, 3);
+        stop(1, 2, 3);
+        for (int node : THREE) {
+            nodes.clearMarks(node);
+            try (RandomAccessFile tail = new RandomAccessFile(
+                    files(node, "inprogress").toList().getFirst().toFile(), "rw")) {
+                tail.seek(tail.length());
+                tail.write(Ledger.entry(-node, 300 * node).array());
+            }
+        }
+        start(1, 2, 3);
+        write(1, 100);
+        awaitComplete(1, 2, 3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"log_", "checkpoint", "MANIFEST"})
+    void aFlippedByteFoundAtStartIsRepaired(String file) throws Exception {
+        start(1, 2, 3);
+        writeUntilCut();
+        stop(2);
+        nodes.clearMarks(2);
+        for (Path path : files(2, file).toList()) {
+            flipMiddleByte(path);
+        }
+        start(2);
+        write(1, 100);
+        awaitComplete(1, 2, 3);
+    }
+
+    @Test
+    void aFlippedByteInTheStoreFailsTheScanThatFindsItAndIsRepaired() throws Exception {
+        start(1, 2, 3);
+        writeUntilCut();
+        awaitComplete(1);
+        stop(1);
+        flipMiddleByte(files(1, ".sst")
+                .max(Comparator.comparingLong(path -> path.toFile().length()))
+                .orElseThrow());
+        start(1);
+        await("the store to be replaced", () -> {
+            try {
+                return stored(1).equals(written) && ask(1, ledger -> ledger.restores) > 0;
+            } catch (UncheckedIOException e) {
+                assertThat(e).hasMessageContaining("store");
+                return false;
+            }
+        });
+        write(1, 100);
+        awaitComplete(1, 2, 3);
+    }
+
+    @Test
+    void theOnlyReplicaStopsAndSaysWhyWhenItIsDamaged() throws Exception {
+        start(1, List.of(1));
+        writeUntilCut();
+        stop(1);
+        flipMiddleByte(files(1, "checkpoint").toList().getFirst());
+
+        start(1, List.of(1));
+        await("the reason", () -> replica(1).status().gate().contains("the checkpoint does not match its checksum"));
+        assertThat(currentLeader()).isEmpty();
+        assertThat(files(1, "checkpoint")).singleElement().asString().contains("damaged");
+        assertThatThrownBy(() -> replica(1).read(0, 1)).isInstanceOf(java.io.IOException.class);
+    }
+
+    /** A folder in the way of the next log file makes the write fail, as a full disk does. */
+    @Test
+    void aReplicaThatCannotWriteStepsAsideAndReturnsWhenItCan() throws Exception {
+        start(1, 2, 3);
+        write(1, 100);
+        int node = leader();
+        Path folder = files(node, "inprogress").toList().getFirst().resolveSibling(".");
+        long next = replica(node).status().commitIndex() + 1;
+        for (long index = next; index < next + 20; index++) {
+            Files.createDirectory(folder.resolve("log_inprogress_" + index));
+        }
+        write(6, 1 << 20);
+        await("the reason", () -> replica(node).status().gate().contains("after a failure"));
+
+        for (long index = next; index < next + 20; index++) {
+            Files.delete(folder.resolve("log_inprogress_" + index));
+        }
+        awaitComplete(1, 2, 3);
+    }
+}

@@ -1,0 +1,88 @@
+package harborwatch.storage;
+
+import harborwatch.storage.disk.DurableFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** Log servers in one process, with real sockets and disks. */
+final class TestNodes implements AutoCloseable, LogServer.Listener {
+    final List<Throwable> fatal = new CopyOnWriteArrayList<>();
+
+    private final Path root;
+    private final Retention retention;
+    private final Map<Integer, InetSocketAddress> addresses = new ConcurrentHashMap<>();
+    private final Map<Integer, LocalPeers> peers = new ConcurrentHashMap<>();
+    private final Map<Integer, LogServer> servers = new ConcurrentHashMap<>();
+
+    TestNodes(Path root, Retention retention) {
+        this.root = root;
+        this.retention = retention;
+    }
+
+    LogServer start(int node, Credentials credentials) throws IOException {
+        addresses.computeIfAbsent(node, _ -> freeAddress());
+        LogServer.Settings settings =
+                new LogServer.Settings(data(node), marks(node), address(node), addresses::get, credentials, retention);
+        LogServer server = LogServer.start(settings, new LocalPeers(node, peers), this);
+        servers.put(node, server);
+        return server;
+    }
+
+    private static InetSocketAddress freeAddress() {
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            return new InetSocketAddress(InetAddress.getLoopbackAddress(), socket.getLocalPort());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    InetSocketAddress address(int node) {
+        return Objects.requireNonNull(addresses.get(node));
+    }
+
+    LogServer server(int node) {
+        return Objects.requireNonNull(servers.get(node));
+    }
+
+    void stop(int node) throws IOException {
+        peers.remove(node);
+        Objects.requireNonNull(servers.remove(node)).close();
+    }
+
+    /** What a reboot does to a stopped node. */
+    void clearMarks(int node) throws IOException {
+        DurableFiles.delete(marks(node));
+    }
+
+    Path data(int node) {
+        return root.resolve("data-" + node);
+    }
+
+    private Path marks(int node) {
+        return root.resolve("marks-" + node);
+    }
+
+    @Override
+    public void onLeader(int group, int node, long term) {}
+
+    @Override
+    public void onFatal(int group, Throwable failure) {
+        fatal.add(failure);
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (int node : List.copyOf(servers.keySet())) {
+            stop(node);
+        }
+    }
+}
