@@ -1,0 +1,58 @@
+package harborwatch.feeds;
+
+import harborwatch.feeds.decode.Decoder;
+import harborwatch.feeds.decode.Decoding;
+import harborwatch.feeds.decode.Recent;
+import harborwatch.feeds.decode.Skip;
+import harborwatch.model.FormatException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes UDP datagrams, live or captured. Each flow may have its own format. */
+public final class Datagrams {
+    private static final int MAX_FLOWS = 4096;
+    private static final Skip UNKNOWN_FORMAT = Skip.noPosition("a datagram in no known format");
+
+    private final Decoding out;
+    private final @Nullable Format named;
+    private final Consumer<Format> onFormat;
+    private final Map<Long, Format> flows = new Recent<>(MAX_FLOWS);
+    // Flows share decoders, since a radar may send its site on one port and its plots on another.
+    private final Map<Format, Decoder> decoders = new EnumMap<>(Format.class);
+
+    /** {@code onFormat} is told each datagram's format before it is decoded. */
+    public Datagrams(Decoding out, @Nullable Format named, Consumer<Format> onFormat) {
+        this.out = out;
+        this.named = named;
+        this.onFormat = onFormat;
+    }
+
+    /** {@code flow} is any number that is the same for datagrams from one sender to one port. */
+    public void decode(long flow, byte[] bytes, int from, int to, Supplier<String> place) throws IOException {
+        Format format = named != null
+                ? named
+                : flows.computeIfAbsent(flow, _ -> Format.detect(Arrays.copyOfRange(bytes, from, to), to - from));
+        if (format == null || format == Format.PCAP) {
+            out.skip(UNKNOWN_FORMAT, place);
+            return;
+        }
+        onFormat.accept(format);
+        try {
+            decoders.computeIfAbsent(format, key -> key.decoder(out))
+                    .read(new ByteArrayInputStream(bytes, from, to - from));
+        } catch (FormatException e) {
+            // What would stop the reading of a file must not let one sender stop the others.
+            out.skip(Skip.damaged("a datagram cannot be read"), () -> place.get() + " (" + e.getMessage() + ")");
+        }
+    }
+
+    public void finish() {
+        decoders.values().forEach(Decoder::finish);
+    }
+}

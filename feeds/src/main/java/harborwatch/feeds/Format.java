@@ -1,0 +1,114 @@
+package harborwatch.feeds;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import harborwatch.feeds.adsb.ModeSDecoder;
+import harborwatch.feeds.adsb.SbsDecoder;
+import harborwatch.feeds.ais.AisCsvDecoder;
+import harborwatch.feeds.ais.AisDecoder;
+import harborwatch.feeds.asterix.AsterixDecoder;
+import harborwatch.feeds.decode.Decoder;
+import harborwatch.feeds.decode.Decoding;
+import harborwatch.feeds.drone.CotDecoder;
+import harborwatch.feeds.drone.MavlinkDecoder;
+import harborwatch.feeds.text.ObservationDecoder;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The formats that can be read, and how each is recognised. */
+public enum Format {
+    AIS,
+    CSV,
+    ASTERIX,
+    ASTERIX_FRAMED,
+    SBS,
+    MODE_S,
+    COT,
+    MAVLINK,
+    PCAP,
+    OBSERVATIONS;
+
+    private static final int MAX_HEADER_CHARS = 4096;
+    private static final Pattern AIS_LINE = Pattern.compile("[!$]..VD[MO],\\d,\\d,");
+    private static final Pattern SBS_LINE = Pattern.compile("\\b(MSG|MLAT)\"?[,;\t|] ?\"?\\d\"? ?[,;\t|]");
+    private static final Pattern MODE_S_LINE = Pattern.compile("\\b(8[89a-fA-F]|90)\\p{XDigit}{26}\\b");
+    private static final Pattern COT_LINE = Pattern.compile("<event(\\s|$)");
+    private static final Pattern JSON_LINE = Pattern.compile("^[^\\w\"{]{0,8}\\{\\s*+\"");
+
+    public Decoder decoder(Decoding out) {
+        return switch (this) {
+            case AIS -> new AisDecoder(out);
+            case CSV -> new AisCsvDecoder(out);
+            case ASTERIX -> new AsterixDecoder(out, false);
+            case ASTERIX_FRAMED -> new AsterixDecoder(out, true);
+            case SBS -> new SbsDecoder(out);
+            case MODE_S -> new ModeSDecoder(out);
+            case COT -> new CotDecoder(out);
+            case MAVLINK -> new MavlinkDecoder(out);
+            case PCAP -> new CaptureDecoder(out);
+            case OBSERVATIONS -> new ObservationDecoder(out);
+        };
+    }
+
+    /** As the user writes it. */
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+
+    /** The format of an input that begins with {@code head[0, length)}, or null if that does not tell. */
+    public static @Nullable Format detect(byte[] head, int length) {
+        if (CaptureDecoder.startsWithHeader(head, length)) {
+            return PCAP;
+        }
+        Format binary = ofBinary(head, 0, length);
+        if (binary != null) {
+            return binary;
+        }
+        return new String(head, 0, length, ISO_8859_1)
+                .lines()
+                .map(Format::ofLine)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** For an input whose start is cut off or damaged: the binary format whose messages it has most of, if any. */
+    static @Nullable Format search(byte[] head, int length) {
+        int frames = 0;
+        int blocks = 0;
+        for (int at = 0; at < length; at++) {
+            frames += AsterixDecoder.startsWithFrame(head, at, length) ? 1 : 0;
+            blocks += AsterixDecoder.startsWithBlock(head, at, length) ? 1 : 0;
+        }
+        // One could be chance.
+        return frames > 1 ? ASTERIX_FRAMED : blocks > 1 ? ASTERIX : null;
+    }
+
+    private static @Nullable Format ofBinary(byte[] head, int from, int to) {
+        if (AsterixDecoder.startsWithFrame(head, from, to)) {
+            return ASTERIX_FRAMED;
+        }
+        if (AsterixDecoder.startsWithBlocks(head, from, to)) {
+            return ASTERIX;
+        }
+        return MavlinkDecoder.startsWithEntry(head, from, to) ? MAVLINK : null;
+    }
+
+    private static @Nullable Format ofLine(String line) {
+        if (JSON_LINE.matcher(line).find()) {
+            return OBSERVATIONS;
+        } else if (AIS_LINE.matcher(line).find()) {
+            return AIS;
+        } else if (COT_LINE.matcher(line).find()) {
+            return COT;
+        } else if (SBS_LINE.matcher(line).find()) {
+            return SBS;
+        } else if (MODE_S_LINE.matcher(line).find()) {
+            return MODE_S;
+        }
+        return line.length() <= MAX_HEADER_CHARS && AisCsvDecoder.isHeader(line) ? CSV : null;
+    }
+}

@@ -1,0 +1,111 @@
+package harborwatch.feeds.adsb;
+
+import static harborwatch.feeds.decode.Decoding.NO_TIME;
+
+import harborwatch.feeds.decode.Decoding;
+import harborwatch.feeds.decode.Decoding.Sensor;
+import harborwatch.feeds.decode.Recent;
+import harborwatch.feeds.decode.Skip;
+import harborwatch.feeds.decode.Units;
+import harborwatch.feeds.text.Ascii;
+import harborwatch.feeds.text.Fields;
+import harborwatch.feeds.text.LineDecoder;
+import harborwatch.feeds.text.Timestamps;
+import java.util.Map;
+
+/** ADS-B as BaseStation lines, as dump1090 and readsb serve them on port 30003, perhaps after a logger's time. */
+public final class SbsDecoder extends LineDecoder {
+    // Fields, counted from the one that says MSG.
+    private static final int ADDRESS = 4;
+    private static final int DATE = 6;
+    private static final int TIME = 7;
+    private static final int CALLSIGN = 10;
+    private static final int ALTITUDE = 11;
+    private static final int SPEED = 12;
+    private static final int COURSE = 13;
+    private static final int LAT = 14;
+    private static final int LON = 15;
+
+    private static final long ZONE_STEP_MS = 15 * Units.MINUTE;
+    private static final long MAX_ZONE_OFFSET_MS = 15 * Units.HOUR;
+    private static final Skip OTHER_LINE = Skip.noPosition("a line that is not a transmission (MSG)");
+    private static final Skip BAD_ADDRESS = Skip.damaged("the address is not six hex digits");
+    private static final Skip BAD_TIME = Skip.damaged("the date or time is malformed");
+    private static final Skip BAD_POSITION = Skip.damaged("the position is cut short or not a number");
+
+    private final Fields fields = new Fields();
+    private final Timestamps timestamps = new Timestamps(out, place);
+    private final Sensor sensor = out.sensor("adsb", "");
+    private final Map<Integer, Aircraft> aircraft = new Recent<>(Aircraft.MAX_REMEMBERED);
+
+    public SbsDecoder(Decoding out) {
+        super(out);
+    }
+
+    @Override
+    protected void onLine(byte[] bytes, int from, int to) {
+        int start = from;
+        while (start < to
+                && !Ascii.startsWith(bytes, start, to, "MSG")
+                && !Ascii.startsWith(bytes, start, to, "MLAT")) {
+            start++;
+        }
+        int afterType = start + (start < to && bytes[start + 1] == 'S' ? 3 : 4);
+        boolean quoted = afterType < to && bytes[afterType] == '"';
+        int separator = quoted ? afterType + 1 : afterType;
+        if (separator >= to) {
+            skip(OTHER_LINE);
+            return;
+        }
+        // The type is left out, so the first field is empty.
+        fields.split(bytes, separator, to, (char) bytes[separator]);
+        int address = address(bytes);
+        long timeMs = address < 0 ? NO_TIME : time(bytes, from, start);
+        if (timeMs == NO_TIME) {
+            skip(address < 0 ? BAD_ADDRESS : BAD_TIME);
+        } else {
+            onTransmission(aircraft.computeIfAbsent(address, Aircraft::new), timeMs);
+        }
+    }
+
+    private void onTransmission(Aircraft sender, long timeMs) {
+        sender.setVelocity(timeMs, fields.number(SPEED), fields.number(COURSE));
+        if (!fields.isEmpty(CALLSIGN)) {
+            sender.reportCallsign(out, fields.text(CALLSIGN));
+        }
+        double lat = fields.number(LAT);
+        double lon = fields.number(LON);
+        if (fields.isEmpty(LAT) && fields.isEmpty(LON)) {
+            skip(Aircraft.NO_POSITION);
+        } else if (Double.isNaN(lat + lon)) {
+            skip(BAD_POSITION);
+        } else {
+            sender.reportPosition(out, sensor, timeMs, lat, lon, fields.number(ALTITUDE), place);
+        }
+    }
+
+    private int address(byte[] bytes) {
+        boolean nonIcao = !fields.isEmpty(ADDRESS) && bytes[fields.start(ADDRESS)] == '~';
+        int start = fields.start(ADDRESS) + (nonIcao ? 1 : 0);
+        int address = fields.end(ADDRESS) - start > 6 ? -1 : Ascii.hex(bytes, start, fields.end(ADDRESS));
+        return nonIcao ? address | Aircraft.NON_ICAO : address;
+    }
+
+    /** The line's own time is the receiver's local time. Any UTC time beside it tells the zone. */
+    private long time(byte[] bytes, int prefixStart, int prefixEnd) {
+        long loggedMs = timestamps.parseLeading(bytes, prefixStart, prefixEnd);
+        long referenceMs = loggedMs == NO_TIME ? out.arrivalMs() : loggedMs;
+        if (fields.isEmpty(DATE) || fields.isEmpty(TIME)) {
+            return referenceMs;
+        }
+        long ownMs = timestamps.parse(bytes, fields.start(DATE), fields.end(TIME));
+        if (ownMs == NO_TIME || out.options().zone() != null) {
+            return ownMs;
+        }
+        if (referenceMs == NO_TIME || Math.abs(ownMs - referenceMs) > MAX_ZONE_OFFSET_MS) {
+            out.assume("BaseStation times name no zone, so they are taken as UTC; give --zone if they are local");
+            return ownMs;
+        }
+        return Units.nearest(referenceMs, ownMs, ZONE_STEP_MS);
+    }
+}

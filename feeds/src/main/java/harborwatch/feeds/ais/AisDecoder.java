@@ -1,0 +1,136 @@
+package harborwatch.feeds.ais;
+
+import static harborwatch.feeds.decode.Decoding.NO_TIME;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import harborwatch.feeds.decode.Bits;
+import harborwatch.feeds.decode.Decoding;
+import harborwatch.feeds.decode.Skip;
+import harborwatch.feeds.text.Ascii;
+import harborwatch.feeds.text.LineDecoder;
+import java.util.Arrays;
+
+/** AIS as NMEA 0183 sentences, {@code !AIVDM,total,number,id,channel,payload,fill*checksum}, from any talker. */
+public final class AisDecoder extends LineDecoder {
+    private static final int TYPE_OFFSET = "!AI".length();
+    private static final int FIELDS_OFFSET = "!AIVDM,".length();
+    private static final Skip COMMENT = Skip.noPosition("a comment");
+    private static final Skip OTHER_SENTENCE = Skip.noPosition("an NMEA sentence that is not AIS");
+    private static final Skip NOT_NMEA = Skip.damaged("not an NMEA sentence");
+    private static final Skip BAD_CHECKSUM = Skip.damaged("the checksum is wrong or missing");
+    private static final Skip MALFORMED = Skip.damaged("the sentence's fields are malformed");
+    private static final Skip BAD_PAYLOAD = Skip.damaged("the payload is too long or has an illegal character");
+
+    private final Envelope envelope = new Envelope(out, place);
+    private final Fragments fragments = new Fragments(this::skip);
+    private final AisMessages messages = new AisMessages(out, place);
+    private final Bits bits = new Bits();
+    private long lastReceivedMs;
+
+    public AisDecoder(Decoding out) {
+        super(out);
+    }
+
+    @Override
+    protected void onLine(byte[] bytes, int from, int to) {
+        if (bytes[from] == '#') {
+            skip(COMMENT);
+            return;
+        }
+        int start = sentenceStart(bytes, from, to);
+        if (start == to && bytes[to - 1] != '\\') {
+            skip(NOT_NMEA);
+            return;
+        }
+        if (start > from) {
+            envelope.readPrefix(bytes, from, start);
+        }
+        if (start < to) {
+            onSentence(bytes, start, to);
+        }
+    }
+
+    @Override
+    public void finish() {
+        fragments.finish();
+    }
+
+    private static int sentenceStart(byte[] bytes, int from, int to) {
+        boolean inTagBlock = false;
+        int at = from;
+        while (at < to && (inTagBlock || (bytes[at] != '!' && bytes[at] != '$'))) {
+            inTagBlock ^= bytes[at++] == '\\';
+        }
+        return at;
+    }
+
+    private void onSentence(byte[] bytes, int start, int to) {
+        int star = Ascii.find(bytes, start, to, '*');
+        if (!Nmea.isSound(bytes, start + 1, star, to)) {
+            skip(BAD_CHECKSUM);
+            envelope.clear();
+        } else if (Ascii.startsWith(bytes, start + TYPE_OFFSET, star, "VDM,")
+                || Ascii.startsWith(bytes, start + TYPE_OFFSET, star, "VDO,")) {
+            if (star + 3 < to) {
+                envelope.readSuffix(bytes, star + 3, to);
+            }
+            onAisSentence(bytes, start, star);
+        } else if (Ascii.startsWith(bytes, start, star, "$PGHP,")) {
+            envelope.readPghp(bytes, start, star);
+        } else {
+            skip(OTHER_SENTENCE);
+        }
+    }
+
+    private void onAisSentence(byte[] bytes, int start, int star) {
+        int at = start + FIELDS_OFFSET;
+        int idStart = at + "1,1,".length();
+        int payloadStart = Ascii.find(bytes, Ascii.find(bytes, idStart, star, ',') + 1, star, ',') + 1;
+        int payloadEnd = Ascii.find(bytes, payloadStart, star, ',');
+        if (payloadEnd >= star || bytes[at + 1] != ',' || bytes[at + 3] != ',') {
+            skip(MALFORMED);
+            return;
+        }
+        int total = bytes[at] - '0';
+        int number = bytes[at + 2] - '0';
+        long receivedMs = envelope.timeMs() == NO_TIME ? out.arrivalMs() : envelope.timeMs();
+        lastReceivedMs = receivedMs == NO_TIME ? lastReceivedMs : receivedMs;
+        if (number < 1 || number > total || total > 9) {
+            skip(MALFORMED);
+        } else if (total == 1) {
+            onPayload(bytes, payloadStart, payloadEnd, receivedMs);
+        } else {
+            String key = envelope.fragmentKey()
+                    + new String(bytes, start, FIELDS_OFFSET + 1, ISO_8859_1)
+                    + new String(bytes, idStart, payloadStart - idStart, ISO_8859_1);
+            byte[] part = Arrays.copyOfRange(bytes, payloadStart, payloadEnd);
+            byte[] whole = fragments.add(key, number, total, part, lastReceivedMs);
+            if (whole != null) {
+                onPayload(whole, 0, whole.length, receivedMs);
+            }
+        }
+    }
+
+    private void onPayload(byte[] bytes, int from, int to, long receivedMs) {
+        if (unarmour(bytes, from, to)) {
+            messages.decode(bits, envelope.source(), receivedMs);
+        } else {
+            skip(BAD_PAYLOAD);
+        }
+        envelope.clear();
+    }
+
+    private boolean unarmour(byte[] bytes, int from, int to) {
+        if ((to - from) * 6 > Bits.CAPACITY) {
+            return false;
+        }
+        bits.clear();
+        int illegal = 0;
+        for (int at = from; at < to; at++) {
+            int value = Nmea.unarmour(bytes[at]);
+            illegal |= value;
+            bits.append(value, 6);
+        }
+        return illegal >= 0;
+    }
+}

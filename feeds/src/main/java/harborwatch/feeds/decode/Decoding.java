@@ -1,0 +1,162 @@
+package harborwatch.feeds.decode;
+
+import harborwatch.model.Degrees;
+import harborwatch.model.FormatException;
+import harborwatch.model.Kind;
+import harborwatch.model.Name;
+import harborwatch.model.ObservationRules;
+import harborwatch.model.Observations;
+import java.time.LocalDate;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** What the decoders of one input share: its options, its clock and the way out. Single-threaded. */
+public final class Decoding {
+    public static final long NO_TIME = Long.MIN_VALUE;
+
+    private static final int BATCH_ROWS = 2048;
+    private static final int MAX_SENSORS = 4096;
+    private static final int MAX_SOURCE_LENGTH = 40;
+    private static final Skip OFF_EARTH = Skip.damaged("the position is not on Earth");
+    private static final Skip NO_FIX = Skip.noPosition("no position fix (0, 0)");
+    private static final Skip INVALID = Skip.damaged("a value is out of range");
+
+    /** Numbers its reports from 0. */
+    public static final class Sensor {
+        private final String name;
+        private long nextSeq;
+
+        private Sensor(String name) {
+            this.name = name;
+        }
+    }
+
+    private final DecodeOptions options;
+    private final LocalDate assumedDate;
+    private final Sink sink;
+    private final Observations batch = new Observations(BATCH_ROWS);
+    private final Map<String, Sensor> sensors = new HashMap<>();
+    private final Set<String> assumptions = new HashSet<>();
+    private long arrivalMs = NO_TIME;
+
+    /** {@code assumedDate} is the best guess at the day of a recording that has no dates. */
+    public Decoding(DecodeOptions options, LocalDate assumedDate, Sink sink) {
+        this.options = options;
+        this.assumedDate = assumedDate;
+        this.sink = sink;
+    }
+
+    public DecodeOptions options() {
+        return options;
+    }
+
+    /** When the bytes now being read arrived, live or in a capture; otherwise {@link #NO_TIME}. */
+    public long arrivalMs() {
+        return arrivalMs;
+    }
+
+    public void setArrival(long timeMs) {
+        arrivalMs = timeMs;
+    }
+
+    /** The midnight before a recording that has no dates. {@code lack} tells the user why it is needed. */
+    public long firstMidnightMs(String lack) {
+        if (options.date() == null) {
+            assume(lack + ", so it is taken to begin on " + assumedDate + "; give --date to change that");
+        }
+        return Objects.requireNonNullElse(options.date(), assumedDate).toEpochDay() * Units.DAY;
+    }
+
+    public void assume(String message) {
+        if (assumptions.add(message)) {
+            sink.onAssumption(message);
+        }
+    }
+
+    /** The sensor "family-source", or "family" if the source is empty or there are too many. */
+    public Sensor sensor(String family, String source) {
+        String base = Objects.requireNonNullElse(options.sensor(), family);
+        String cleaned = printable(source, MAX_SOURCE_LENGTH);
+        String name = cleaned == null ? base : base + "-" + cleaned;
+        boolean fits = sensors.size() < MAX_SENSORS || sensors.containsKey(name);
+        return sensors.computeIfAbsent(fits ? name : base, Sensor::new);
+    }
+
+    /** Where {@link #begin} puts its rows. */
+    public Observations batch() {
+        return batch;
+    }
+
+    /**
+     * Starts an observation. The caller sets its optional fields in {@link #batch}, then calls {@link #commit}.
+     *
+     * @return its row, or -1 if it was skipped because the position is none
+     */
+    public int begin(Sensor sensor, long timeMs, double lat, double lon, Kind kind, Supplier<String> place) {
+        if (!(Math.abs(lat) <= 90 && Math.abs(lon) <= 180)) {
+            skip(OFF_EARTH, place);
+            return -1;
+        }
+        // Receivers without a fix report zero, or drift about it by metres.
+        if (Math.abs(lat) < 1e-3 && Math.abs(lon) < 1e-3) {
+            skip(NO_FIX, place);
+            return -1;
+        }
+        int row = batch.add(sensor.name, sensor.nextSeq++, timeMs, Degrees.toE7(lat), Degrees.toE7(lon));
+        batch.kind[row] = kind.code();
+        return row;
+    }
+
+    /** Keeps the batch's last row if the cluster would take it, and says whether it did. */
+    public boolean commit(Supplier<String> place) {
+        int row = batch.size() - 1;
+        try {
+            ObservationRules.enforce(batch, row);
+        } catch (FormatException e) {
+            batch.resize(row);
+            skip(INVALID, () -> place.get() + " (" + e.getMessage() + ")");
+            return false;
+        }
+        if (batch.size() >= BATCH_ROWS) {
+            flush();
+        }
+        return true;
+    }
+
+    /** Either part may be empty. */
+    public void name(String identity, String name, String callsign) {
+        var heard = new Name(identity, printable(name, Name.MAX_LENGTH), printable(callsign, Name.MAX_LENGTH));
+        if (heard.name() != null || heard.callsign() != null) {
+            sink.onName(heard);
+        }
+    }
+
+    public void skip(Skip skip, Supplier<String> place) {
+        sink.onSkip(skip, place);
+    }
+
+    /** Passes on the observations so far. */
+    public void flush() {
+        if (batch.size() > 0) {
+            sink.onObservations(batch);
+            batch.clear();
+        }
+    }
+
+    /** The text trimmed, cut to a length and with no control characters; null if that leaves nothing. */
+    public static @Nullable String printable(String text, int maxLength) {
+        var kept = new StringBuilder(Math.min(text.length(), maxLength));
+        for (int i = 0; i < text.length() && i < maxLength; i++) {
+            char unit = text.charAt(i);
+            boolean cutPair = i == maxLength - 1 && Character.isHighSurrogate(unit);
+            kept.append(Character.isISOControl(unit) || cutPair ? ' ' : unit);
+        }
+        String result = kept.toString().strip();
+        return result.isEmpty() ? null : result;
+    }
+}

@@ -1,0 +1,8 @@
+package harborwatch.feeds.decode;
+
+/** Where a radar's antenna stands, in WGS 84 degrees and metres. */
+public record Site(double lat, double lon, double heightM) {
+    public boolean isOnEarth() {
+        return Math.abs(lat) <= 90 && Math.abs(lon) <= 180 && heightM >= -500 && heightM <= 10_000;
+    }
+}

@@ -1,0 +1,24 @@
+package harborwatch.feeds.decode;
+
+/** Why a message gave no observation. The reason holds no text from the input, so that skips can be counted by it. */
+public record Skip(Cause cause, String reason) {
+    public enum Cause {
+        /** A sound message with nothing in it to track. */
+        NO_POSITION,
+        DAMAGED,
+        /** The reason names the option that would let it be decoded. */
+        NEEDS_OPTION
+    }
+
+    public static Skip noPosition(String reason) {
+        return new Skip(Cause.NO_POSITION, reason);
+    }
+
+    public static Skip damaged(String reason) {
+        return new Skip(Cause.DAMAGED, reason);
+    }
+
+    public static Skip needsOption(String reason) {
+        return new Skip(Cause.NEEDS_OPTION, reason);
+    }
+}

@@ -1,0 +1,221 @@
+package harborwatch.feeds.live;
+
+import harborwatch.client.Format;
+import harborwatch.client.HarborClient;
+import harborwatch.client.Sender;
+import harborwatch.feeds.decode.Skip;
+import harborwatch.feeds.decode.SkipTally;
+import harborwatch.feeds.live.Spool.Batch;
+import harborwatch.feeds.live.Spool.Progress;
+import harborwatch.model.Name;
+import harborwatch.model.Observations;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Carries what some inputs deliver to a cluster, through a spool. Thread-safe. */
+public final class Feed implements AutoCloseable {
+    private static final Logger log = LoggerFactory.getLogger(Feed.class);
+    private static final long SPOOL_INTERVAL_MS = 20;
+    private static final long NAME_INTERVAL_MS = 500;
+    private static final long STATUS_INTERVAL_MS = 5_000;
+    private static final int MAX_UNWRITTEN_LOG_BYTES = 1 << 20;
+
+    /** A source of reports. */
+    public interface Input {
+        /** Passes reports to the feed until the source ends or the thread is interrupted. */
+        void run(Feed feed) throws IOException, InterruptedException;
+
+        /** For the status line, as in " replayed=40%". */
+        default String status() {
+            return "";
+        }
+    }
+
+    /** Where an earlier run of this feed stopped: after so many reports, the last of them at this time. */
+    public record Resumption(long reports, long lastTimeMs) {}
+
+    private interface Task {
+        void run() throws IOException, InterruptedException;
+    }
+
+    private final Spool spool;
+    private final Sender sender;
+    private final InstantSource clock;
+    private final RefusalLog refusals;
+    private final Forwarder forwarder;
+    private final NameForwarder names;
+    private final Resumption resumption;
+    private final SkipTally skips = new SkipTally();
+    private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+
+    /** {@code source} tells one input from another, so that only the same one is resumed. */
+    public Feed(HarborClient client, Path spoolFolder, String source, InstantSource clock, RandomGenerator random)
+            throws IOException {
+        this.clock = clock;
+        spool = new Spool(spoolFolder);
+        Batch newest = spool.newest();
+        resumption = newest != null && newest.progress().source().equals(source)
+                ? new Resumption(
+                        newest.progress().reports(),
+                        newest.rows().time[newest.rows().size() - 1])
+                : new Resumption(0, 0);
+        // Starting anywhere in 2^52 keeps apart feeds that share a sensor's name, and runs whose spool was lost.
+        long nextSeq =
+                newest == null ? random.nextLong(1L << 52) : newest.progress().nextSeq();
+        sender = client.sender(Format.BINARY);
+        refusals = new RefusalLog(spoolFolder.resolve("refused.jsonl"), clock);
+        names = new NameForwarder(client, clock);
+        var start = new Progress(source, resumption.reports, nextSeq);
+        forwarder = new Forwarder(spool, start, sender, refusals, clock, ended::completeExceptionally);
+    }
+
+    /** Returns when every input has ended and every report has its answer, or when {@link #stop} is called. */
+    public void run(List<? extends Input> inputs) throws IOException, InterruptedException {
+        List<Thread> threads = new ArrayList<>();
+        try {
+            forwarder.resendRecovered();
+            List<Thread> readers =
+                    inputs.stream().map(input -> start(() -> input.run(this))).toList();
+            threads.addAll(readers);
+            threads.add(repeat(SPOOL_INTERVAL_MS, this::writeOut));
+            threads.add(repeat(NAME_INTERVAL_MS, names::flush));
+            threads.add(repeat(STATUS_INTERVAL_MS, () -> logStatus(inputs)));
+            threads.add(start(() -> finishAfter(readers)));
+            ended.get();
+        } catch (ExecutionException e) {
+            switch (e.getCause()) {
+                case IOException cause -> throw cause;
+                case RuntimeException cause -> throw cause;
+                case null, default -> throw new IllegalStateException(e);
+            }
+        } finally {
+            threads.forEach(Thread::interrupt);
+            logStatus(inputs);
+        }
+    }
+
+    /** Ends the run. All that was read is in the spool when this returns, and the next run sends it. */
+    public void stop() throws IOException {
+        writeOut();
+        ended.complete(false);
+    }
+
+    @Override
+    public void close() throws IOException {
+        // Closing the sender waits for its answers, which only a run that reached its end is sure to have.
+        if (!ended.isCompletedExceptionally() && ended.getNow(false)) {
+            sender.close();
+        }
+        spool.close();
+    }
+
+    public long saved() {
+        return forwarder.saved();
+    }
+
+    public long refused() {
+        return refusals.refused();
+    }
+
+    InstantSource clock() {
+        return clock;
+    }
+
+    Resumption resumption() {
+        return resumption;
+    }
+
+    /** See {@link Forwarder#submit}. */
+    void submit(Observations rows, boolean haveIds) {
+        try {
+            forwarder.submit(rows, haveIds);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new UncheckedIOException(new InterruptedIOException("the feed is stopping"));
+        }
+    }
+
+    void submit(Name name) {
+        names.submit(name);
+    }
+
+    void skip(String origin, Skip skip, Supplier<String> place) {
+        boolean first;
+        synchronized (skips) {
+            first = skips.add(skip, place);
+        }
+        if (skip.cause() != Skip.Cause.NO_POSITION) {
+            refusals.addInput(skip.reason(), origin + " " + place.get());
+            if (first) {
+                log.warn("skipped reason=\"{}\" from={} at=\"{}\"", skip.reason(), origin, place.get());
+            }
+            if (refusals.unwrittenBytes() > MAX_UNWRITTEN_LOG_BYTES) {
+                guard(refusals::flush);
+            }
+        }
+    }
+
+    private void writeOut() throws IOException {
+        forwarder.flush();
+        refusals.flush();
+    }
+
+    private void finishAfter(List<Thread> readers) throws IOException, InterruptedException {
+        for (Thread reader : readers) {
+            reader.join();
+        }
+        while (forwarder.unanswered() > 0) {
+            Thread.sleep(SPOOL_INTERVAL_MS);
+        }
+        if (!ended.isDone()) {
+            names.flush();
+            refusals.flush();
+            forwarder.forgetPosition();
+            ended.complete(true);
+        }
+    }
+
+    private void logStatus(List<? extends Input> inputs) {
+        var status = new StringBuilder(refusals.describeCounts());
+        synchronized (skips) {
+            status.append(" undecodable=")
+                    .append(skips.total(Skip.Cause.DAMAGED) + skips.total(Skip.Cause.NEEDS_OPTION));
+            status.append(" without_position=").append(skips.total(Skip.Cause.NO_POSITION));
+        }
+        inputs.forEach(input -> status.append(input.status()));
+        log.info("feed saved={} waiting={} refused={}{}", saved(), forwarder.unanswered(), refused(), status);
+    }
+
+    private Thread repeat(long intervalMs, Task task) {
+        return start(() -> {
+            while (true) {
+                Thread.sleep(intervalMs);
+                task.run();
+            }
+        });
+    }
+
+    private Thread start(Task task) {
+        return Thread.ofVirtual().name("feed").start(() -> guard(task));
+    }
+
+    /** A failure ends the run. Threads are interrupted only once it has ended, so what they throw then is ignored. */
+    private void guard(Task task) {
+        try {
+            task.run();
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            ended.completeExceptionally(e);
+        }
+    }
+}

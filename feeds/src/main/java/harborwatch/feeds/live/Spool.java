@@ -1,0 +1,158 @@
+package harborwatch.feeds.live;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DSYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.FormatException;
+import harborwatch.model.ObservationCodec;
+import harborwatch.model.Observations;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Numbered reports that the cluster has not yet answered for, one file a batch. A batch is on disk before it is
+ * first sent, so after a crash it is sent again under the same ids. Each file also says how far the feed had got,
+ * and the newest answered one is kept for that. Thread-safe.
+ */
+final class Spool implements AutoCloseable {
+    private static final int VERSION = 1;
+    private static final String WAITING = ".waiting";
+
+    /**
+     * How far a feed has got.
+     *
+     * @param source what was being read
+     * @param reports how many have been spooled from it
+     * @param nextSeq above every number given out
+     */
+    record Progress(String source, long reports, long nextSeq) {}
+
+    record Batch(long number, Progress progress, Observations rows) {}
+
+    private final Path folder;
+    private final Path answered;
+    private final FileChannel lock;
+    private final List<Batch> recovered = new ArrayList<>();
+    private @Nullable Batch newest;
+    private long newestAnswered;
+
+    Spool(Path folder) throws IOException {
+        this.folder = Files.createDirectories(folder);
+        answered = folder.resolve("answered");
+        lock = FileChannel.open(folder.resolve("lock"), CREATE, WRITE);
+        try {
+            if (lock.tryLock() == null) {
+                throw new IOException("another feed is using " + folder + "; give this one its own --spool");
+            }
+            recover();
+        } catch (IOException | RuntimeException e) {
+            lock.close();
+            throw e;
+        }
+    }
+
+    /** The batches that an earlier run left unanswered, oldest first. They are given out once. */
+    synchronized List<Batch> takeRecovered() {
+        List<Batch> batches = List.copyOf(recovered);
+        recovered.clear();
+        return batches;
+    }
+
+    synchronized @Nullable Batch newest() {
+        return newest;
+    }
+
+    /** Returns once the batch would survive a power cut. One thread at a time may call this. */
+    Batch append(Progress progress, Observations rows) throws IOException {
+        Batch previous = newest();
+        var batch = new Batch(previous == null ? 1 : previous.number + 1, progress, rows);
+        Path draft = folder.resolve("draft");
+        Files.write(draft, encode(batch), CREATE, TRUNCATE_EXISTING, WRITE, DSYNC);
+        Files.move(draft, fileOf(batch), ATOMIC_MOVE);
+        try (var directory = FileChannel.open(folder)) {
+            directory.force(true);
+        }
+        synchronized (this) {
+            newest = batch;
+        }
+        return batch;
+    }
+
+    /** Every row of the batch is saved, or is in the refusal log. */
+    synchronized void settle(Batch batch) throws IOException {
+        if (batch.number > newestAnswered) {
+            Files.move(fileOf(batch), answered, ATOMIC_MOVE);
+            newestAnswered = batch.number;
+        } else {
+            Files.delete(fileOf(batch));
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        lock.close();
+    }
+
+    private void recover() throws IOException {
+        if (Files.exists(answered)) {
+            newest = read(answered);
+            newestAnswered = newest.number;
+        }
+        try (Stream<Path> files = Files.list(folder)) {
+            for (Path file : files.filter(path -> path.toString().endsWith(WAITING))
+                    .sorted()
+                    .toList()) {
+                Batch batch = read(file);
+                recovered.add(batch);
+                newest = batch.number > newestAnswered ? batch : newest;
+            }
+        }
+    }
+
+    private Path fileOf(Batch batch) {
+        return folder.resolve(String.format(Locale.ROOT, "%016d%s", batch.number, WAITING));
+    }
+
+    private static byte[] encode(Batch batch) {
+        var body = new ByteWriter(256 + batch.rows.size() * 80).putByte(VERSION).putVarint(batch.number);
+        body.putString(batch.progress.source).putVarint(batch.progress.reports).putVarint(batch.progress.nextSeq);
+        ObservationCodec.write(body, batch.rows);
+        return body.putInt(checksum(body.toBytes(), body.size())).toBytes();
+    }
+
+    private static Batch read(Path file) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        try {
+            var in = new ByteReader(bytes).expectVersion("it", VERSION);
+            long number = in.getVarint();
+            var progress = new Progress(in.getString(), in.getVarint(), in.getVarint());
+            var batch = new Batch(number, progress, ObservationCodec.read(in));
+            if (in.getInt() != checksum(bytes, bytes.length - Integer.BYTES)) {
+                throw new FormatException("its checksum is wrong");
+            }
+            return batch;
+        } catch (FormatException e) {
+            throw new IOException(
+                    "cannot read " + file + ": " + e.getMessage() + "; remove the file to go on without it", e);
+        }
+    }
+
+    private static int checksum(byte[] bytes, int length) {
+        var crc = new CRC32C();
+        crc.update(bytes, 0, length);
+        return (int) crc.getValue();
+    }
+}
