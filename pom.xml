@@ -30,6 +30,7 @@
     <module>checker</module>
     <module>web</module>
     <module>cli</module>
+    <module>cluster-simulation</module>
     <module>benchmarks</module>
   </modules>
 

@@ -50,10 +50,10 @@ public final class ShardReplica implements LogMachine {
             return;
         }
         state.apply(commit);
+        listener.onCommit(commit);
         if (worker != null) {
             worker.onCommit(commit);
         }
-        listener.onCommit(commit);
     }
 
     @Override

@@ -1,0 +1,49 @@
+package harborwatch.clustersim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** {@code -Dseed=N -Dseeds=1} replays one seed; a larger {@code -Dseeds} searches further. */
+class ClusterSimulationTest {
+    private static final long FIRST_SEED = Long.getLong("seed", 1);
+    private static final long SEEDS = Long.getLong("seeds", 200);
+
+    private record Coverage(int applied, int handoffs, int cellMoves) {}
+
+    @Test
+    void keepsEveryPromiseUnderSeededFaults() {
+        List<Coverage> runs = LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
+                .parallel()
+                .mapToObj(ClusterSimulationTest::run)
+                .toList();
+
+        assertThat(runs).allMatch(run -> run.applied() > 500);
+        assertThat(runs.stream().mapToLong(Coverage::handoffs).sum()).isGreaterThan(SEEDS);
+        assertThat(runs.stream().mapToLong(Coverage::cellMoves).sum()).isGreaterThan(SEEDS);
+    }
+
+    @Test
+    void aSeedReplaysByteForByte() {
+        assertThat(SimulatedCluster.runSmall(FIRST_SEED).digest())
+                .isEqualTo(SimulatedCluster.runSmall(FIRST_SEED).digest())
+                .isNotEqualTo(SimulatedCluster.runSmall(FIRST_SEED + 1).digest());
+    }
+
+    @Test
+    void keepsEveryPromiseOnTwoHundredNodes() {
+        assertThat(new SimulatedCluster(FIRST_SEED, 200, 200, 300).run().handoffs())
+                .isPositive();
+    }
+
+    private static Coverage run(long seed) {
+        try {
+            CommitRecord record = SimulatedCluster.runSmall(seed);
+            return new Coverage(record.applied.size(), record.handoffs(), record.cellMoves());
+        } catch (AssertionError | RuntimeException broken) {
+            throw new AssertionError("replay with -Dseeds=1 -Dseed=" + seed + ": " + broken.getMessage(), broken);
+        }
+    }
+}

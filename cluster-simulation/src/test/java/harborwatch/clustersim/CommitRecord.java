@@ -1,0 +1,161 @@
+package harborwatch.clustersim;
+
+import static harborwatch.clustersim.Promise.require;
+
+import harborwatch.model.CellMap;
+import harborwatch.model.Cells;
+import harborwatch.model.Lineage;
+import harborwatch.model.Observations;
+import harborwatch.model.TrackRows;
+import harborwatch.model.TrackTable;
+import harborwatch.stream.commit.Commit;
+import harborwatch.stream.commit.IdSet;
+import harborwatch.stream.commit.Ledger;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Sees every commit the moment that any replica applies it, and holds it to the promises. */
+final class CommitRecord {
+    record ObservationId(String sensor, long seq) {}
+
+    private record Release(int shard, long sequence) {}
+
+    final Set<ObservationId> applied = new HashSet<>();
+    final TrackTable tracks = new TrackTable();
+
+    private final List<List<Commit>> commits = new ArrayList<>();
+    private final List<CellMap> ownership = new ArrayList<>();
+    private final IdSet savedIds = new IdSet();
+    private final Map<Long, Integer> owners = new HashMap<>();
+    private final Map<Long, Release> inTransit = new HashMap<>();
+    private int handoffs;
+    private int cellMoves;
+    private long digest;
+
+    CommitRecord(int shards, CellMap foundingCells) {
+        for (int shard = 0; shard < shards; shard++) {
+            commits.add(new ArrayList<>());
+            ownership.add(foundingCells);
+        }
+    }
+
+    void onCommit(Commit commit) {
+        List<Commit> earlier = commits.get(commit.shard());
+        long sequence = commit.position().sequence();
+        if (sequence <= earlier.size()) {
+            Commit first = earlier.get((int) sequence - 1);
+            require(
+                    first.position().equals(commit.position()) && first.entry().equals(commit.entry()),
+                    Promise.DURABLE,
+                    "shard %d has two commits numbered %d",
+                    commit.shard(),
+                    sequence);
+            return;
+        }
+        boolean follows = earlier.isEmpty()
+                || (commit.epoch() >= earlier.getLast().epoch()
+                        && commit.logTime() >= earlier.getLast().logTime());
+        require(
+                follows && sequence == earlier.size() + 1,
+                Promise.FENCED,
+                "commit %d of shard %d does not follow the one before",
+                sequence,
+                commit.shard());
+        earlier.add(commit);
+        digest = 31 * digest + commit.entry().hashCode();
+        checkLineage(commit.lineage());
+        checkTracks(commit);
+        noteLedger(commit.shard(), commit.ledger());
+    }
+
+    boolean isSaved(Observations batch, int row) {
+        long cell = Cells.parent(
+                Cells.leafAt(batch.latE7[row], batch.lonE7[row]),
+                ownership.getFirst().baseLevel());
+        var group = new IdSet.Group(cell, IdSet.Group.sliceOf(batch.time[row]), batch.sensor[row]);
+        return savedIds.contains(group, batch.seq[row]);
+    }
+
+    List<Integer> ownersOf(long leaf) {
+        return IntStream.range(0, ownership.size())
+                .filter(shard -> ownership.get(shard).ownerOf(leaf) == shard)
+                .boxed()
+                .toList();
+    }
+
+    long lastSequence(int shard) {
+        return commits.get(shard).size();
+    }
+
+    int handoffs() {
+        return handoffs;
+    }
+
+    int cellMoves() {
+        return cellMoves;
+    }
+
+    /** Differs between two runs unless they committed the same bytes in the same order. */
+    long digest() {
+        return digest;
+    }
+
+    private void checkLineage(Lineage lineage) {
+        for (int entry = 0; entry < lineage.size(); entry++) {
+            var id = new ObservationId(lineage.sensor(entry), lineage.seq(entry));
+            require(applied.add(id), Promise.EXACTLY_ONCE, "%s was applied twice", id);
+        }
+    }
+
+    private void checkTracks(Commit commit) {
+        TrackRows rows = commit.tracks();
+        for (int row = 0; row < rows.size(); row++) {
+            long id = rows.id(row);
+            int known = tracks.rowOf(id);
+            require(
+                    known == TrackTable.ABSENT
+                            || (rows.version(row) > tracks.rows().version(known)
+                                    && !tracks.rows().status(known).isFinal()),
+                    Promise.VERSIONS_RISE,
+                    "track %x has version %d after a later or final one",
+                    id,
+                    rows.version(row));
+            checkOwner(commit, id);
+            tracks.put(rows, row);
+        }
+        for (long id : commit.released()) {
+            checkOwner(commit, id);
+            owners.remove(id);
+            inTransit.put(id, new Release(commit.shard(), commit.position().sequence()));
+        }
+    }
+
+    private void checkOwner(Commit commit, long id) {
+        Release release = inTransit.remove(id);
+        if (release != null) {
+            handoffs++;
+            require(
+                    release.shard() != commit.shard()
+                            && commit.dependencies().get(release.shard()) >= release.sequence(),
+                    Promise.VERSIONS_RISE,
+                    "shard %d has track %x without depending on its release",
+                    commit.shard(),
+                    id);
+        }
+        int owner = owners.computeIfAbsent(id, _ -> commit.shard());
+        require(owner == commit.shard(), Promise.ONE_OWNER, "shard %d used track %x of %d", commit.shard(), id, owner);
+    }
+
+    private void noteLedger(int shard, Ledger ledger) {
+        savedIds.addAll(ledger.savedIds());
+        if (ledger.ownership() != null) {
+            ownership.set(shard, ledger.ownership());
+            cellMoves++;
+        }
+    }
+}

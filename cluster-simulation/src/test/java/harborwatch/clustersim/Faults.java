@@ -1,0 +1,158 @@
+package harborwatch.clustersim;
+
+import harborwatch.model.CellMap;
+import harborwatch.model.Cells;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+
+/** Draws faults and cell moves from the seed. Faults overlap; only disks fail one at a time. */
+final class Faults {
+    private final SimulatedCluster cluster;
+    private final SplittableRandom random;
+    private final List<Consumer<Host>> kinds = List.of(
+            this::crash,
+            this::pause,
+            this::isolate,
+            this::cutOneWay,
+            this::loseAppends,
+            this::loseDisk,
+            this::loseDiskWithItsOnlyWitness,
+            _ -> rebootAll(),
+            _ -> loseMessages());
+    private CellMap cells;
+    private boolean active = true;
+
+    Faults(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        random = cluster.random.split();
+        cells = cluster.foundingCells;
+        cluster.scheduler.after(1_500, this::strike);
+        cluster.scheduler.every(400, this::moveCell);
+    }
+
+    void endAll() {
+        active = false;
+        cluster.wires.heal();
+        for (Host host : cluster.hosts) {
+            host.start();
+            withProcess(host, NodeProcess::resume);
+        }
+    }
+
+    private void strike() {
+        if (active) {
+            cluster.anyHost().backUpDisks();
+            kinds.get(random.nextInt(kinds.size())).accept(cluster.anyHost());
+            cluster.scheduler.after(random.nextInt(200, 4_000), this::strike);
+        }
+    }
+
+    private void crash(Host host) {
+        host.kill();
+        soon(host::start);
+    }
+
+    private void pause(Host host) {
+        withProcess(host, process -> {
+            process.pause();
+            soon(process::resume);
+        });
+    }
+
+    private void isolate(Host host) {
+        for (Host other : othersThan(host)) {
+            cluster.wires.cut(other.node, host.node);
+            cluster.wires.cut(host.node, other.node);
+        }
+        soon(cluster.wires::heal);
+    }
+
+    private void cutOneWay(Host host) {
+        List<Host> others = othersThan(host);
+        cluster.wires.cut(host.node, others.get(random.nextInt(others.size())).node);
+        soon(cluster.wires::heal);
+    }
+
+    private void loseAppends(Host host) {
+        withProcess(
+                host,
+                process -> process.logs.values().stream()
+                        .filter(SimulatedLog::leads)
+                        .forEach(SimulatedLog::loseNextAppend));
+    }
+
+    private void loseMessages() {
+        cluster.wires.setTrouble(0.05);
+        soon(cluster.wires::heal);
+    }
+
+    private void rebootAll() {
+        for (Host host : cluster.hosts) {
+            host.reboot();
+            soon(host::start);
+        }
+    }
+
+    private void loseDisk(Host host) {
+        if (active && cluster.hosts.stream().allMatch(Host::isCaughtUp)) {
+            if (random.nextBoolean()) {
+                host.wipeDisks();
+            } else {
+                host.restoreOldDisks();
+            }
+            host.start();
+        }
+    }
+
+    /** One node falls behind; then a second forgets what it acknowledged, while the third is down. */
+    private void loseDiskWithItsOnlyWitness(Host behind) {
+        List<Host> others = othersThan(behind);
+        others.forEach(other -> cluster.wires.cut(other.node, behind.node));
+        others.forEach(other -> cluster.wires.cut(behind.node, other.node));
+        cluster.scheduler.after(1_500, () -> {
+            loseDisk(others.getFirst());
+            if (active) {
+                crash(others.getLast());
+            }
+            cluster.wires.heal();
+        });
+    }
+
+    /** Plays a careless controller: it moves any cell at any time, and its hints are late and can be wrong. */
+    private void moveCell() {
+        List<Long> leaves = cluster.sensors.leaves;
+        if (!active || leaves.isEmpty()) {
+            return;
+        }
+        long cell = Cells.parent(leaves.get(random.nextInt(leaves.size())), cells.baseLevel() + random.nextInt(3));
+        int receiver = random.nextInt(cluster.shards);
+        for (Host host : cluster.hosts) {
+            withProcess(
+                    host,
+                    process -> process.run(() -> process.logs
+                            .values()
+                            .forEach(log -> log.call(replica -> {
+                                if (replica.moveCell(cell, receiver)) {
+                                    cells = cells.assign(cell, receiver);
+                                }
+                            }))));
+        }
+        withProcess(cluster.anyHost(), process -> process.hint(cells));
+    }
+
+    private void soon(Runnable undo) {
+        cluster.scheduler.after(random.nextInt(100, 3_000), undo);
+    }
+
+    private List<Host> othersThan(Host host) {
+        return cluster.hosts.stream().filter(other -> other.node != host.node).toList();
+    }
+
+    private static void withProcess(Host host, Consumer<NodeProcess> action) {
+        NodeProcess process = host.process();
+        if (process != null) {
+            action.accept(process);
+        }
+    }
+}

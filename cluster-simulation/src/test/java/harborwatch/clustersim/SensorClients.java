@@ -1,0 +1,163 @@
+package harborwatch.clustersim;
+
+import static harborwatch.clustersim.Promise.require;
+
+import harborwatch.clustersim.CommitRecord.ObservationId;
+import harborwatch.model.Cells;
+import harborwatch.model.Observations;
+import harborwatch.model.Verdict;
+import harborwatch.simulator.Simulation;
+import harborwatch.simulator.scenario.Scenario;
+import harborwatch.stream.gateway.Outcome;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Sends the simulator's reports to random nodes, resends as the interface says to, and judges each answer. */
+final class SensorClients {
+    private static final long SEND_EVERY_MS = 100;
+    private static final long PATIENCE_MS = 5_000;
+    private static final double NEEDLESS_RESEND_SHARE = 0.3;
+    private static final long CLOCK_ERROR_MS = 1_000;
+
+    /** Where reports have fallen. */
+    final List<Long> leaves = new ArrayList<>();
+
+    private final SimulatedCluster cluster;
+    private final Simulation simulation;
+    private final Set<ObservationId> acknowledged = new HashSet<>();
+    private final Map<ObservationId, Integer> attemptsNotRefused = new HashMap<>();
+    private final List<AssertionError> failures = new ArrayList<>();
+    private boolean sending = true;
+    private int unanswered;
+
+    SensorClients(SimulatedCluster cluster, Scenario scenario) {
+        this.cluster = cluster;
+        simulation = new Simulation(scenario, cluster.scheduler.nowMs());
+        cluster.scheduler.every(SEND_EVERY_MS, this::sendNewReports);
+    }
+
+    void stop() {
+        sending = false;
+    }
+
+    /** To be called once the cluster is healthy and has gone quiet. */
+    void checkAccounts() {
+        require(unanswered == 0, Promise.RECOVERS, "%d batches never got an answer", unanswered);
+        for (ObservationId id : acknowledged) {
+            require(cluster.record.applied.contains(id), Promise.EXACTLY_ONCE, "%s was saved but never applied", id);
+        }
+        for (ObservationId id : cluster.record.applied) {
+            require(
+                    attemptsNotRefused.getOrDefault(id, 0) > 0,
+                    Promise.TRUE_ANSWERS,
+                    "%s was refused, yet applied",
+                    id);
+        }
+    }
+
+    private void sendNewReports() {
+        if (!failures.isEmpty()) {
+            throw failures.getFirst();
+        }
+        var batch = new Observations();
+        if (sending) {
+            simulation.advanceTo(cluster.scheduler.nowMs(), packet -> batch.addAll(packet.rows()), _ -> {});
+        }
+        if (batch.size() > 0) {
+            leaves.add(Cells.leafAt(batch.latE7[0], batch.lonE7[0]));
+            // Near the limits of time, one attempt saves a report that another refuses.
+            int row = batch.add(batch, 0);
+            batch.sensor[row] = "straggler";
+            batch.seq[row] = leaves.size();
+            batch.time[row] = cluster.scheduler.nowMs()
+                    + (leaves.size() % 2 == 0 ? -29_700 : cluster.random.nextInt(5_000, 9_000));
+            send(batch);
+        }
+    }
+
+    private void send(Observations batch) {
+        var attempt = new Attempt(batch);
+        unanswered++;
+        NodeProcess process = cluster.anyHost().process();
+        if (process != null) {
+            process.run(() -> {
+                var _ = process.router.submit(batch).whenComplete((outcome, failure) -> {
+                    if (failure == null) {
+                        attempt.onAnswer(outcome);
+                    }
+                });
+            });
+        }
+        cluster.scheduler.after(process == null ? 50 : PATIENCE_MS, attempt::resendIfUnanswered);
+    }
+
+    private final class Attempt {
+        private final Observations batch;
+        private final Set<ObservationId> savedBefore = new HashSet<>();
+        private boolean over;
+
+        Attempt(Observations batch) {
+            this.batch = batch;
+            for (int row = 0; row < batch.size(); row++) {
+                attemptsNotRefused.merge(id(row), 1, Integer::sum);
+                if (acknowledged.contains(id(row))) {
+                    savedBefore.add(id(row));
+                }
+            }
+        }
+
+        void resendIfUnanswered() {
+            if (!over) {
+                over = true;
+                unanswered--;
+                send(batch);
+            }
+        }
+
+        void onAnswer(Outcome outcome) {
+            try {
+                judge(outcome);
+            } catch (AssertionError broken) {
+                // The future would swallow it.
+                failures.add(broken);
+            }
+            if (!over) {
+                over = true;
+                unanswered--;
+                if (sending && cluster.random.nextDouble() < NEEDLESS_RESEND_SHARE) {
+                    cluster.scheduler.after(cluster.random.nextInt(1_500), () -> send(batch));
+                }
+            }
+        }
+
+        private void judge(Outcome outcome) {
+            var refused = new HashSet<Integer>();
+            for (Outcome.Refusal refusal : outcome.refusals()) {
+                ObservationId id = id(refusal.row());
+                long ageMs = cluster.scheduler.nowMs() - batch.time[refusal.row()];
+                refused.add(refusal.row());
+                attemptsNotRefused.merge(id, -1, Integer::sum);
+                require(
+                        !savedBefore.contains(id) || ageMs > Verdict.REPEAT_WINDOW_MS - CLOCK_ERROR_MS,
+                        Promise.TRUE_ANSWERS,
+                        "a repeat of %s was refused as %s",
+                        id,
+                        refusal.verdict());
+            }
+            for (int row = 0; row < batch.size(); row++) {
+                if (!refused.contains(row)) {
+                    require(cluster.record.isSaved(batch, row), Promise.DURABLE, "%s was not yet committed", id(row));
+                    acknowledged.add(id(row));
+                }
+            }
+        }
+
+        private ObservationId id(int row) {
+            return new ObservationId(batch.sensor[row], batch.seq[row]);
+        }
+    }
+}

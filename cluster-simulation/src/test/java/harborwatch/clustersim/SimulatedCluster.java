@@ -1,0 +1,86 @@
+package harborwatch.clustersim;
+
+import static harborwatch.clustersim.Promise.require;
+
+import harborwatch.model.CellMap;
+import harborwatch.simulator.scenario.Scenarios;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/** A whole cluster in one thread. The seed decides its shape, its traffic, its faults and every delay. */
+final class SimulatedCluster {
+    private static final long FAULTS_MS = 20_000;
+    private static final long RECOVERY_MS = 14_000;
+    private static final long QUIET_MS = 7_000;
+    private static final List<String> SCENARIOS = List.of("edges", "edges", "antimeridian", "arctic", "cube-corner");
+
+    final Scheduler scheduler = new Scheduler();
+    final SplittableRandom random;
+    final Wires wires;
+    final int shards;
+    final CellMap foundingCells;
+    final List<Host> hosts;
+    final CommitRecord record;
+    final SensorClients sensors;
+
+    private final int replicas;
+
+    SimulatedCluster(long seed, int nodes, int shards, int objects) {
+        this.shards = shards;
+        random = new SplittableRandom(seed);
+        wires = new Wires(scheduler, random.split());
+        replicas = nodes < 5 ? 3 : 5;
+        // The last shard starts with no cells, as a new node's does.
+        foundingCells = new CellMap(12, shards - 1);
+        hosts = IntStream.rangeClosed(1, nodes)
+                .mapToObj(node -> new Host(this, node))
+                .toList();
+        record = new CommitRecord(shards, foundingCells);
+        String scenario = SCENARIOS.get(random.nextInt(SCENARIOS.size()));
+        sensors = new SensorClients(this, Scenarios.named(scenario, objects).withSeed(seed));
+    }
+
+    /** Mostly three nodes; sometimes four, where not every node has every shard, or five. */
+    static CommitRecord runSmall(long seed) {
+        int nodes = List.of(3, 3, 3, 4, 5).get(Math.floorMod(seed, 5));
+        return new SimulatedCluster(seed, nodes, 4, 30).run();
+    }
+
+    /** Runs faults, then a recovery. Throws {@link AssertionError} at the first broken promise. */
+    CommitRecord run() {
+        hosts.forEach(Host::start);
+        var faults = new Faults(this);
+        scheduler.runFor(FAULTS_MS);
+        faults.endAll();
+        scheduler.runFor(RECOVERY_MS);
+        sensors.stop();
+        scheduler.runFor(QUIET_MS);
+
+        List<SimulatedLog> logs = hosts.stream()
+                .flatMap(host -> Objects.requireNonNull(host.process()).logs.values().stream())
+                .toList();
+        require(logs.stream().allMatch(SimulatedLog::isCaughtUp), Promise.RECOVERS, "a replica is behind in %s", logs);
+        sensors.checkAccounts();
+        for (long leaf : sensors.leaves) {
+            List<Integer> owners = record.ownersOf(leaf);
+            require(owners.size() == 1, Promise.ONE_OWNER, "cell %x belongs to shards %s", leaf, owners);
+        }
+        return record;
+    }
+
+    Host host(int node) {
+        return hosts.get(node - 1);
+    }
+
+    Host anyHost() {
+        return hosts.get(random.nextInt(hosts.size()));
+    }
+
+    List<Integer> replicasOf(int shard) {
+        return IntStream.range(shard, shard + replicas)
+                .mapToObj(place -> place % hosts.size() + 1)
+                .toList();
+    }
+}
