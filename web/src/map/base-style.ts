@@ -1,0 +1,107 @@
+/** What lies under the tracks: sea, land, the operator's own map, stale areas and cells. */
+import type { FeatureCollection } from 'geojson';
+import type { ExpressionSpecification, LayerSpecification, StyleSpecification } from 'maplibre-gl';
+import type { MapSetting } from '../server/shapes';
+import { PALETTES, type PaletteName } from './palette';
+
+export const HATCH = 'hatch';
+/** The GeoJSON sources, whose data is set apart from the style. */
+export const SOURCES = ['world', 'own', 'stale', 'cells'] as const;
+export type SourceName = (typeof SOURCES)[number];
+
+export const NO_FEATURES: FeatureCollection = { type: 'FeatureCollection', features: [] };
+
+const isLand: ExpressionSpecification = ['==', ['get', 'kind'], 'land'];
+const isPoint: ExpressionSpecification = ['==', ['geometry-type'], 'Point'];
+
+function baseLayers(paletteName: PaletteName, tiled: boolean): LayerSpecification[] {
+  const colours = PALETTES[paletteName];
+  const land = (source: SourceName, filter: ExpressionSpecification | boolean): LayerSpecification[] => [
+    { id: `${source}-land`, type: 'fill', source, filter, paint: { 'fill-color': colours.land } },
+    { id: `${source}-shore`, type: 'line', source, filter, paint: { 'line-color': colours.shore, 'line-width': 0.8 } },
+  ];
+  const dimmed = paletteName === 'night';
+  const tiles: LayerSpecification = {
+    id: 'tiles',
+    type: 'raster',
+    source: 'tiles',
+    paint: { 'raster-brightness-max': dimmed ? 0.3 : 1, 'raster-saturation': dimmed ? -0.6 : 0 },
+  };
+  return [
+    { id: 'water', type: 'background', paint: { 'background-color': colours.water } },
+    ...land('world', true),
+    ...(tiled ? [tiles] : []),
+    ...land('own', isLand),
+    {
+      id: 'markings',
+      type: 'line',
+      source: 'own',
+      filter: ['!', isLand],
+      paint: { 'line-color': colours.marking, 'line-dasharray': [5, 4], 'line-width': 0.8 },
+    },
+    {
+      id: 'sites',
+      type: 'circle',
+      source: 'own',
+      filter: isPoint,
+      paint: { 'circle-color': colours.place, 'circle-radius': 2 },
+    },
+    {
+      id: 'places',
+      type: 'symbol',
+      source: 'own',
+      filter: isPoint,
+      layout: {
+        'text-field': ['to-string', ['get', 'name']],
+        'text-font': ['sans-serif'],
+        'text-size': 12,
+        'text-anchor': 'bottom',
+        'text-offset': [0, -0.3],
+        'text-padding': 8,
+      },
+      paint: { 'text-color': colours.place, 'text-halo-color': colours.land, 'text-halo-width': 1 },
+    },
+    {
+      id: 'cells',
+      type: 'fill',
+      source: 'cells',
+      paint: { 'fill-color': ['get', 'colour'], 'fill-opacity': ['get', 'opacity'] },
+    },
+    { id: 'cell-edges', type: 'line', source: 'cells', paint: { 'line-color': ['get', 'colour'], 'line-width': 0.6 } },
+    { id: 'stale', type: 'fill', source: 'stale', paint: { 'fill-pattern': HATCH } },
+    { id: 'stale-edges', type: 'line', source: 'stale', paint: { 'line-color': colours.alarm, 'line-opacity': 0.5 } },
+  ];
+}
+
+const escapeHtml = (text: string) => text.replace(/[&<>"']/g, (character) => `&#${character.charCodeAt(0)};`);
+
+/** The world's coastline is too coarse to show beside the operator's own land or tiles. */
+export const needsWorld = ({ geojson, tiles }: MapSetting) =>
+  !tiles &&
+  !(geojson?.type === 'FeatureCollection' && geojson.features.some((each) => each.properties?.kind === 'land'));
+
+export function baseStyle(paletteName: PaletteName, setting: MapSetting): StyleSpecification {
+  const { tiles, attribution } = setting;
+  const style: StyleSpecification = {
+    version: 8,
+    transition: { duration: 0 },
+    sources: {},
+    layers: baseLayers(paletteName, Boolean(tiles)),
+  };
+  const world = needsWorld(setting) ? 'Coastline: Natural Earth' : '';
+  const credits = { world, own: escapeHtml(attribution ?? ''), stale: '', cells: '' };
+  for (const name of SOURCES) style.sources[name] = { type: 'geojson', data: NO_FEATURES, attribution: credits[name] };
+  if (tiles) style.sources.tiles = { type: 'raster', tiles: [tiles], tileSize: 256 };
+  return style;
+}
+
+/** Diagonal red stripes, which read as a warning in either palette. */
+export function hatchImage(): { width: number; height: number; data: Uint8Array } {
+  const size = 12;
+  const data = new Uint8Array(size * size * 4);
+  for (let pixel = 0; pixel < size * size; pixel++) {
+    const onStripe = (pixel + Math.floor(pixel / size)) % size < 2;
+    data.set([225, 50, 45, onStripe ? 130 : 28], pixel * 4);
+  }
+  return { width: size, height: size, data };
+}

@@ -1,0 +1,110 @@
+/** Joins the page's state to the map. */
+import { computed, effect, untracked } from '@preact/signals';
+import type { Bbox, LonLat } from '../geo/mercator';
+import { engine } from '../state/engine';
+import { cells, mapSetting, record } from '../state/remote';
+import * as store from '../state/store';
+import { needsWorld } from './base-style';
+import { Chart } from './chart';
+import { PALETTES } from './palette';
+import { cellShapes, staleShapes } from './shapes';
+import { Traffic } from './traffic';
+import { worldCoastline } from './world';
+
+const CLICK_REACH_PX = 16;
+const FOLLOW_SLACK_PX = 40;
+const NO_POINTS: LonLat[] = [];
+
+export function mountMap(container: HTMLElement, tagContainer: HTMLElement): void {
+  const chart = new Chart(container);
+  const traffic = new Traffic(chart.map, tagContainer);
+  showBase(chart);
+  showTraffic(traffic);
+  followCamera(chart, traffic);
+  openOnTheAction(chart);
+  chart.map.on('mousemove', ({ lngLat }) => (store.pointer.value = lngLat.toArray()));
+  chart.map.on('mouseout', () => (store.pointer.value = undefined));
+  chart.map.on('click', ({ lngLat }) => void pointAt(lngLat.toArray(), CLICK_REACH_PX));
+  chart.map.getCanvas().addEventListener('keydown', ({ key }) => {
+    if (key === 'Enter') void pointAt(chart.map.getCenter().toArray(), Infinity);
+  });
+}
+
+async function pointAt(place: LonLat, reachPx: number): Promise<void> {
+  if (store.ruler.peek()) store.mark(place);
+  else store.select((await engine.nearest(place, reachPx))?.id ?? '');
+}
+
+function showBase(chart: Chart): void {
+  const setting = computed(() => mapSetting.value.reply);
+  effect(() => chart.setStyle(store.paletteName.value, setting.value ?? {}));
+  effect(() => {
+    if (setting.value?.geojson) chart.setData('own', setting.value.geojson);
+    if (setting.value && needsWorld(setting.value)) void worldCoastline().then((land) => chart.setData('world', land));
+  });
+  effect(() => chart.setData('cells', cellShapes(cells.value.reply?.cells ?? [])));
+  // As text, so that the base map is drawn again only when the areas differ.
+  const stale = computed(() => JSON.stringify(store.page.value === 'playback' ? [] : store.status.value.staleAreas));
+  effect(() => chart.setData('stale', staleShapes(JSON.parse(stale.value) as LonLat[][])));
+}
+
+function showTraffic(traffic: Traffic): void {
+  const trail = computed(() => {
+    const { trail: recorded, selected } = store.scene.value ?? {};
+    const past = recorded ?? record.value.reply?.trail.map(([, lat, lon]): LonLat => [lon, lat]) ?? [];
+    if (past.length === 0 || store.page.value === 'health') return NO_POINTS;
+    return selected ? [...past, [selected.track.lon, selected.track.lat] as LonLat] : past;
+  });
+  const ruler = computed(() => {
+    const points = store.ruler.value ?? NO_POINTS;
+    const { lon = 0, lat = 0 } = store.camera.value ?? {};
+    return points.length === 1 ? [...points, store.pointer.value ?? ([lon, lat] as LonLat)] : points;
+  });
+  effect(() => {
+    const page = store.page.value;
+    const scene = store.scene.value;
+    const suitsPage = page !== 'health' && (page === 'playback') === (scene?.look.playbackMs !== undefined);
+    traffic.show({
+      scene: suitsPage ? scene : undefined,
+      rate: page === 'playback' ? store.playRate.value : 1,
+      palette: PALETTES[store.paletteName.value],
+      trail: trail.value,
+      ruler: ruler.value,
+    });
+  });
+}
+
+function followCamera(chart: Chart, traffic: Traffic): void {
+  const { map } = chart;
+  store.camera.value = chart.camera();
+  map.on('moveend', () => {
+    const { lon, lat, zoom } = (store.camera.value = chart.camera());
+    const stillAtOpening = lon === 0 && !store.settings.peek().at;
+    if (!stillAtOpening) store.change({ at: { lon, lat, zoom } });
+  });
+  map.on('dragstart', () => (store.following.value = false));
+  effect(() => {
+    const place = store.destination.value;
+    if (place) untracked(() => map.jumpTo({ center: [place.lon, place.lat], zoom: place.zoom }));
+  });
+  setInterval(() => {
+    const center = store.following.peek() && !map.isMoving() && traffic.selectedPosition();
+    if (!center) return;
+    const driftPx = map.project(center).dist(map.project(map.getCenter()));
+    if (driftPx > FOLLOW_SLACK_PX) map.easeTo({ center, duration: 300 });
+  }, 500);
+}
+
+/** With no place in the address, the map opens on the operator's box, or else around the first tracks. */
+function openOnTheAction({ map }: Chart): void {
+  const open = (box?: Bbox) => {
+    if (box && !store.settings.peek().at) map.fitBounds(box, { padding: 30, maxZoom: 13, animate: false });
+  };
+  effect(() => {
+    const setting = mapSetting.value.reply;
+    if (store.settings.value.at || !setting) return;
+    const box = setting.geojson?.bbox;
+    if (box?.length === 4) queueMicrotask(() => open(box));
+    else if (store.scene.value) void engine.extent().then(open);
+  });
+}

@@ -1,0 +1,14 @@
+import { bboxOf, covers, widthDeg, type Bbox, type Camera } from '../geo/mercator';
+
+/** A view is a little larger than the screen, so that a small pan needs no new stream. */
+const MARGIN = 0.12;
+const MOST_SPARE_WIDTH = 1.8;
+
+/** The area to ask for: the one already asked for, unless it misses part of the screen or is far too large. */
+export function areaFor(camera: Camera, asked?: Bbox): Bbox {
+  const screen = bboxOf(camera);
+  const fits = asked && covers(asked, screen) && widthDeg(asked) <= widthDeg(screen) * MOST_SPARE_WIDTH;
+  return fits ? asked : bboxOf(camera, MARGIN);
+}
+
+export const bboxParameter = (bbox: Bbox) => `bbox=${bbox.map((degrees) => degrees.toFixed(6)).join()}`;

@@ -1,0 +1,194 @@
+import { lonNear, worldPx, type Bbox, type LonLat } from '../geo/mercator';
+import { exportTracks, type ExportFormat } from '../playback/export';
+import { NO_RECORDING, Recording, type Period, type Summary } from '../playback/recording';
+import { explain, isBadToken, request } from '../server/request';
+import type { History } from '../server/shapes';
+import { areaFor, bboxParameter } from './coverage';
+import type { Frame } from './frames';
+import { Freshness, WARN_AFTER_MS } from './freshness';
+import { Link } from './link';
+import { Picture } from './picture';
+import { firstBy, type Order } from './ranking';
+import { SceneBuilder, type Look, type Scene } from './scene';
+import type { Track } from './track';
+
+const STATUS_EVERY_MS = 250;
+/** Ages and labels change even when no track does. */
+const SCENE_AT_LEAST_EVERY_MS = 1000;
+const HISTORY_TIMEOUT_MS = 60_000;
+
+export interface Status {
+  node: string;
+  /** The cluster's time; 0 until the first picture. */
+  nowMs: number;
+  /** How old the stalest part of the picture is. */
+  ageMs: number;
+  /** Since any node last sent the picture. */
+  silentMs: number;
+  /** Why the last node failed, until one works. */
+  problem: string;
+  badToken?: boolean;
+  staleAreas: LonLat[][];
+}
+
+/** All work that grows with the number of tracks. It runs in a worker, and the page asks it for scenes. */
+export class Engine {
+  private picture = new Picture();
+  private recording = NO_RECORDING;
+  private readonly builder = new SceneBuilder();
+  private freshness = new Freshness(() => performance.now());
+  private readonly link: Link;
+  private loading = new AbortController();
+  private token = '';
+  private look?: Look;
+  private area?: Bbox;
+  private query = '';
+  /** The query that the picture last came for. */
+  private answered?: string;
+  private staleAreas: LonLat[][] = [];
+  private failure?: { error: unknown };
+  private sceneTimeMs = 0;
+  private sceneDueAtMs = 0;
+  private wake?: () => void;
+
+  constructor(origin: string) {
+    const open = async (node: string, query: string, signal: AbortSignal) =>
+      (await request(`${node}/v1/view?format=binary&${query}`, this.token, signal)).body ?? new ReadableStream();
+    const listener = {
+      onFrame: (frame: Frame) => this.take(frame),
+      onFailure: (error: unknown) => (this.failure = { error }),
+    };
+    this.link = new Link(origin, open, listener, Math.random);
+  }
+
+  /** An empty token signs out, and forgets all that was seen. */
+  setToken(token: string): void {
+    this.token = token;
+    this.link.close();
+    this.loading.abort();
+    this.picture = new Picture();
+    this.recording = NO_RECORDING;
+    this.freshness = new Freshness(() => performance.now());
+    this.answered = undefined;
+    this.failure = undefined;
+    this.query = '';
+    if (this.look) this.setLook(this.look);
+  }
+
+  setNodes(urls: string[]): void {
+    this.link.setNodes(urls);
+  }
+
+  setLook(look: Look): void {
+    this.look = look;
+    this.area = areaFor(look.camera, this.area);
+    const query = `${bboxParameter(this.area)}&plots=${String(look.filter.plots)}`;
+    if (query !== this.query && this.token !== '') this.link.watch((this.query = query));
+    this.sceneChanged();
+  }
+
+  /** Waits for news. The page asks again when it has drawn, so a slow page gets fewer scenes and no backlog. */
+  async next(): Promise<{ status: Status; scene?: Scene }> {
+    if (performance.now() < this.sceneDueAtMs) {
+      await new Promise<void>((resolve) => {
+        this.wake = resolve;
+        setTimeout(resolve, STATUS_EVERY_MS);
+      });
+    }
+    const { freshness, failure } = this;
+    if (freshness.silentMs() > WARN_AFTER_MS) this.picture.freeze(freshness.nowMs());
+    const scene = performance.now() >= this.sceneDueAtMs ? this.buildScene() : undefined;
+    const status: Status = {
+      node: this.link.node,
+      nowMs: this.answered === undefined ? 0 : freshness.nowMs(),
+      ageMs: freshness.ageMs(),
+      silentMs: freshness.silentMs(),
+      problem: failure ? explain(failure.error) : '',
+      badToken: failure && isBadToken(failure.error),
+      staleAreas: this.staleAreas,
+    };
+    return { status, scene };
+  }
+
+  nearest(place: LonLat, withinPx: number): Track | undefined {
+    return this.builder.nearest(place, withinPx / worldPx(this.look?.camera.zoom ?? 0), this.sceneTimeMs);
+  }
+
+  /** The first tracks on the screen. */
+  rank(order: Order, limit: number): Track[] {
+    return firstBy(order, this.shownTracks(), limit);
+  }
+
+  /** Those of some tracks that are on the screen. */
+  describe(ids: string[]): Track[] {
+    const wanted = new Set(ids);
+    return this.shownTracks().filter(({ id }) => wanted.has(id));
+  }
+
+  /** The box around all tracks in view. */
+  extent(): Bbox | undefined {
+    let box: Bbox | undefined;
+    for (const { track } of this.picture.movers()) {
+      const lon = lonNear(track.lon, box?.[0] ?? track.lon);
+      const [west, south, east, north] = box ?? [lon, track.lat, lon, track.lat];
+      box = [Math.min(west, lon), Math.min(south, track.lat), Math.max(east, lon), Math.max(north, track.lat)];
+    }
+    return box;
+  }
+
+  /** Fetches the past for playback. Returns what it holds, or the reason why not. */
+  async loadRecording(area: Bbox, period: Period): Promise<Summary | { problem: string }> {
+    const ask = async (query: string) => {
+      const signal = AbortSignal.any([loading.signal, AbortSignal.timeout(HISTORY_TIMEOUT_MS)]);
+      return (await (await request(`${this.link.node}/v1/history?${query}`, this.token, signal)).json()) as History;
+    };
+    this.loading.abort();
+    const loading = (this.loading = new AbortController());
+    this.recording = NO_RECORDING;
+    try {
+      const { recording, summary } = await Recording.fetch(ask, area, period, this.picture.size);
+      this.recording = recording;
+      this.sceneChanged();
+      return summary;
+    } catch (error) {
+      return { problem: explain(error) };
+    }
+  }
+
+  exportRecording(format: ExportFormat): Blob {
+    return exportTracks(this.recording.tracks, format);
+  }
+
+  private take(frame: Frame): void {
+    this.answered = this.query;
+    this.failure = undefined;
+    this.staleAreas = frame.staleAreas;
+    this.freshness.hear(frame);
+    if (this.picture.apply(frame, this.freshness.nowMs()) && this.look?.playbackMs === undefined) this.sceneChanged();
+  }
+
+  private sceneChanged(): void {
+    this.sceneDueAtMs = 0;
+    this.wake?.();
+  }
+
+  private buildScene(): Scene | undefined {
+    const { look, picture, recording } = this;
+    this.sceneDueAtMs = performance.now() + SCENE_AT_LEAST_EVERY_MS;
+    if (!look) return undefined;
+    const timeMs = (this.sceneTimeMs = look.playbackMs ?? this.freshness.nowMs());
+    if (look.playbackMs === undefined) {
+      const selected = picture.get(picture.survivorOf(look.selectedId));
+      return { ...this.builder.build(picture.movers(), look, timeMs, selected), settled: this.answered === this.query };
+    }
+    const movers = recording.moversAt(timeMs);
+    const id = recording.survivorOf(look.selectedId, timeMs);
+    const selected = movers.find(({ track }) => track.id === id);
+    const trail = recording.trailOf(id, timeMs);
+    return { ...this.builder.build(movers, look, timeMs, selected), trail, settled: true };
+  }
+
+  private shownTracks(): Track[] {
+    return this.builder.shown.map(({ track }) => track);
+  }
+}

@@ -1,0 +1,54 @@
+import { computed, effect, signal, type ReadonlySignal } from '@preact/signals';
+import { token } from '../state/session';
+import { status } from '../state/store';
+import { explain, request } from './request';
+
+const TIMEOUT_MS = 8000;
+const RETRY_MS = 1000;
+
+/** Requests go where the picture comes from, so they move with it. */
+const node = computed(() => status.value.node);
+
+export interface Answer<T> {
+  /** The last good reply, kept through failures. */
+  reply?: T;
+  problem?: string;
+}
+
+/** Asks for a path again and again, for as long as `pathOf` gives one. Without a period, until it is answered. */
+export function poll<T>(pathOf: () => string | false, periodMs?: number): ReadonlySignal<Answer<T>> {
+  const answer = signal<Answer<T>>({});
+  const path = computed(() => token.value !== '' && pathOf());
+  let answered: string | false = false;
+  effect(() => {
+    const asked = path.value;
+    if (asked !== answered) [answer.value, answered] = [{}, false];
+    if (asked === false || (asked === answered && periodMs === undefined)) return;
+    const url = node.value + asked;
+    const stop = new AbortController();
+    let timer: ReturnType<typeof setTimeout> | undefined;
+    const ask = async () => {
+      let waitMs = periodMs;
+      try {
+        const response = await request(
+          url,
+          token.peek(),
+          AbortSignal.any([stop.signal, AbortSignal.timeout(TIMEOUT_MS)]),
+        );
+        answer.value = { reply: (await response.json()) as T };
+        answered = asked;
+      } catch (error) {
+        if (stop.signal.aborted) return;
+        answer.value = { ...answer.peek(), problem: explain(error) };
+        waitMs = RETRY_MS;
+      }
+      if (waitMs !== undefined && !stop.signal.aborted) timer = setTimeout(() => void ask(), waitMs);
+    };
+    void ask();
+    return () => {
+      stop.abort();
+      clearTimeout(timer);
+    };
+  });
+  return answer;
+}

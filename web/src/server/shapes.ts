@@ -1,0 +1,100 @@
+/** The JSON replies that the page reads. Fields without a value are left out. */
+import type { GeoJSON } from 'geojson';
+import type { LonLat } from '../geo/mercator';
+import type { Kind } from '../picture/track';
+
+export interface MapSetting {
+  geojson?: GeoJSON;
+  tiles?: string;
+  attribution?: string;
+}
+
+export interface Cluster {
+  nodes: { id: number; up: boolean; url: string }[];
+  shards: {
+    id: number;
+    worker?: number;
+    epoch: number;
+    cells: number;
+    tracks: number;
+    lag_ms: number;
+    load: number;
+    replicas: number[];
+  }[];
+}
+
+export interface Cell {
+  cell: string;
+  shard: number;
+  worker?: number;
+  /** Observations a second. */
+  load: number;
+  ring: LonLat[];
+}
+
+export interface TrackUpdate {
+  track: string;
+  version: number;
+  status: 'tentative' | 'live' | 'merged' | 'ended';
+  into?: string;
+  time?: number;
+  lat?: number;
+  lon?: number;
+  speed_mps?: number;
+  course_deg?: number;
+  alt_m?: number;
+  err_m?: number;
+  kind?: Kind;
+  identity?: string;
+  name?: string;
+  callsign?: string;
+  coasting?: boolean;
+  identity_conflict?: boolean;
+}
+
+export type TrailPoint = [
+  time: number,
+  lat: number,
+  lon: number,
+  speedMps: number,
+  courseDeg: number,
+  altM: number | null,
+];
+
+export interface TrackRecord extends TrackUpdate {
+  sensors: { sensor: string; reports: number; last: number }[];
+  trail: TrailPoint[];
+}
+
+export interface RecordedTrack extends Pick<TrackUpdate, 'track' | 'into' | 'kind' | 'identity' | 'name' | 'callsign'> {
+  points: TrailPoint[];
+}
+
+export interface History {
+  oldest?: number;
+  newest?: number;
+  to: number;
+  /** Where to go on from, if the reply was cut short. */
+  next?: number;
+  tracks: RecordedTrack[];
+}
+
+export interface Sensor {
+  sensor: string;
+  rate: number;
+  lateness_ms?: number;
+  silent_ms?: number;
+  clock_offset_ms?: number;
+  range_bias_m?: number;
+  bearing_bias_deg?: number;
+  /** Counts by reason. */
+  refused: Record<string, number>;
+  last_refusal?: string;
+  last_refused_at?: number;
+}
+
+export interface Sensors {
+  time: number;
+  missing_nodes: number[];
+  sensors: Sensor[];
+}

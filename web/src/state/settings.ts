@@ -1,0 +1,74 @@
+/** What an officer has chosen to see, and its spelling in the page's address. */
+import type { PaletteName } from '../map/palette';
+import { NO_FILTER, type Filter } from '../picture/filter';
+import { KINDS } from '../picture/track';
+import type { Period } from '../playback/recording';
+
+export const PAGES = ['live', 'playback', 'health'] as const;
+export type Page = (typeof PAGES)[number];
+
+export interface Settings {
+  page: Page;
+  at?: { lon: number; lat: number; zoom: number };
+  selectedId: string;
+  filter: Filter;
+  palette: PaletteName;
+  labels: boolean;
+  vectors: boolean;
+  list: boolean;
+  /** The period that playback covers. */
+  period?: Period;
+}
+
+export const MAX_ZOOM = 19;
+const LAST_DATE_MS = 8.64e15;
+
+function numbersOf(text: string | null): number[] {
+  const numbers = (text ?? '').split(',').map((part) => (part.trim() === '' ? NaN : Number(part)));
+  return numbers.every(Number.isFinite) ? numbers : [];
+}
+
+/** Whatever is missing or malformed takes its default. */
+export function parseSettings(fragment: string): Settings {
+  const fields = new URLSearchParams(fragment.replace(/^#/, ''));
+  const [lat = NaN, lon = NaN, zoom = NaN] = numbersOf(fields.get('at'));
+  const [fromMs = NaN, toMs = NaN] = numbersOf(fields.get('period'));
+  const kinds = fields.get('kinds')?.split(',');
+  const track = fields.get('track') ?? '';
+  return {
+    page: PAGES.find((page) => page === fields.get('page')) ?? 'live',
+    at: Math.abs(lat) <= 90 && zoom >= 0 && zoom <= MAX_ZOOM ? { lon, lat, zoom } : undefined,
+    selectedId: /^[0-9a-f]{1,16}$/.test(track) ? track : '',
+    filter: {
+      kinds: KINDS.filter((kind) => kinds?.includes(kind) ?? true),
+      minKnots: numbersOf(fields.get('min-kn'))[0] ?? NO_FILTER.minKnots,
+      maxKnots: numbersOf(fields.get('max-kn'))[0] ?? NO_FILTER.maxKnots,
+      noTransponderOnly: fields.get('no-transponder') === 'on',
+      plots: fields.get('plots') === 'on',
+    },
+    palette: fields.get('palette') === 'night' ? 'night' : 'day',
+    labels: fields.get('labels') !== 'off',
+    vectors: fields.get('vectors') !== 'off',
+    list: fields.get('list') !== 'off',
+    period: 0 <= fromMs && fromMs < toMs && toMs < LAST_DATE_MS ? { fromMs, toMs } : undefined,
+  };
+}
+
+export function formatSettings({ page, at, selectedId, filter, palette, labels, vectors, list, period }: Settings) {
+  const fields = [
+    page !== 'live' && `page=${page}`,
+    at && `at=${at.lat.toFixed(5)},${at.lon.toFixed(5)},${at.zoom.toFixed(2)}`,
+    selectedId && `track=${selectedId}`,
+    filter.kinds.length < KINDS.length && `kinds=${filter.kinds.join()}`,
+    filter.minKnots > 0 && `min-kn=${filter.minKnots}`,
+    filter.maxKnots < Infinity && `max-kn=${filter.maxKnots}`,
+    filter.noTransponderOnly && 'no-transponder=on',
+    filter.plots && 'plots=on',
+    palette !== 'day' && `palette=${palette}`,
+    !labels && 'labels=off',
+    !vectors && 'vectors=off',
+    !list && 'list=off',
+    period && page === 'playback' && `period=${period.fromMs},${period.toMs}`,
+  ];
+  return `#${fields.filter(Boolean).join('&')}`;
+}

@@ -1,0 +1,113 @@
+import { altitudeText, bearingText, countText, durationText, positionText, speedText } from '../geo/units';
+import { courseDeg, isAirborne, speedMps, titleOf, type State, type Track } from '../picture/track';
+import type { TrackRecord } from '../server/shapes';
+import { trackOf } from '../server/updates';
+import { record } from '../state/remote';
+import { following, goTo, page, scene, select, selectedId, status } from '../state/store';
+import { TrackIcon } from './symbol';
+import { Headings } from './table';
+
+const MEANINGS: Record<State, string> = {
+  live: 'Live',
+  coasting: 'Coasting: reports are overdue',
+  stale: 'Stale: not being updated',
+  plot: 'Plot: not a confirmed object',
+};
+
+const known = (value: number, text: (value: number) => string) => (Number.isNaN(value) ? 'unknown' : text(value));
+
+function factsOf(track: Track, nowMs: number, callsign?: string): [string, string | false | undefined][] {
+  return [
+    ['Identity', track.identity || 'no transponder'],
+    ['Callsign', callsign],
+    ['Kind', track.kind],
+    ['Position', positionText([track.lon, track.lat])],
+    ['Speed', speedText(speedMps(track))],
+    ['Course', known(courseDeg(track), bearingText)],
+    ['Altitude', (isAirborne(track) || !Number.isNaN(track.altM)) && known(track.altM, altitudeText)],
+    ['Age', durationText(nowMs - track.timeMs)],
+    ['Error, 1σ', known(track.errM, (metres) => `${countText(Math.ceil(metres))} m`)],
+    ['Track', track.id],
+    ['Version', track.version > 0 && String(track.version)],
+  ];
+}
+
+/** The newest state of the selection that the page has shown. The view and the record arrive apart. */
+let newest: Track | undefined;
+
+function selectedTrack(stored?: TrackRecord): Track | undefined {
+  for (const track of [stored && trackOf(stored), scene.value?.selected?.track]) {
+    const isNewer = track && (track.id !== newest?.id || track.version >= newest.version);
+    if (isNewer && track.id === selectedId.value) newest = track;
+  }
+  return newest?.id === selectedId.value ? newest : undefined;
+}
+
+export function Details() {
+  if (selectedId.value === '') return null;
+  const { reply: stored, problem } = record.value;
+  const live = page.value === 'live';
+  const track = live ? selectedTrack(stored) : scene.value?.selected?.track;
+  const nowMs = live ? status.value.nowMs : (scene.value?.timeMs ?? 0);
+  const ended = stored?.status === 'ended';
+  return (
+    <section class="details" aria-label="Selected track">
+      <header>
+        <h2>
+          {track && <TrackIcon track={track} />} <bdi>{track ? titleOf(track) : `#${selectedId.value}`}</bdi>
+        </h2>
+        <button aria-label="Clear the selection" onClick={() => select('')}>
+          ✕
+        </button>
+      </header>
+      <p class="state" data-state={ended ? 'stale' : track?.state}>
+        {ended ? 'Ended: no longer tracked' : track ? MEANINGS[track.state] : (problem ?? 'Not in this picture')}
+      </p>
+      {track?.identityConflict && <p class="problem">Another track claims this identity.</p>}
+      {track && (
+        <>
+          <dl class="facts">
+            {factsOf(track, nowMs, stored?.callsign).map(
+              ([name, text]) => text && <Fact key={name} name={name} text={text} />,
+            )}
+          </dl>
+          <p>
+            <button onClick={() => goTo(track)}>Go to</button>{' '}
+            <button aria-pressed={following.value} onClick={() => (following.value = !following.value)}>
+              Follow
+            </button>
+          </p>
+        </>
+      )}
+      {stored && stored.sensors.length > 0 && <Contributors record={stored} nowMs={nowMs} />}
+    </section>
+  );
+}
+
+const Fact = ({ name, text }: { name: string; text: string }) => (
+  <>
+    <dt>{name}</dt>
+    <dd data-fact={name}>
+      <bdi>{text}</bdi>
+    </dd>
+  </>
+);
+
+function Contributors({ record: { sensors }, nowMs }: { record: TrackRecord; nowMs: number }) {
+  return (
+    <table aria-label="Contributing sensors">
+      <Headings names={['Sensor', 'Reports', 'Last']} />
+      <tbody>
+        {sensors.map(({ sensor, reports, last }) => (
+          <tr>
+            <td>
+              <bdi>{sensor}</bdi>
+            </td>
+            <td>{countText(reports)}</td>
+            <td>{durationText(nowMs - last)}</td>
+          </tr>
+        ))}
+      </tbody>
+    </table>
+  );
+}

@@ -1,0 +1,50 @@
+import { change, changeFilter, following, helpOpen, ruler, select, settings } from '../state/store';
+
+const focus = (selector: string) => document.querySelector<HTMLElement>(selector)?.focus();
+export const focusMap = () => focus('.maplibregl-canvas');
+
+export function toggleRuler(): void {
+  ruler.value = ruler.peek() ? undefined : [];
+  focusMap();
+}
+
+export const togglePalette = () => change({ palette: settings.peek().palette === 'day' ? 'night' : 'day' });
+
+function enterList(): void {
+  change({ list: true });
+  requestAnimationFrame(() => focus('.tracks tbody tr'));
+}
+
+function escape(): void {
+  if (ruler.peek()) ruler.value = undefined;
+  else if (document.activeElement?.matches('body, canvas, .details *')) select('');
+  focusMap();
+}
+
+/** The page's shortcuts, which the help lists too. */
+export const SHORTCUTS: Record<string, [does: string, run: () => void]> = {
+  '/': ['Search', () => focus('.search input')],
+  m: ['Go to the map', focusMap],
+  l: ['Go to the list', enterList],
+  f: ['Follow the selected track', () => (following.value = !following.peek() && settings.peek().selectedId !== '')],
+  r: ['Range and bearing', toggleRuler],
+  p: ['Plots', () => changeFilter({ plots: !settings.peek().filter.plots })],
+  t: ['Labels', () => change({ labels: !settings.peek().labels })],
+  v: ['Vectors', () => change({ vectors: !settings.peek().vectors })],
+  s: ['Side panel', () => change({ list: !settings.peek().list })],
+  n: ['Day or night', togglePalette],
+  '1': ['Live picture', () => change({ page: 'live' })],
+  '2': ['Playback', () => change({ page: 'playback' })],
+  '3': ['Health', () => change({ page: 'health' })],
+  '?': ['This help', () => (helpOpen.value = true)],
+  Escape: ['End measuring, clear the selection, or leave a field', escape],
+};
+
+export function onKey(event: KeyboardEvent): void {
+  const typing = document.activeElement?.matches('input:not([type=checkbox], [type=range]), select') === true;
+  const shortcut = SHORTCUTS[event.key];
+  if (!shortcut || event.ctrlKey || event.metaKey || event.altKey || document.querySelector('dialog[open]')) return;
+  if (typing && event.key !== 'Escape') return;
+  event.preventDefault();
+  shortcut[1]();
+}

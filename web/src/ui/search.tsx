@@ -1,0 +1,62 @@
+import { useSignal } from '@preact/signals';
+import { titleOf, type Track } from '../picture/track';
+import { trackOf } from '../server/updates';
+import { matches, searchText } from '../state/remote';
+import { change, goTo, select } from '../state/store';
+import { focusMap } from './keys';
+import { TrackIcon } from './symbol';
+
+function choose(track: Track): void {
+  change({ page: 'live' });
+  select(track.id);
+  goTo(track);
+  focusMap();
+}
+
+export function Search() {
+  const active = useSignal(0);
+  const { reply, problem } = matches.value;
+  const tracks = reply?.tracks.flatMap((update) => trackOf(update) ?? []) ?? [];
+  const type = (text: string) => ([searchText.value, active.value] = [text, 0]);
+  const onKeyDown = (event: KeyboardEvent) => {
+    const track = tracks[active.value];
+    const step = { ArrowDown: 1, ArrowUp: tracks.length - 1 }[event.key];
+    if (track && event.key === 'Enter') choose(track);
+    if (!track || step === undefined) return;
+    event.preventDefault();
+    active.value = (active.value + step) % tracks.length;
+  };
+  return (
+    <div class="search">
+      <input
+        role="combobox"
+        aria-label="Search"
+        aria-controls="matches"
+        aria-expanded={tracks.length > 0}
+        aria-activedescendant={`match-${active.value}`}
+        placeholder="Name, MMSI, callsign or track  ( / )"
+        maxLength={100}
+        spellcheck={false}
+        value={searchText.value}
+        onInput={(event) => type(event.currentTarget.value)}
+        onBlur={() => type('')}
+        onKeyDown={onKeyDown}
+      />
+      {(reply ?? problem) && (
+        <ul id="matches" role="listbox" onMouseDown={(event) => event.preventDefault()}>
+          {tracks.map((track, index) => (
+            <li
+              id={`match-${index}`}
+              role="option"
+              aria-selected={index === active.value}
+              onClick={() => choose(track)}
+            >
+              <TrackIcon track={track} /> <bdi>{titleOf(track)}</bdi> <bdi class="quiet">{track.identity}</bdi>
+            </li>
+          ))}
+          {tracks.length === 0 && <li class="quiet">{problem ?? 'No live track matches.'}</li>}
+        </ul>
+      )}
+    </div>
+  );
+}

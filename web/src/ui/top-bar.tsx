@@ -1,0 +1,50 @@
+import { clockText } from '../geo/units';
+import icon from '../icon.svg';
+import { cluster } from '../state/remote';
+import { signOut } from '../state/session';
+import { PAGES } from '../state/settings';
+import { change, helpOpen, page, paletteName, ruler, status } from '../state/store';
+import { togglePalette, toggleRuler } from './keys';
+import { Search } from './search';
+import { trustOf } from './trust';
+
+export function TopBar() {
+  return (
+    <header class="top">
+      <h1>
+        <img src={icon} alt="" /> Harbor Watch
+      </h1>
+      <nav>
+        {PAGES.map((name) => (
+          <button aria-current={page.value === name} onClick={() => change({ page: name })}>
+            {name}
+          </button>
+        ))}
+      </nav>
+      <Search />
+      <button aria-pressed={ruler.value !== undefined} onClick={toggleRuler}>
+        Range
+      </button>
+      <button onClick={togglePalette}>{paletteName.value === 'day' ? 'Night' : 'Day'}</button>
+      <button onClick={() => (helpOpen.value = true)}>Keys</button>
+      <button onClick={() => signOut()}>Sign out</button>
+      <LinkState />
+    </header>
+  );
+}
+
+function LinkState() {
+  const { node, nowMs } = status.value;
+  const { level } = trustOf(status.value);
+  const nodes = cluster.value.reply?.nodes ?? [];
+  const id = nodes.find(({ url }) => url === node.replace('//localhost:', '//127.0.0.1:'))?.id;
+  const down = nodes.filter(({ up }) => !up).length;
+  return (
+    <p class="link" data-level={level}>
+      <strong>{level}</strong>
+      <span class="node">{id === undefined ? new URL(node).host : `node ${id}`}</span>
+      {down > 0 && <span class="problem">{down} down</span>}
+      {nowMs > 0 && <time>{clockText(nowMs)}</time>}
+    </p>
+  );
+}

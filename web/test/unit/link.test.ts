@@ -1,0 +1,93 @@
+import { afterEach, beforeEach, expect, test, vi } from 'vitest';
+import { Link, type OpenView } from '../../src/picture/link';
+import { explain, isBadToken, Refusal } from '../../src/server/request';
+import { framed, message } from './wire';
+
+type Health = 'well' | 'dead' | 'frozen' | 'waiting' | 'refusing';
+
+/** Nodes that send a frame every 250 ms while they are well. */
+function watching(health: Record<string, Health>) {
+  const streams = new Set<string>();
+  const open: OpenView = (node, query, signal) =>
+    new Promise((resolve, reject) => {
+      signal.addEventListener('abort', () => reject(signal.reason as Error));
+      if (health[node] === 'dead') reject(new TypeError('Failed to fetch'));
+      if (health[node] === 'refusing') reject(new Refusal(401, 'unknown token'));
+      if (health[node] !== 'well' && health[node] !== 'waiting') return;
+      const start = (stream: ReadableStreamDefaultController<Uint8Array>) => {
+        const end = (reason: unknown) => {
+          clearInterval(timer);
+          streams.delete(`${node}?${query}`);
+          stream.error(reason);
+        };
+        const send = () => {
+          if (health[node] === 'dead') end(new TypeError('network error'));
+          else if (health[node] !== 'frozen')
+            stream.enqueue(framed(message(health[node] === 'well' ? 2 : 0, Date.now())));
+        };
+        const timer = setInterval(send, 250);
+        streams.add(`${node}?${query}`);
+        signal.addEventListener('abort', () => end(signal.reason));
+      };
+      resolve(new ReadableStream({ start }));
+    });
+  const heard: number[] = [];
+  const failures: unknown[] = [];
+  const listener = { onFrame: () => heard.push(Date.now()), onFailure: (error: unknown) => failures.push(error) };
+  const link = new Link(Object.keys(health)[0] ?? '', open, listener, () => 0);
+  link.setNodes(Object.keys(health));
+  link.watch('here');
+  const longestGapMs = () =>
+    Math.max(...[...heard, Date.now()].map((time, index) => time - (heard[index - 1] ?? time)));
+  return { link, streams, failures, longestGapMs };
+}
+
+beforeEach(() => void vi.useFakeTimers());
+afterEach(() => void vi.useRealTimers());
+
+test.each<Health>(['dead', 'frozen'])('when two of five nodes are %s, frames resume within 2 s', async (fault) => {
+  const health: Record<string, Health> = { a: 'well', b: fault, c: 'well', d: 'well', e: 'well' };
+  const { link, streams, longestGapMs } = watching(health);
+  await vi.advanceTimersByTimeAsync(3000);
+  health.a = fault;
+  await vi.advanceTimersByTimeAsync(10_000);
+  expect([link.node, ...streams]).toEqual(['c', 'c?here']);
+  expect(longestGapMs()).toBeLessThan(2000);
+});
+
+test('a node that answers without a picture is left', async () => {
+  const { link, failures } = watching({ a: 'waiting', b: 'well' });
+  await vi.advanceTimersByTimeAsync(10_000);
+  expect([link.node, ...failures.map(explain)]).toEqual(['b', 'The node has no picture to give.']);
+});
+
+test('after all nodes were down, any one that returns is found', async () => {
+  const health: Record<string, Health> = { a: 'dead', b: 'frozen', c: 'dead' };
+  const { streams } = watching(health);
+  await vi.advanceTimersByTimeAsync(60_000);
+  health.a = 'well';
+  await vi.advanceTimersByTimeAsync(10_000);
+  expect([...streams]).toEqual(['a?here']);
+});
+
+test('a new area replaces the stream without counting as a failure', async () => {
+  const { link, streams, failures } = watching({ a: 'well', b: 'well' });
+  await vi.advanceTimersByTimeAsync(1000);
+  link.watch('there');
+  await vi.advanceTimersByTimeAsync(5000);
+  expect([[...streams], failures]).toEqual([['a?there'], []]);
+});
+
+test('localhost and 127.0.0.1 are one node', async () => {
+  const health: Record<string, Health> = { 'http://localhost:1': 'dead', 'http://127.0.0.1:1': 'well', b: 'well' };
+  const { link } = watching(health);
+  await vi.advanceTimersByTimeAsync(1000);
+  expect(link.node).toBe('b');
+});
+
+test('a refused token is told apart from an outage', async () => {
+  const { failures } = watching({ a: 'dead', b: 'dead', c: 'refusing' });
+  await vi.advanceTimersByTimeAsync(100);
+  expect(failures.map(isBadToken)).toEqual([false, true]);
+  expect(failures.map(explain)).toEqual(['No node can be reached.', 'unknown token']);
+});

@@ -1,0 +1,59 @@
+import { expect, test } from 'vitest';
+import { lonOf } from '../../src/geo/mercator';
+import { exportTracks } from '../../src/playback/export';
+import { Recording } from '../../src/playback/recording';
+import type { History, RecordedTrack, TrailPoint } from '../../src/server/shapes';
+
+const at = (seconds: number, lon: number): TrailPoint => [seconds * 1000, -39, lon, 0, 90, null];
+const lonsAt = (recording: Recording, seconds: number) =>
+  recording.moversAt(seconds * 1000).map((mover) => lonOf(mover.xAt(seconds * 1000)).toFixed(3));
+
+test('a track moves between its positions, and is absent before, after and over a long gap', () => {
+  const recording = new Recording([{ track: 'a', points: [at(10, 23), at(20, 23.01), at(900, 24)] }], 2000);
+  const seen = [5, 15, 21, 400, 900, 910].map((seconds) => lonsAt(recording, seconds));
+  expect(seen).toEqual([[], ['23.005'], ['23.010'], [], ['24.000'], []]);
+});
+
+test('the selection follows a merge when the playhead reaches it', () => {
+  const recording = new Recording([{ track: 'a', into: 'b', points: [at(10, 23), at(20, 23)] }], 2000);
+  expect([15_000, 25_000].map((timeMs) => recording.survivorOf('a', timeMs))).toEqual(['a', 'b']);
+});
+
+test('a crowded period is asked for more coarsely, within what is kept, and its rest is offered', async () => {
+  const queries: string[] = [];
+  const history: History = { oldest: 100_000, newest: 900_000, to: 400_000, next: 400_001, tracks: [] };
+  const ask = (query: string) => Promise.resolve(queries.push(query)).then(() => history);
+  const { summary } = await Recording.fetch(ask, [1, 2, 3, 4], { fromMs: 0, toMs: 700_000 }, 5000);
+  expect(queries[1]).toContain('&from=100000&to=700000&step_ms=10000');
+  expect(summary).toMatchObject({ toMs: 400_000, rest: { fromMs: 400_001, toMs: 700_000 } });
+  await expect(Recording.fetch(ask, [1, 2, 3, 4], { fromMs: 0, toMs: 9 }, 1)).rejects.toThrow('History runs from');
+});
+
+test.each(['=1+1', '+A', '-A', '@A', '\tA', ' =A'])('the name %j stays text in a spreadsheet', async (name) => {
+  expect(await exportTracks([{ track: 'a', name, points: [at(1, 2)] }], 'csv').text()).toContain(`,"'${name}",`);
+});
+
+const AWKWARD: RecordedTrack[] = [
+  { track: 'a', kind: 'vessel', name: 'Α "B",\nC', points: [at(1, 2), at(3, 4)] },
+  { track: 'b', points: [at(5, 6)] },
+];
+
+test('CSV has a row for each position, with names quoted and numbers bare', async () => {
+  expect((await exportTracks(AWKWARD, 'csv').text()).split('\r\n')).toEqual([
+    'track,time,lat,lon,speed_mps,course_deg,alt_m,kind,identity,name,callsign',
+    '"a",1970-01-01T00:00:01.000Z,-39,2,0,90,,"vessel",,"Α ""B"",\nC",',
+    '"a",1970-01-01T00:00:03.000Z,-39,4,0,90,,"vessel",,"Α ""B"",\nC",',
+    '"b",1970-01-01T00:00:05.000Z,-39,6,0,90,,,,,',
+    '',
+  ]);
+});
+
+test('GeoJSON has a line for each track, or a point for a single position', async () => {
+  expect(JSON.parse(await exportTracks(AWKWARD, 'geojson').text())).toMatchObject({
+    type: 'FeatureCollection',
+    features: [
+      { properties: { name: AWKWARD[0]?.name }, geometry: { type: 'LineString', coordinates: { 1: [4, -39] } } },
+      { properties: { coordTimes: ['1970-01-01T00:00:05.000Z'] }, geometry: { type: 'Point', coordinates: [6, -39] } },
+    ],
+  });
+});

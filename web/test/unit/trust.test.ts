@@ -1,0 +1,38 @@
+import { expect, test } from 'vitest';
+import { Freshness } from '../../src/picture/freshness';
+import { faultsOf } from '../../src/ui/sensor-faults';
+import { trustOf } from '../../src/ui/trust';
+import { frame, NOW } from './tracks';
+
+function levelsAfter(heard: Parameters<typeof frame>[1], ...waitsMs: number[]) {
+  let clockMs = 5000;
+  const freshness = new Freshness(() => clockMs);
+  freshness.hear(frame([], heard));
+  return waitsMs.map((waitMs) => {
+    clockMs = 5000 + waitMs;
+    const times = { nowMs: freshness.nowMs(), ageMs: freshness.ageMs(), silentMs: freshness.silentMs() };
+    return trustOf({ ...times, node: '', problem: '', staleAreas: [] }).level;
+  });
+}
+
+test('silence is called frozen before 3 s, but a takeover is not', () => {
+  expect(levelsAfter({}, 0, 2000, 2700)).toEqual(['live', 'live', 'frozen']);
+});
+
+test('frames that come on time but say nothing new are no comfort', () => {
+  expect(levelsAfter({ nowMs: NOW + 2700 }, 0)).toEqual(['delayed']);
+  expect(levelsAfter({ nowMs: NOW + 3_600_000, staleShards: [2] }, 0)).toEqual(['delayed']);
+});
+
+test.each([3_600_000, -3_600_000])("a node's clock that is off by %i ms does not move the picture's", (offMs) => {
+  const freshness = new Freshness(() => 0);
+  freshness.hear(frame([], { nowMs: NOW + offMs }));
+  expect([freshness.nowMs(), freshness.ageMs()]).toEqual([NOW, 0]);
+});
+
+test('old refusals and ordinary figures are no fault of a sensor', () => {
+  const well = { sensor: 'a', rate: 9, silent_ms: 900, refused: { late: 3 }, last_refused_at: NOW - 600_000 };
+  expect(faultsOf(well, NOW)).toEqual({ silent: false, late: false, clock: false, refused: false });
+  const ill = { ...well, silent_ms: 40_000, lateness_ms: 20_000, clock_offset_ms: -2500, last_refused_at: NOW };
+  expect(faultsOf(ill, NOW)).toEqual({ silent: true, late: true, clock: true, refused: true });
+});
