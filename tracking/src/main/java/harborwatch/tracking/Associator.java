@@ -2,6 +2,7 @@ package harborwatch.tracking;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,9 @@ final class Associator {
     /** A plot this close to a track shows that the sensor covers the track. */
     private static final double COVER_MARGIN = 4;
 
+    private static final int LONGEST_CHAIN = 3;
+    private static final double SPARED_MISS_SHARE = 1;
+    private static final double RIVAL_WEIGHT = 1;
     private static final double LEAST_CERTAINTY = 0.1;
     private static final double IDENTITY_GATE_SQUARED = 60;
     private static final double SAME_IDENTITY_BONUS = 7;
@@ -31,6 +35,8 @@ final class Associator {
     private final List<Track> columns = new ArrayList<>();
     private final Track[] nearest = new Track[MOST_EDGES];
     private final double[] nearestCosts = new double[MOST_EDGES];
+    private final IntArrayList contested = new IntArrayList();
+    private double[] worth = new double[0];
 
     Associator(Tracks tracks, Edges edges, Updater updater, AwakeClock clock) {
         this.tracks = tracks;
@@ -69,6 +75,7 @@ final class Associator {
             addRow(plots.get(row));
         }
         assignment.solve(columns.size());
+        weighTracks();
         for (int row = 0; row < plots.size(); row++) {
             if (assignment.chosenEdge(row) == Assignment.NONE) {
                 updater.start(plots.get(row));
@@ -129,28 +136,56 @@ final class Associator {
     }
 
     /**
-     * A plot is evidence for its track only in so far as nothing else explains it: clutter, or a neighbour that got
-     * no plot. So a second track on one object earns nothing from the plots that it wins.
+     * Finds what the look would lose without each track. Its plot would then be clutter, or go to a neighbour, whose
+     * own plot would move on in turn, until one reached a track that this look missed. So a second track on one
+     * object, or a spare one in a crowd, loses score even by the plots that it wins.
      */
+    private void weighTracks() {
+        if (worth.length < columns.size()) {
+            worth = new double[2 * columns.size()];
+        }
+        Arrays.fill(worth, 0, columns.size(), -plots.getFirst().sensor.missWeight() * SPARED_MISS_SHARE);
+        contested.clear();
+        for (int row = 0; row < plots.size(); row++) {
+            int chosen = assignment.chosenEdge(row);
+            if (chosen != Assignment.NONE) {
+                Report plot = plots.get(row);
+                double asClutter = Math.max(plot.patch.clutterCost(plot.sensor, clock.awakeMs()), plot.error.cost(8));
+                worth[assignment.column(chosen)] = asClutter - assignment.cost(chosen);
+                if (assignment.firstEdge(row + 1) - assignment.firstEdge(row) > 1) {
+                    contested.add(row);
+                }
+            }
+        }
+        for (int pass = 0; pass < LONGEST_CHAIN; pass++) {
+            for (int i = 0; i < contested.size(); i++) {
+                int row = contested.getInt(i);
+                int chosen = assignment.chosenEdge(row);
+                int column = assignment.column(chosen);
+                for (int edge = assignment.firstEdge(row); edge < assignment.firstEdge(row + 1); edge++) {
+                    double without = assignment.cost(edge) + worth[assignment.column(edge)] - assignment.cost(chosen);
+                    worth[column] = without < worth[column] ? without : worth[column];
+                }
+            }
+        }
+    }
+
     private void applyChoice(int row) {
         Report plot = plots.get(row);
         int chosen = assignment.chosenEdge(row);
         Track track = columns.get(assignment.column(chosen));
-        double otherwise = Math.max(plot.patch.clutterCost(plot.sensor, clock.awakeMs()), plot.error.cost(8));
         double odds = 1;
         for (int edge = assignment.firstEdge(row); edge < assignment.firstEdge(row + 1); edge++) {
             if (edge == chosen) {
                 continue;
             }
-            odds += Math.exp(assignment.fullCost(chosen) - assignment.fullCost(edge));
-            if (!assignment.isTaken(assignment.column(edge))) {
-                otherwise = Math.min(otherwise, assignment.cost(edge));
-                if (assignment.cost(edge) < assignment.cost(chosen) + COVER_MARGIN) {
-                    tracks.looks.recordCover(columns.get(assignment.column(edge)), plot);
-                }
+            odds += RIVAL_WEIGHT * Math.exp(assignment.fullCost(chosen) - assignment.fullCost(edge));
+            if (!assignment.isTaken(assignment.column(edge))
+                    && assignment.cost(edge) < assignment.cost(chosen) + COVER_MARGIN) {
+                tracks.looks.recordCover(columns.get(assignment.column(edge)), plot);
             }
         }
-        double evidence = otherwise - assignment.cost(chosen) + Lifecycle.doubt(track);
+        double evidence = worth[assignment.column(chosen)] + Lifecycle.doubt(track);
         updater.apply(track, plot, Math.max(1 / odds, LEAST_CERTAINTY), evidence);
     }
 

@@ -6,8 +6,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 
 /** Which neighbours a track is near, from a cache of who owns each tile. */
 final class Borders {
-    /** How far from a track its plots can fall. */
-    private static final double PLOT_SCATTER_M = 120;
+
     /** How far past an edge a track must be, so that one which loiters there is not passed to and fro. */
     private static final double WELL_PAST_M = 30;
 
@@ -26,13 +25,13 @@ final class Borders {
     }
 
     /** The neighbours in whose cells a report of the track could fall; valid until the next call. */
-    IntSet neighboursNear(Track track, long nowMs) {
+    IntSet neighboursNear(Track track, long nowMs, double marginM) {
         if (revision != territory.revision() || neighboursByTile.size() > MOST_CACHED_TILES) {
             revision = territory.revision();
             neighboursByTile.clear();
         }
         found.clear();
-        sweep.of(track, nowMs, PLOT_SCATTER_M);
+        sweep.of(track, nowMs, marginM);
         for (int i = 0; i < sweep.tiles.size(); i++) {
             long tile = sweep.tiles.getLong(i);
             long key = sweep.isFine() ? tile : ~tile;

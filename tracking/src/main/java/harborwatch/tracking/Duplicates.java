@@ -21,6 +21,7 @@ final class Duplicates {
     private static final double MERGE_SHARE = 0.15;
     private static final int LOOKS_TO_PROVE = 2;
     private static final double PROOF_SHARE = 0.3;
+    private static final long OVERLAP_MS = 1_500;
     private static final double LOST_SEARCH_M = 400;
 
     private final Tracks tracks;
@@ -95,8 +96,7 @@ final class Duplicates {
     }
 
     private boolean isOldEnough(Track track) {
-        return (int) (clock.nowMs() / 1000) - track.birthSecond > WINDOW_MS / 1000
-                && clock.awakeMs() > track.stayAwakeMs;
+        return track.spanMs() > WINDOW_MS && clock.awakeMs() > track.stayAwakeMs;
     }
 
     private void merge(Track track, Track other) {
@@ -158,7 +158,8 @@ final class Duplicates {
     }
 
     private double shareOfReach(Track track, Track lost) {
-        boolean silentSince = (int) (lost.timeMs / 1000) - track.birthSecond <= 1 && lost.timeMs < track.timeMs - 1_000;
+        boolean silentSince =
+                track.timeMs - lost.timeMs > track.spanMs() - OVERLAP_MS && lost.timeMs < track.timeMs - 1_000;
         if (!lost.wasEverLive || !silentSince) {
             return Double.MAX_VALUE;
         }

@@ -25,6 +25,10 @@ import java.util.TreeMap;
 final class Edges {
     private static final int FORMAT = 1;
     private static final int MOST_HOPS = 2;
+    /** How far from a track its plots can fall. */
+    private static final double PLOT_SCATTER_M = 120;
+
+    private static final double NAMESAKE_SEARCH_M = 10_000;
     private static final long GHOST_LIFE_MS = 2_600;
     /** A track that has just come is not sent straight back, in case the two trackers' maps differ. */
     private static final long SHORTEST_STAY_MS = 1_500;
@@ -93,6 +97,11 @@ final class Edges {
         announced.add(track);
     }
 
+    /** A wild fix can fall far from its ship, in another tracker's cell. Whoever has its identity sends a ghost back. */
+    void askForNamesakes(Track track) {
+        sendGhosts(track, NAMESAKE_SEARCH_M);
+    }
+
     void expireIfStale(Track ghost) {
         if (clock.awakeMs() - ghost.heardAwakeMs > GHOST_LIFE_MS) {
             tracks.remove(ghost);
@@ -101,7 +110,9 @@ final class Edges {
 
     /** Hands one of our tracks over if it has left, and otherwise renews its ghosts. */
     void review(Track track) {
-        sendGhosts(track);
+        boolean mayHaveNamesake =
+                track.hasIdentity() && (!track.isLive() || (track.flags & TrackRows.FLAG_IDENTITY_CONFLICT) != 0);
+        sendGhosts(track, mayHaveNamesake ? NAMESAKE_SEARCH_M : PLOT_SCATTER_M);
         if (!track.isNearEdge || track.hits < 2 || clock.awakeMs() < track.stayAwakeMs) {
             return;
         }
@@ -164,6 +175,9 @@ final class Edges {
                 Track ghost = codec.read(rows, row, clock);
                 ghost.ghostOf = neighbour;
                 tracks.looks.read(ghost, in);
+                if (ghost.hasIdentity()) {
+                    answerNamesake(ghost);
+                }
             }
         }
     }
@@ -184,8 +198,8 @@ final class Edges {
 
     SortedMap<Integer, byte[]> takeGhosts() {
         for (Track track : announced) {
-            if (tracks.holds(track) && !track.isGhost()) {
-                sendGhosts(track);
+            if (tracks.holds(track) && !track.isGhost() && !(track.hasIdentity() && track.hits == 1)) {
+                sendGhosts(track, PLOT_SCATTER_M);
             }
         }
         announced.clear();
@@ -201,13 +215,27 @@ final class Edges {
         return taken;
     }
 
-    private void sendGhosts(Track track) {
+    private void sendGhosts(Track track, double marginM) {
         track.isNearEdge = false;
-        for (IntIterator near = borders.neighboursNear(track, clock.nowMs()).iterator(); near.hasNext(); ) {
-            Shipment list = shipment(ghosts, near.nextInt());
-            codec.write(track, list.rows, list.rows.add(track.id));
-            tracks.looks.write(track, list.notes);
+        for (IntIterator near =
+                        borders.neighboursNear(track, clock.nowMs(), marginM).iterator();
+                near.hasNext(); ) {
+            sendGhost(track, near.nextInt());
             track.isNearEdge = true;
+        }
+    }
+
+    private void sendGhost(Track track, int neighbour) {
+        Shipment list = shipment(ghosts, neighbour);
+        codec.write(track, list.rows, list.rows.add(track.id));
+        tracks.looks.write(track, list.notes);
+    }
+
+    /** Shows a neighbour our track with the identity of one of its own, wherever the two are. */
+    private void answerNamesake(Track ghost) {
+        Track namesake = tracks.identities.namesake(ghost);
+        if (namesake != null && !namesake.isGhost() && namesake.isLive() && !ghost.isLive()) {
+            sendGhost(namesake, ghost.ghostOf);
         }
     }
 

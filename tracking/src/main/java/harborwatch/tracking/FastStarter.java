@@ -70,7 +70,7 @@ final class FastStarter {
         }
         double distance = offset.between(plot.position.latE7, plot.position.lonE7, stray.latE7, stray.lonE7)
                 .length();
-        if (distance > reach || distance < SLOWEST_MPS * age || stray.track.hits > 2) {
+        if (distance > reach || distance < SLOWEST_MPS * age || stray.track.wasEverLive) {
             return count;
         }
         int place = count;
@@ -133,7 +133,7 @@ final class FastStarter {
         strays = new ArrayList<>();
         byTile.clear(before.size());
         for (Stray stray : before) {
-            if (awakeMs - stray.awakeMs < MEMORY_MS && stray.track.hits <= 2) {
+            if (awakeMs - stray.awakeMs < MEMORY_MS && !stray.track.wasEverLive) {
                 remember(stray);
             }
         }

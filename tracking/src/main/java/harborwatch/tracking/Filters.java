@@ -1,23 +1,36 @@
 package harborwatch.tracking;
 
+import static harborwatch.tracking.Numbers.square;
+
 import java.util.Arrays;
 
 /**
- * Every track's interacting multiple model filter, in one flat array: a steady model, an agile one, and their
- * mixture. Positions are metres from the track's own position, which follows the mixture's mean, so no map
+ * Every track's interacting multiple model filter, in one flat array: an object lies still, holds its course, or
+ * manoeuvres. Positions are metres from the track's own position, which follows the mixture's mean, so no map
  * projection is needed.
  */
 final class Filters {
     private static final int MIXTURE = 0;
+    /** The probability of the agile model, if the object is moving. */
     private static final int AGILITY = Gaussian.FLOATS;
-    private static final int STEADY = AGILITY + 2;
+    /** The probability of the still model, which is not run while this is zero. */
+    private static final int STILLNESS = AGILITY + 1;
+
+    private static final int STEADY = STILLNESS + 1;
     private static final int AGILE = STEADY + Gaussian.FLOATS;
-    private static final int STRIDE = AGILE + Gaussian.FLOATS;
+    private static final int STILL = AGILE + Gaussian.FLOATS;
+    private static final int STRIDE = 64;
 
     private static final double MEAN_STEADY_S = 80;
     private static final double MEAN_AGILE_S = 20;
+    private static final double MEAN_STILL_S = 1500;
+    private static final double MEAN_STOPPING_S = 40;
     static final double USUAL_AGILITY = MEAN_AGILE_S / (MEAN_STEADY_S + MEAN_AGILE_S);
+    private static final double STOPPING_MPS = 0.5;
+    private static final double STILL_DRIFT_M2_PER_S = 0.15;
+    private static final double STILL_MPS = 0.1;
     private static final double LEAST_WEIGHT = 1e-3;
+    private static final double LEAST_STILLNESS = 1e-5;
     private static final double LONGEST_PREDICTION_S = 900;
     private static final double FASTEST_MPS = 3000;
     private static final double LOST_VELOCITY_VARIANCE = 1e4;
@@ -27,10 +40,13 @@ final class Filters {
     private final Gaussian second = new Gaussian();
     private final Gaussian steady = new Gaussian();
     private final Gaussian agile = new Gaussian();
+    private final Gaussian still = new Gaussian();
     private final Position position = new Position();
+    private double agility;
+    private double stillness;
 
-    /** Sets both models to one belief, centred on the track's position. */
-    void start(Track track, Gaussian belief, double agility) {
+    /** Sets every model from one belief, centred on the track's position. */
+    void start(Track track, Gaussian belief, double agileShare, double stillShare) {
         int at = track.slot * STRIDE;
         if (at >= states.length) {
             states = Arrays.copyOf(states, 2 * at);
@@ -38,7 +54,8 @@ final class Filters {
         belief.store(states, at + MIXTURE);
         belief.store(states, at + STEADY);
         belief.store(states, at + AGILE);
-        summarise(track, belief, agility);
+        still.load(states, at + MIXTURE).halt(square(STILL_MPS), 0).store(states, at + STILL);
+        summarise(track, belief, agileShare, stillShare);
     }
 
     /** Gives one track the motion of another. */
@@ -47,85 +64,127 @@ final class Filters {
         to.timeMs = from.timeMs;
         to.latE7 = from.latE7;
         to.lonE7 = from.lonE7;
-        summarise(to, mixture(from, first), agility(from));
+        summarise(to, mixture(from, first), agility(from), stillness(from));
     }
 
     Gaussian mixture(Track track, Gaussian into) {
         return into.load(states, track.slot * STRIDE + MIXTURE);
     }
 
-    /** The probability of the agile model. */
     double agility(Track track) {
         return states[track.slot * STRIDE + AGILITY];
+    }
+
+    double stillness(Track track) {
+        return states[track.slot * STRIDE + STILLNESS];
     }
 
     /** The mixture at another time, earlier or later, still measured from the track's position. */
     Gaussian predict(Track track, long timeMs, Gaussian into) {
         double seconds = secondsTo(track, timeMs);
-        mixture(track, into);
-        double speedSquared = into.u * into.u + into.v * into.v;
-        double agility = agility(track);
-        agility += (USUAL_AGILITY - agility) * forgetting(Math.abs(seconds) / 2);
-        return into.predict(
-                seconds, Motion.steadyNoise(speedSquared) + agility * Motion.agileNoise(track.kind, speedSquared));
+        double speedSquared = track.speedSquared();
+        double agileShare = agility(track);
+        agileShare +=
+                (USUAL_AGILITY - agileShare) * chanceOfChange(Math.abs(seconds) / 2, MEAN_STEADY_S * USUAL_AGILITY);
+        double noise = Motion.steadyNoise(speedSquared) + agileShare * Motion.agileNoise(track.kind, speedSquared);
+        return mixture(track, into).predict(seconds, noise * (1 - stillness(track)));
     }
 
-    /** Takes in a position, and a velocity if its variance is positive. A report may be a little older than the track. */
+    /** As {@link #predict}, if the object is manoeuvring. */
+    Gaussian predictManoeuvre(Track track, long timeMs, Gaussian into) {
+        return into.load(states, track.slot * STRIDE + AGILE)
+                .predict(secondsTo(track, timeMs), Motion.agileNoise(track.kind, track.speedSquared()));
+    }
+
+    /** Takes in a position, and a velocity if its variance is positive. They may be a little older than the track. */
     void update(Track track, long timeMs, Measurement place, Measurement velocity) {
-        int at = track.slot * STRIDE;
         double seconds = secondsTo(track, timeMs);
         double ahead = seconds > 0 ? seconds : 0;
-        double agility = agility(track);
-        double becomesAgile = (1 - agility) * USUAL_AGILITY * forgetting(ahead);
-        double staysAgile = agility * (1 - (1 - USUAL_AGILITY) * forgetting(ahead));
-        double prior = becomesAgile + staysAgile;
-        first.load(states, at + STEADY);
-        second.load(states, at + AGILE);
-        steady.mix(first, second, (agility - staysAgile) / (1 - prior));
-        agile.mix(first, second, staysAgile / prior);
-
-        double speedSquared = (double) track.eastMps * track.eastMps + (double) track.northMps * track.northMps;
-        double steadyNoise = Motion.steadyNoise(speedSquared);
-        double agileNoise = Motion.agileNoise(track.kind, speedSquared);
         double lag = ahead - seconds;
-        steady.predict(ahead, steadyNoise).update(1, -lag, place, steadyNoise * lag * lag * lag / 3);
-        agile.predict(ahead, agileNoise).update(1, -lag, place, agileNoise * lag * lag * lag / 3);
-        double surprise = agile.distanceSquared - steady.distanceSquared;
-        double breadth = agile.determinant / steady.determinant;
-        if (velocity.ee > 0) {
-            steady.update(0, 1, velocity, steadyNoise * lag);
-            agile.update(0, 1, velocity, agileNoise * lag);
-            surprise += agile.distanceSquared - steady.distanceSquared;
-            breadth *= agile.determinant / steady.determinant;
+        interact(track, ahead);
+
+        double speedSquared = track.speedSquared();
+        weigh(steady, ahead, lag, Motion.steadyNoise(speedSquared), place, velocity);
+        weigh(agile, ahead, lag, Motion.agileNoise(track.kind, speedSquared), place, velocity);
+        double steadyWeight = (1 - agility) * steady.likelihoodOver(agile);
+        double movingWeight = steadyWeight + agility;
+        agility = Numbers.clamp(agility / movingWeight, LEAST_WEIGHT, 1 - LEAST_WEIGHT);
+        if (stillness > 0) {
+            weigh(still.halt(square(STILL_MPS), STILL_DRIFT_M2_PER_S * ahead), 0, 0, 0, place, velocity);
+            double stillWeight = stillness * still.likelihoodOver(agile);
+            stillness = stillWeight / (stillWeight + (1 - stillness) * movingWeight);
         }
-        double steadyOdds = (1 - prior) / prior * Math.sqrt(breadth) * Math.exp(Numbers.clamp(surprise / 2, -30, 30));
-        agility = Numbers.clamp(1 / (1 + steadyOdds), LEAST_WEIGHT, 1 - LEAST_WEIGHT);
 
         track.timeMs = Math.max(track.timeMs, timeMs);
-        if (isSound(steady) && isSound(agile)) {
-            recentre(track, agility);
+        if (isSound(steady) && isSound(agile) && (stillness == 0 || isSound(still))) {
+            recentre(track);
         } else {
             moveTrack(track, place.east, place.north);
-            start(track, first.start(place, 0, 0, LOST_VELOCITY_VARIANCE), USUAL_AGILITY);
+            start(track, first.start(place, 0, 0, LOST_VELOCITY_VARIANCE), USUAL_AGILITY, 0);
         }
     }
 
-    private void recentre(Track track, double agility) {
+    /** Loads the models, each mixed with what may have turned into it, and their prior probabilities. */
+    private void interact(Track track, double seconds) {
+        int at = track.slot * STRIDE;
+        double before = agility(track);
+        double change = chanceOfChange(seconds, MEAN_STEADY_S * USUAL_AGILITY);
+        double staysAgile = before * (1 - (1 - USUAL_AGILITY) * change);
+        agility = staysAgile + (1 - before) * USUAL_AGILITY * change;
+        first.load(states, at + STEADY);
+        second.load(states, at + AGILE);
+        steady.mix(first, second, (before - staysAgile) / (1 - agility));
+        agile.mix(first, second, staysAgile / agility);
+
+        double wasStill = stillness(track);
+        double vagueness = square(STOPPING_MPS) + square(track.errMps);
+        double swiftness = track.speedSquared() / (2 * vagueness);
+        if (wasStill == 0 && swiftness > 4) {
+            stillness = 0;
+            return;
+        }
+        double stops = (1 - wasStill)
+                * chanceOfChange(seconds, MEAN_STOPPING_S)
+                * square(STOPPING_MPS)
+                / (vagueness * square(1 + swiftness));
+        double starts = wasStill * chanceOfChange(seconds, MEAN_STILL_S);
+        stillness = wasStill - starts + stops;
+        if (stillness > 0) {
+            first.load(states, at + (wasStill > 0 ? STILL : MIXTURE));
+            still.mix(first, second.load(states, at + MIXTURE), stops / stillness);
+            double agileWeight = agility * (1 - wasStill - stops) + starts;
+            agile.mix(agile, first, starts / agileWeight);
+            agility = agileWeight / (1 - stillness);
+        }
+    }
+
+    private static void weigh(
+            Gaussian model, double ahead, double lag, double noise, Measurement place, Measurement velocity) {
+        model.predict(ahead, noise).update(1, -lag, place, noise * lag * lag * lag / 3);
+        if (velocity.ee > 0) {
+            model.update(0, 1, velocity, noise * lag);
+        }
+    }
+
+    private void recentre(Track track) {
         Gaussian mixture = first.mix(steady, agile, agility);
+        if (stillness > 0) {
+            mixture.mix(mixture, still, stillness);
+        }
         double east = mixture.x;
         double north = mixture.y;
         double turn = moveTrack(track, east, north);
         boolean slight = Math.abs(turn) < 1e-3;
         double cosine = slight ? 1 : Math.cos(turn);
         double sine = slight ? turn : Math.sin(turn);
-        mixture.rebase(east, north, cosine, sine);
-        steady.rebase(east, north, cosine, sine);
-        agile.rebase(east, north, cosine, sine);
         int at = track.slot * STRIDE;
-        mixture.store(states, at + MIXTURE);
-        steady.store(states, at + STEADY);
-        agile.store(states, at + AGILE);
-        summarise(track, mixture, agility);
+        mixture.rebase(east, north, cosine, sine).store(states, at + MIXTURE);
+        steady.rebase(east, north, cosine, sine).store(states, at + STEADY);
+        agile.rebase(east, north, cosine, sine).store(states, at + AGILE);
+        if (stillness > 0) {
+            still.rebase(east, north, cosine, sine).store(states, at + STILL);
+        }
+        summarise(track, mixture, agility, stillness);
     }
 
     private double moveTrack(Track track, double east, double north) {
@@ -135,8 +194,11 @@ final class Filters {
         return position.turn;
     }
 
-    private void summarise(Track track, Gaussian mixture, double agility) {
-        states[track.slot * STRIDE + AGILITY] = (float) Numbers.clamp(agility, LEAST_WEIGHT, 1 - LEAST_WEIGHT);
+    private void summarise(Track track, Gaussian mixture, double agileShare, double stillShare) {
+        int at = track.slot * STRIDE;
+        states[at + AGILITY] = (float) Numbers.clamp(agileShare, LEAST_WEIGHT, 1 - LEAST_WEIGHT);
+        states[at + STILLNESS] =
+                stillShare < LEAST_STILLNESS ? 0 : (float) Numbers.clamp(stillShare, 0, 1 - LEAST_WEIGHT);
         track.eastMps = (float) mixture.u;
         track.northMps = (float) mixture.v;
         track.errM = (float) Math.sqrt((mixture.xx + mixture.yy) / 2);
@@ -147,6 +209,7 @@ final class Filters {
     private static boolean isSound(Gaussian model) {
         return model.xx > 0
                 && model.uu > 0
+                && model.determinant > 0
                 && model.xx * model.yy > model.xy * model.xy
                 && model.uu * model.vv > model.uv * model.uv
                 && model.xx * model.uu > model.xu * model.xu
@@ -154,9 +217,8 @@ final class Filters {
                 && model.u * model.u + model.v * model.v < FASTEST_MPS * FASTEST_MPS;
     }
 
-    /** The chance that the choice of model has been drawn afresh after some time. */
-    private static double forgetting(double seconds) {
-        return seconds / (seconds + MEAN_STEADY_S * USUAL_AGILITY);
+    private static double chanceOfChange(double seconds, double meanSeconds) {
+        return seconds / (seconds + meanSeconds);
     }
 
     private static double secondsTo(Track track, long timeMs) {

@@ -12,6 +12,8 @@ final class Gate {
     private static final double TAIL_START = 9;
 
     private static final double TAIL_SLOPE = 0.5;
+    private static final double MANOEUVRE_SQUARED = 80;
+    private static final double MANOEUVRE_COST = 2;
     private static final double WRONG_KIND_COST = 6;
     private static final double WRONG_HEIGHT_COST = 8;
     private static final double HEIGHT_TOLERANCE_M = 150;
@@ -44,23 +46,39 @@ final class Gate {
 
     /** Sets {@link #residual}, and returns the report's place as measured from the track's position. */
     Offset compare(Track track, Report report) {
-        tracks.filters.predict(track, report.timeMs, predicted);
         offset.between(track.latE7, track.lonE7, report.position.latE7, report.position.lonE7);
+        tracks.filters.predict(track, report.timeMs, predicted);
+        setResidual(report);
+        return offset;
+    }
+
+    private void setResidual(Report report) {
         Measurement error = report.error;
         residual.at(offset.east - predicted.x, offset.north - predicted.y)
                 .spread(predicted.xx + error.ee, predicted.xy + error.en, predicted.yy + error.nn)
                 .widenAlong(predicted.u, predicted.v, report.sensor.clockVariance());
         distanceSquared = residual.distanceSquared();
-        return offset;
     }
 
     double cost(Track track, Report report, double widestSquared) {
         compare(track, report);
+        double cost = costWithin(report, widestSquared);
+        if (distanceSquared > TAIL_START
+                && distanceSquared < MANOEUVRE_SQUARED
+                && tracks.filters.stillness(track) < 0.5) {
+            tracks.filters.predictManoeuvre(track, report.timeMs, predicted);
+            setResidual(report);
+            cost = Math.min(cost, costWithin(report, widestSquared) + MANOEUVRE_COST);
+        }
+        return cost + natureCost(track, report);
+    }
+
+    private double costWithin(Report report, double widestSquared) {
         if (!(distanceSquared >= 0 && distanceSquared < widestSquared)) {
             return NO_FIT;
         }
         double tail = distanceSquared > TAIL_START ? (1 - TAIL_SLOPE) * (distanceSquared - TAIL_START) : 0;
-        return residual.cost(distanceSquared - tail) + velocityCost(report) + natureCost(track, report);
+        return residual.cost(distanceSquared - tail) + velocityCost(report);
     }
 
     private double velocityCost(Report report) {

@@ -22,7 +22,7 @@ final class Gaussian {
     double uv;
     double vv;
 
-    /** Of the last measurement: its squared Mahalanobis distance, and the determinant of its innovation. */
+    /** Of the measurements since the last prediction: their squared distance, and their covariance's determinant. */
     double distanceSquared;
 
     double determinant;
@@ -102,6 +102,8 @@ final class Gaussian {
 
     /** Moves on, or back, by {@code seconds}; {@code noise} is the acceleration's density in m2/s3. */
     Gaussian predict(double seconds, double noise) {
+        distanceSquared = 0;
+        determinant = 1;
         double added = noise * Math.abs(seconds);
         x += seconds * u;
         y += seconds * v;
@@ -130,8 +132,8 @@ final class Gaussian {
         double see = a * xe + b * ue + measured.ee + extraVariance;
         double sen = a * xn + b * un + measured.en;
         double snn = a * yn + b * vn + measured.nn + extraVariance;
-        determinant = see * snn - sen * sen;
-        double scale = 1 / determinant;
+        determinant *= see * snn - sen * sen;
+        double scale = 1 / (see * snn - sen * sen);
         double iee = snn * scale;
         double ien = -sen * scale;
         double inn = see * scale;
@@ -139,7 +141,7 @@ final class Gaussian {
         double north = measured.north - a * y - b * v;
         double pullEast = iee * east + ien * north;
         double pullNorth = ien * east + inn * north;
-        distanceSquared = east * pullEast + north * pullNorth;
+        distanceSquared += east * pullEast + north * pullNorth;
         x += xe * pullEast + xn * pullNorth;
         y += ye * pullEast + yn * pullNorth;
         u += ue * pullEast + un * pullNorth;
@@ -164,15 +166,27 @@ final class Gaussian {
     }
 
     /** Re-expresses the mean from a new origin, whose axes are turned anticlockwise by an angle. */
-    void rebase(double east, double north, double cosine, double sine) {
+    Gaussian rebase(double east, double north, double cosine, double sine) {
         x -= east;
         y -= north;
         double turnedU = u * cosine + v * sine;
         v = v * cosine - u * sine;
         u = turnedU;
+        return this;
     }
 
-    double speed() {
-        return Math.sqrt(u * u + v * v);
+    /** Stops, and lets the position drift by a variance. */
+    Gaussian halt(double velocityVariance, double drift) {
+        u = v = xu = xv = yu = yv = uv = 0;
+        uu = vv = velocityVariance;
+        xx += drift;
+        yy += drift;
+        return this;
+    }
+
+    /** How much better this belief foresaw the last measurements than another did. */
+    double likelihoodOver(Gaussian other) {
+        return Math.sqrt(other.determinant / determinant)
+                * Math.exp(Numbers.clamp((other.distanceSquared - distanceSquared) / 2, -30, 30));
     }
 }

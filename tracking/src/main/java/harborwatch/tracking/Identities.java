@@ -109,10 +109,7 @@ final class Identities {
                 if (report.timeMs - track.claimTimeMs < ECHO_MS / 2) {
                     return null;
                 }
-                boolean near = offset.between(track.latE7, track.lonE7, holder.latE7, holder.lonE7)
-                                .length()
-                        < SWAP_M;
-                if (near && !holder.isGhost() && holder.identityTimeMs < track.claimTimeMs) {
+                if (areNear(track, holder) && !holder.isGhost() && holder.identityTimeMs < track.claimTimeMs) {
                     unbind(holder);
                     loser = holder;
                 }
@@ -129,5 +126,19 @@ final class Identities {
         track.fixBefore = track.lastFix;
         track.lastFix = report.fix;
         return loser;
+    }
+
+    /** True if a track's transponder has gone on reporting, but on a namesake. */
+    boolean hasLostTo(Track track, Track namesake) {
+        long behindMs = namesake.identityTimeMs - track.identityTimeMs;
+        return namesake.isLive()
+                && track.timeMs > track.identityTimeMs
+                && (areNear(track, namesake)
+                        ? behindMs > 1_200 * track.identityIntervalS + ECHO_MS
+                        : behindMs > 0 && !isFresh(track, track.timeMs));
+    }
+
+    private boolean areNear(Track one, Track other) {
+        return offset.between(one.latE7, one.lonE7, other.latE7, other.lonE7).length() < SWAP_M;
     }
 }

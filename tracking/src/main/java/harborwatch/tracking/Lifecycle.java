@@ -10,9 +10,11 @@ final class Lifecycle {
     static final double IDENTITY_EVIDENCE = 4;
 
     private static final double MOST_EVIDENCE = 4;
-    private static final double LEAST_EVIDENCE = -0.5;
+    private static final double LEAST_EVIDENCE = -2;
     private static final double LATE_EVIDENCE_SHARE = 0.4;
     private static final double SHOW_SCORE = 7;
+    private static final double LONE_FIX_SCORE = 5;
+    private static final long NAMESAKE_ANSWER_MS = 400;
     private static final double TOP_SCORE = 14;
     private static final double HIDE_SCORE = 0;
     private static final double END_SCORE = -8;
@@ -20,6 +22,9 @@ final class Lifecycle {
     private static final double DOUBT_PER_POINT = 0.25;
     private static final double MOST_DOUBT = 3;
     private static final int HITS_TO_SHOW = 3;
+    /** Radars that look at almost the same moment cannot tell a slow object from a fast one. */
+    private static final long SPAN_TO_SHOW_MS = 1_800;
+
     private static final int MISSES_TO_HIDE = 4;
     private static final long QUIET_TO_HIDE_MS = 5_000;
     private static final long QUIET_TO_COAST_MS = 8_000;
@@ -54,13 +59,28 @@ final class Lifecycle {
         return Numbers.clamp((TOP_SCORE - 4 - track.score) * DOUBT_PER_POINT, 0, MOST_DOUBT);
     }
 
-    /** A transponder that nobody else goes by is believed at once. */
     void welcome(Track track) {
         edges.announce(track);
-        if (track.hasIdentity() && tracks.identities.namesake(track) == null) {
-            track.score = (float) SHOW_SCORE;
-            ready.add(track);
+        if (track.hasIdentity()) {
+            track.score = (float) LONE_FIX_SCORE;
+            edges.askForNamesakes(track);
+            if (!track.isNearEdge) {
+                ready.add(track);
+            }
         }
+    }
+
+    /** One fix is believed unless there is reason to think it wild: its identity is elsewhere, or radar sees nothing. */
+    private boolean isProven(Track track) {
+        if (track.hasIdentity() && track.hits == 1) {
+            return tracks.identities.namesake(track) == null
+                    && (track.firstReceiver == null || !track.firstReceiver.isUsuallyCorroborated());
+        }
+        if (track.score < SHOW_SCORE) {
+            return false;
+        }
+        boolean unrivalled = track.hasIdentity() && tracks.identities.namesake(track) == null;
+        return unrivalled || (track.hits >= HITS_TO_SHOW && track.spanMs() >= SPAN_TO_SHOW_MS);
     }
 
     void credit(Track track, double evidence, boolean timely) {
@@ -81,8 +101,11 @@ final class Lifecycle {
     /** Shows the tracks that this step's reports have proven, unless they double one that is shown. */
     void showProven() {
         for (Track track : ready) {
-            boolean proven = track.score >= SHOW_SCORE && (track.hits >= HITS_TO_SHOW || track.hasIdentity());
-            if (proven && tracks.holds(track) && !track.isGhost() && !track.isLive() && duplicates.admit(track)) {
+            if (tracks.holds(track)
+                    && !track.isGhost()
+                    && !track.isLive()
+                    && isProven(track)
+                    && duplicates.admit(track)) {
                 track.wasEverLive = true;
                 setStatus(track, Status.LIVE);
             }
@@ -106,6 +129,8 @@ final class Lifecycle {
             }
         } else if (isOver(track, quietMs)) {
             changes.finish(track, Status.ENDED, 0);
+        } else if (track.hasIdentity() && track.hits == 1) {
+            reviewLoneFix(track, quietMs);
         } else if (track.isLive()) {
             boolean gone = track.missesInARow >= MISSES_TO_HIDE && quietMs > QUIET_TO_HIDE_MS;
             if (!vouchedFor && (gone || track.score <= HIDE_SCORE)) {
@@ -115,6 +140,14 @@ final class Lifecycle {
                 flag(track, quietMs);
                 duplicates.review(track);
             }
+        }
+    }
+
+    private void reviewLoneFix(Track track, long quietMs) {
+        if (track.isLive() && !isProven(track)) {
+            setStatus(track, Status.TENTATIVE);
+        } else if (!track.wasEverLive && quietMs > NAMESAKE_ANSWER_MS && quietMs < 3_000) {
+            ready.add(track);
         }
     }
 
@@ -146,6 +179,11 @@ final class Lifecycle {
         boolean overdue = quietMs > QUIET_TO_COAST_MS
                 && !(Identities.isFresh(track, track.timeMs + quietMs) && track.identityTimeMs >= track.timeMs);
         Track namesake = track.hasIdentity() ? tracks.identities.namesake(track) : null;
+        if (namesake != null && tracks.identities.hasLostTo(track, namesake)) {
+            tracks.identities.unbind(track);
+            changes.touch(track);
+            namesake = null;
+        }
         int flags = (overdue ? TrackRows.FLAG_COASTING : 0)
                 | (namesake != null && namesake.isLive() ? TrackRows.FLAG_IDENTITY_CONFLICT : 0);
         if (flags != track.flags) {

@@ -42,6 +42,10 @@ final class Looks {
         System.arraycopy(entries, from.slot * STRIDE, entries, to.slot * STRIDE, STRIDE);
     }
 
+    boolean hasAny(Track track) {
+        return entries[track.slot * STRIDE + SENSOR] != EMPTY;
+    }
+
     /** True if the track already has a plot from the look that this report belongs to. */
     boolean isTaken(Track track, Report report) {
         Sensor sensor = report.sensor;

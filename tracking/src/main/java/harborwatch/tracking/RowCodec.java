@@ -10,8 +10,8 @@ import harborwatch.model.TrackRows;
  * <pre>
  * memo 0  factor xx, yx, yy, ux
  *      1  factor uy, uu, vx, vy
- *      2  factor vu, vv; birth second (32 bits)
- *      3  bytes: format, agility, score, hits, misses and whether ever live, identity interval; identity age (16)
+ *      2  factor vu, vv; birth time (32 bits)
+ *      3  bytes: format and stillness, agility, score, hits, misses and whether ever live, identity interval; identity age (16)
  * </pre>
  */
 final class RowCodec {
@@ -52,12 +52,13 @@ final class RowCodec {
         double vv = root(p.vv - vx * vx - vy * vy - vu * vu);
         rows.setMemo(row, 0, half(xx) | half(yx) << 16 | half(yy) << 32 | half(ux) << 48);
         rows.setMemo(row, 1, half(uy) | half(uu) << 16 | half(vx) << 32 | half(vy) << 48);
-        rows.setMemo(row, 2, half(vu) | half(vv) << 16 | (long) track.birthSecond << 32);
+        rows.setMemo(row, 2, half(vu) | half(vv) << 16 | (long) track.birthMs << 32);
         long identityAge = Math.clamp((track.timeMs - track.identityTimeMs) / IDENTITY_AGE_UNIT_MS, 0, 0xffff);
         rows.setMemo(
                 row,
                 3,
                 FORMAT
+                        | octet(tracks.filters.stillness(track) * 16) << 4
                         | octet(tracks.filters.agility(track) * 255) << 8
                         | octet(track.score * SCORE_UNITS + 128) << 16
                         | octet(track.hits) << 24
@@ -82,14 +83,14 @@ final class RowCodec {
         tracks.identities.bind(track, rows.identity(row), rows.identityText(row));
 
         long counts = rows.memo(row, 3);
-        track.birthSecond = (int) (rows.memo(row, 2) >> 32);
+        track.birthMs = (int) (rows.memo(row, 2) >> 32);
         track.score = (float) ((octet(counts, 2) - 128) / SCORE_UNITS);
         track.hits = octet(counts, 3);
         track.missesInARow = octet(counts, 4) & ~EVER_LIVE;
         track.wasEverLive = (octet(counts, 4) & EVER_LIVE) != 0;
         track.identityIntervalS = octet(counts, 5);
         track.identityTimeMs = track.timeMs - (counts >>> 48) * IDENTITY_AGE_UNIT_MS;
-        tracks.filters.start(track, readBelief(rows, row), octet(counts, 1) / 255.0);
+        tracks.filters.start(track, readBelief(rows, row), octet(counts, 1) / 255.0, (octet(counts, 0) >> 4) / 15.0);
         if (known == null) {
             tracks.name(track, rows.id(row));
             tracks.index.insert(track, clock.nowMs());

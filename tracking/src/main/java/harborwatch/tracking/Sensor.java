@@ -40,6 +40,7 @@ final class Sensor {
     private double clockOffsetS;
     private double clockVariance = CLOCK_PRIOR_S2;
     private long residuals;
+    private double corroboration;
 
     Sensor(String name, int key) {
         this.name = name;
@@ -141,5 +142,15 @@ final class Sensor {
         clockOffsetS += gain * (pull - CLOCK_SHRINKAGE * information * clockOffsetS);
         clockOffsetS = Numbers.clamp(clockOffsetS, -LARGEST_CLOCK_OFFSET_S, LARGEST_CLOCK_OFFSET_S);
         clockVariance = Math.max(clockVariance * (1 - gain * information / 2), CLOCK_FLOOR_S2 / 4);
+    }
+
+    /** Notes whether a transponder report from this receiver fell on a track that other sensors see too. */
+    void learnCorroboration(boolean corroborated) {
+        corroboration += ((corroborated ? 1 : 0) - corroboration) / 40;
+    }
+
+    /** True if what this receiver hears is nearly always seen as well, so that an unseen fix is probably wild. */
+    boolean isUsuallyCorroborated() {
+        return corroboration > 0.6;
     }
 }

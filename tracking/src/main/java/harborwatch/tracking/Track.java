@@ -40,8 +40,8 @@ final class Track {
     int hits;
     int missesInARow;
     boolean wasEverLive;
-    /** Never changes, so every tracker ranks two tracks alike. */
-    int birthSecond;
+    /** The low bits of its first report's time. It never changes, so every tracker ranks two tracks alike. */
+    int birthMs;
     /** When an observation last came, or for a ghost a word from its owner. */
     long heardAwakeMs;
 
@@ -57,6 +57,9 @@ final class Track {
 
     long identityTimeMs;
     float identityIntervalS;
+    /** The receiver of its first fix. */
+    @Nullable
+    Sensor firstReceiver;
     /** An identity that one report has claimed for this track, while another track holds it. */
     long claimedIdentity = Identity.NONE;
 
@@ -91,8 +94,17 @@ final class Track {
         return identity != Identity.NONE;
     }
 
+    double speedSquared() {
+        return eastMps * eastMps + northMps * northMps;
+    }
+
     double speedMps() {
-        return Math.sqrt(eastMps * eastMps + northMps * northMps);
+        return Math.sqrt(speedSquared());
+    }
+
+    /** The time from its first report to its newest; long enough for any rule, once the low bits have wrapped. */
+    long spanMs() {
+        return Integer.toUnsignedLong((int) timeMs - birthMs);
     }
 
     /** The fixed rule for which of two ids survives a merge. */
@@ -100,7 +112,7 @@ final class Track {
         if (wasEverLive != other.wasEverLive) {
             return wasEverLive;
         }
-        return birthSecond != other.birthSecond ? birthSecond - other.birthSecond < 0 : id < other.id;
+        return birthMs != other.birthMs ? birthMs - other.birthMs < 0 : id < other.id;
     }
 
     /** Where the track would be at a time, if it held its course. */

@@ -73,11 +73,11 @@ public final class Tracker implements Tracking {
             tracks.reindex(nowMs);
         }
         inbox.drain(associator::associate);
-        lifecycle.showProven();
         if (upkeepIsDue) {
             tracks.forEach(this::review);
             sensors.forgetUnused();
         }
+        lifecycle.showProven();
         changes.seal();
         return new Step(changes.rows, changes.lineage, edges.takeParcels(), edges.takeGhosts());
     }

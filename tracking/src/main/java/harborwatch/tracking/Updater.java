@@ -13,6 +13,7 @@ final class Updater {
     private static final long OVERTAKEN_MS = 4_000;
 
     private static final int MOST_TRACKS = 500_000;
+    private static final double BIRTH_STILLNESS = 0.4;
     private static final int SETTLED_HITS = 6;
     private static final double LEAST_CERTAINTY_TO_LEARN = 0.8;
     private static final double WILD_SQUARED = 25;
@@ -50,6 +51,9 @@ final class Updater {
         }
         changes.apply(track, report);
         report.sensor.learnInterval(intervalMs);
+        if (report.hasIdentity()) {
+            report.sensor.learnCorroboration(tracks.looks.hasAny(track));
+        }
         if (report.hasIdentity() && Identities.isEcho(track, report)) {
             return;
         }
@@ -76,6 +80,7 @@ final class Updater {
             changes.finish(track, Status.ENDED, 0);
             return;
         }
+        track.firstReceiver = report.hasIdentity() ? report.sensor : null;
         lifecycle.welcome(track);
         if (!report.hasIdentity()) {
             tracks.looks.recordHit(track, report);
@@ -104,11 +109,13 @@ final class Updater {
         track.timeMs = report.timeMs;
         track.latE7 = report.position.latE7;
         track.lonE7 = report.position.lonE7;
-        track.birthSecond = (int) (report.timeMs / 1000);
+        track.birthMs = (int) report.timeMs;
         track.heardAwakeMs = clock.awakeMs();
         place.spread(report.error.ee, report.error.en, report.error.nn)
                 .widenAlong(eastMps, northMps, report.sensor.clockVariance());
-        tracks.filters.start(track, belief.start(place, eastMps, northMps, velocityVariance), Filters.USUAL_AGILITY);
+        boolean mayLieStill = !report.isAirborne() && square(eastMps) + square(northMps) < 2 * velocityVariance;
+        belief.start(place, eastMps, northMps, velocityVariance);
+        tracks.filters.start(track, belief, Filters.USUAL_AGILITY, mayLieStill ? BIRTH_STILLNESS : 0);
     }
 
     private void filter(Track track, Report report, double certainty) {
