@@ -2,7 +2,6 @@ package harborwatch.client;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InterruptedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -17,8 +16,8 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
@@ -75,6 +74,11 @@ public final class HarborClient implements AutoCloseable {
         return new Sender(nodes, format, InstantSource.system());
     }
 
+    /** Returns once the stream has begun, so every later update will reach the consumer. Close it before this client. */
+    public UpdateReader updates(UpdateQuery query, Consumer<UpdateBatch> consumer) throws IOException {
+        return new UpdateReader(nodes, query, consumer);
+    }
+
     /**
      * The body of a reply, from the first node that gives one.
      *
@@ -100,33 +104,13 @@ public final class HarborClient implements AutoCloseable {
     }
 
     private byte[] call(String method, String path, BodyPublisher body) throws IOException {
-        var failures = new ArrayList<String>();
-        for (URI node : nodes.bestFirst()) {
+        return nodes.firstToAnswer(node -> {
             HttpRequest request = nodes.request(node, path)
                     .method(method, body)
                     .timeout(CALL_TIMEOUT)
                     .build();
-            try {
-                HttpResponse<byte[]> reply = nodes.http().send(request, HttpResponse.BodyHandlers.ofByteArray());
-                if (reply.statusCode() / 100 == 2) {
-                    nodes.onSuccess(node);
-                    return reply.body();
-                }
-                if (RefusedException.isFinal(reply.statusCode())) {
-                    throw new RefusedException(reply.statusCode(), reply.body());
-                }
-                failures.add(node + ": " + RefusedException.explanation(reply.body()));
-            } catch (RefusedException e) {
-                throw e;
-            } catch (IOException e) {
-                failures.add(node + ": " + (e.getMessage() == null ? "cannot connect" : e.getMessage()));
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-                throw new InterruptedIOException("interrupted while waiting for " + node);
-            }
-            nodes.onFailure(node);
-        }
-        throw new IOException("no node answered (" + String.join("; ", failures) + ")");
+            return Nodes.bodyOf(nodes.http().send(request, HttpResponse.BodyHandlers.ofByteArray()));
+        });
     }
 
     private static boolean isHttp(URI address) {

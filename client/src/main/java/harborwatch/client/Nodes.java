@@ -1,13 +1,17 @@
 package harborwatch.client;
 
+import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -17,6 +21,10 @@ import org.jspecify.annotations.Nullable;
 /** The nodes that a client knows, and which of them have failed it. Thread-safe. */
 final class Nodes {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+
+    interface Call<T> {
+        T on(URI node) throws IOException, InterruptedException;
+    }
 
     private final HttpClient http;
     private final String token;
@@ -39,10 +47,36 @@ final class Nodes {
         return HttpRequest.newBuilder(node.resolve(pathAndQuery)).header("Authorization", "Bearer " + token);
     }
 
-    List<URI> bestFirst() {
-        return known.stream()
-                .sorted(Comparator.comparing(Set.copyOf(failed)::contains))
-                .toList();
+    /** Tries each node once, those that have not failed first. A refusal ends the round. */
+    <T> T firstToAnswer(Call<T> call) throws IOException {
+        var failures = new ArrayList<String>();
+        Comparator<URI> failedLast = Comparator.comparing(Set.copyOf(failed)::contains);
+        for (URI node : known.stream().sorted(failedLast).toList()) {
+            try {
+                T answer = call.on(node);
+                onSuccess(node);
+                return answer;
+            } catch (RefusedException e) {
+                throw e;
+            } catch (IOException e) {
+                failures.add(node + ": " + Objects.requireNonNullElse(e.getMessage(), "cannot connect"));
+                onFailure(node);
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new InterruptedIOException("interrupted while waiting for " + node);
+            }
+        }
+        throw new IOException("no node answered (" + String.join("; ", failures) + ")");
+    }
+
+    /** Throws unless the reply is a success. */
+    static byte[] bodyOf(HttpResponse<byte[]> reply) throws IOException {
+        if (reply.statusCode() / 100 == 2) {
+            return reply.body();
+        }
+        throw RefusedException.isFinal(reply.statusCode())
+                ? new RefusedException(reply.statusCode(), reply.body())
+                : new IOException(RefusedException.explanation(reply.body()));
     }
 
     void learn(Collection<URI> addresses) {

@@ -1,0 +1,98 @@
+package harborwatch.cli.access;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import harborwatch.api.access.Role;
+import harborwatch.client.HarborClient;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.URLEncoder;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+@Command(
+        name = "token",
+        description = "Issues, lists and revokes tokens on a running cluster.",
+        footer = {
+            "",
+            "Examples:",
+            "  harbor-watch token issue officer 'Night shift' --data DIR",
+            "  harbor-watch token issue sensor North --sensor 'radar-n*' --data DIR",
+            "  harbor-watch token revoke 3f9a0c41d2e7 --data DIR"
+        })
+final class TokenCommand {
+    private static final String PATH = "/v1/tokens";
+    private static final String ROW = "%-12s  %-7s  %-20s  %-24s  %s%n";
+
+    @Spec
+    @SuppressWarnings("NullAway.Init")
+    private CommandSpec spec;
+
+    @Command(description = "Prints a new token. It cannot be shown again.")
+    void issue(
+            @Parameters(paramLabel = "ROLE", description = "sensor, officer or admin.") Role role,
+            @Parameters(paramLabel = "NAME", description = "Who holds it.") String name,
+            @Option(
+                            names = "--sensor",
+                            paramLabel = "SENSOR",
+                            description = "A name that a sensor token writes under, or a prefix that ends in *."
+                                    + " May be repeated. Default: NAME.")
+                    @Nullable
+                    List<String> sensors,
+            @Mixin ClientOptions cluster)
+            throws IOException {
+        List<String> names = Objects.requireNonNullElse(sensors, role == Role.SENSOR ? List.of(name) : List.of());
+        byte[] request =
+                JsonMapper.shared().writeValueAsBytes(Map.of("role", role.label(), "name", name, "sensors", names));
+        try (HarborClient client = cluster.connect()) {
+            JsonNode issued = JsonMapper.shared().readTree(client.post(PATH, request));
+            spec.commandLine().getErr().println("Issued " + describe(issued) + ".");
+            spec.commandLine().getOut().println(issued.path("token").asString());
+        }
+    }
+
+    @Command(description = "Lists the tokens that are in force.")
+    void list(@Mixin ClientOptions cluster) throws IOException {
+        try (HarborClient client = cluster.connect()) {
+            JsonNode tokens = JsonMapper.shared().readTree(client.get(PATH)).path("tokens");
+            PrintWriter out = spec.commandLine().getOut().printf(ROW, "ID", "ROLE", "ISSUED", "NAME", "SENSORS");
+            for (JsonNode token : tokens) {
+                out.printf(
+                        ROW,
+                        token.path("id").asString(),
+                        token.path("role").asString(),
+                        token.has("issued_at") ? Instant.ofEpochSecond(token.path("issued_at").asLong() / 1000) : "-",
+                        token.path("name").asString(),
+                        token.path("sensors").valueStream().map(JsonNode::asString).collect(Collectors.joining(" ")));
+            }
+        }
+    }
+
+    @Command(description = "Revokes a token on all nodes, and cuts its open streams.")
+    void revoke(
+            @Parameters(paramLabel = "ID", description = "As `token list` shows it.") String id,
+            @Mixin ClientOptions cluster)
+            throws IOException {
+        try (HarborClient client = cluster.connect()) {
+            JsonNode revoked = JsonMapper.shared().readTree(client.delete(PATH + "/" + URLEncoder.encode(id, UTF_8)));
+            spec.commandLine().getOut().println("Revoked " + describe(revoked) + ".");
+        }
+    }
+
+    private static String describe(JsonNode token) {
+        return "the %s token %s of %s"
+                .formatted(token.path("role").asString(), token.path("id").asString(), token.path("name").asString());
+    }
+}

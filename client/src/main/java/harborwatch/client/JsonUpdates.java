@@ -1,0 +1,148 @@
+package harborwatch.client;
+
+import harborwatch.model.Degrees;
+import harborwatch.model.Identity;
+import harborwatch.model.Kind;
+import harborwatch.model.Lineage;
+import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
+import harborwatch.model.UpdateFrame.Updates;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.TokenStreamFactory;
+import tools.jackson.core.exc.JacksonIOException;
+import tools.jackson.core.json.JsonFactory;
+
+/** Reads the JSON update stream into the form that the binary one has. Lines carry no log time, so it is 0. */
+final class JsonUpdates implements UpdateReader.Batches {
+    private static final JsonFactory JSON = JsonFactory.builder()
+            .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
+            .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
+            .build();
+
+    private final JsonParser in;
+    private final Lineage applied = new Lineage();
+
+    JsonUpdates(InputStream stream) {
+        in = JSON.createParser(ObjectReadContext.empty(), stream);
+    }
+
+    @Override
+    public UpdateBatch next() throws IOException {
+        var updates = new ArrayList<Updates>();
+        try {
+            while (true) {
+                Line line = readLine();
+                if (line.cursor != null) {
+                    return new UpdateBatch(updates, line.cursor);
+                }
+                if (line.status != null) {
+                    line.addTo(groupFor(line, updates), line.status, applied);
+                }
+            }
+        } catch (JacksonIOException e) {
+            throw e.getCause();
+        }
+    }
+
+    private static Updates groupFor(Line line, List<Updates> groups) {
+        if (groups.isEmpty()
+                || groups.getLast().shard() != line.shard
+                || groups.getLast().epoch() != line.epoch) {
+            groups.add(new Updates(line.shard, line.epoch, 0, new TrackRows(), new Lineage()));
+        }
+        return groups.getLast();
+    }
+
+    private Line readLine() {
+        var line = new Line();
+        applied.clear();
+        in.nextToken();
+        for (String name = in.nextName(); name != null; name = in.nextName()) {
+            in.nextToken();
+            switch (name) {
+                case "cursor" -> line.cursor = in.getString();
+                case "track" -> line.id = TrackRows.parseId(in.getString());
+                case "version" -> line.version = in.getLongValue();
+                case "status" -> line.status = Status.valueOf(in.getString().toUpperCase(Locale.ROOT));
+                case "into" -> line.into = TrackRows.parseId(in.getString());
+                case "time" -> line.time = in.getLongValue();
+                case "lat" -> line.latE7 = Degrees.toE7(in.getDoubleValue());
+                case "lon" -> line.lonE7 = Degrees.toE7(in.getDoubleValue());
+                case "alt_m" -> line.altM = in.getFloatValue();
+                case "speed_mps" -> line.speedMps = in.getDoubleValue();
+                case "course_deg" -> line.courseDeg = in.getDoubleValue();
+                case "err_m" -> line.errM = in.getFloatValue();
+                case "kind" -> line.kind = Kind.valueOf(in.getString().toUpperCase(Locale.ROOT));
+                case "identity" -> line.identity = in.getString();
+                case "coasting" -> line.flags |= in.getBooleanValue() ? TrackRows.FLAG_COASTING : 0;
+                case "identity_conflict" -> line.flags |= in.getBooleanValue() ? TrackRows.FLAG_IDENTITY_CONFLICT : 0;
+                case "shard" -> line.shard = in.getIntValue();
+                case "epoch" -> line.epoch = in.getLongValue();
+                case "applied" -> readApplied();
+                default -> in.skipChildren();
+            }
+        }
+        return line;
+    }
+
+    private void readApplied() {
+        for (String sensor = in.nextName(); sensor != null; sensor = in.nextName()) {
+            in.nextToken();
+            while (in.nextToken() != JsonToken.END_ARRAY) {
+                applied.add(0, sensor, in.getLongValue());
+            }
+        }
+    }
+
+    private static final class Line {
+        @Nullable
+        String cursor;
+
+        @Nullable
+        Status status;
+
+        @Nullable
+        String identity;
+
+        Kind kind = Kind.UNKNOWN;
+        long id;
+        long version;
+        long into;
+        long time;
+        long epoch;
+        int shard;
+        int flags;
+        int latE7;
+        int lonE7;
+        float altM = Float.NaN;
+        float errM = Float.NaN;
+        double speedMps = Double.NaN;
+        double courseDeg;
+
+        void addTo(Updates group, Status knownStatus, Lineage applied) {
+            TrackRows rows = group.tracks();
+            int row = rows.add(id);
+            rows.setHead(row, version, knownStatus, kind, flags);
+            rows.setMergedInto(row, into);
+            rows.setPosition(row, time, latE7, lonE7, errM, altM);
+            double course = Math.toRadians(courseDeg);
+            rows.setVelocity(row, (float) (speedMps * Math.sin(course)), (float) (speedMps * Math.cos(course)));
+            if (identity != null) {
+                long key = Identity.keyOf(identity);
+                rows.setIdentity(row, key, Identity.needsText(key) ? identity : null);
+            }
+            for (int entry = 0; entry < applied.size(); entry++) {
+                group.lineage().add(row, applied.sensor(entry), applied.seq(entry));
+            }
+        }
+    }
+}
