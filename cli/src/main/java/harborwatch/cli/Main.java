@@ -1,5 +1,6 @@
 package harborwatch.cli;
 
+import harborwatch.cli.access.AccessCommands;
 import harborwatch.cli.cluster.ClusterCommands;
 import harborwatch.model.FormatException;
 import java.io.IOException;
@@ -35,7 +36,9 @@ public final class Main {
 
     public static CommandLine commandLine() {
         var commandLine = new CommandLine(new Main());
-        Stream.of(ClusterCommands.all()).flatMap(List::stream).forEach(commandLine::addSubcommand);
+        Stream.of(ClusterCommands.all(), AccessCommands.all())
+                .flatMap(List::stream)
+                .forEach(commandLine::addSubcommand);
         return commandLine.setCaseInsensitiveEnumValuesAllowed(true).setExecutionExceptionHandler(Main::report);
     }
 

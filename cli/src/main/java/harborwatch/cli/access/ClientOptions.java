@@ -62,7 +62,9 @@ public final class ClientOptions {
         if (data == null) {
             throw new UserError("say which cluster: --data DIR for one made here, or --url");
         }
-        return Files.readAllLines(data.resolve("urls")).stream().map(URI::create).toList();
+        return Files.readAllLines(data.resolve("urls")).stream()
+                .map(URI::create)
+                .toList();
     }
 
     public String token() throws IOException {

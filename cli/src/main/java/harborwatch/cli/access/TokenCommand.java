@@ -73,9 +73,14 @@ final class TokenCommand {
                         ROW,
                         token.path("id").asString(),
                         token.path("role").asString(),
-                        token.has("issued_at") ? Instant.ofEpochSecond(token.path("issued_at").asLong() / 1000) : "-",
+                        token.has("issued_at")
+                                ? Instant.ofEpochSecond(token.path("issued_at").asLong() / 1000)
+                                : "-",
                         token.path("name").asString(),
-                        token.path("sensors").valueStream().map(JsonNode::asString).collect(Collectors.joining(" ")));
+                        token.path("sensors")
+                                .valueStream()
+                                .map(JsonNode::asString)
+                                .collect(Collectors.joining(" ")));
             }
         }
     }
@@ -93,6 +98,9 @@ final class TokenCommand {
 
     private static String describe(JsonNode token) {
         return "the %s token %s of %s"
-                .formatted(token.path("role").asString(), token.path("id").asString(), token.path("name").asString());
+                .formatted(
+                        token.path("role").asString(),
+                        token.path("id").asString(),
+                        token.path("name").asString());
     }
 }
