@@ -1,0 +1,124 @@
+package harborwatch.picture;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import harborwatch.model.Bbox;
+import harborwatch.model.Identity;
+import harborwatch.model.Name;
+import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
+import harborwatch.model.TrackTable;
+import harborwatch.picture.port.PictureException;
+import harborwatch.picture.view.TrackDetail;
+import harborwatch.picture.view.TrackList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ReadTest {
+    private FakeCluster cluster = new FakeCluster(1, 4);
+
+    @Test
+    void aReadOnAnyNodeIsNoOlderThanWhatWasPublishedAndMissesNoTrackInTransit() {
+        for (int round = 0; round < 60; round++) {
+            FakeCluster.Node node = cluster.node(1 + round % 4);
+            node.stuck.add(round % 3);
+            cluster.run(130);
+            TrackRows before = cluster.world.newest.rows().copy();
+
+            var read = new TrackTable();
+            TrackRows rows = tracks(node, Bbox.WORLD).rows();
+            IntStream.range(0, rows.size()).forEach(row -> read.put(rows, row));
+
+            node.stuck.clear();
+            for (int row = 0; row < before.size(); row++) {
+                int found = read.rowOf(before.id(row));
+                if (found != TrackTable.ABSENT) {
+                    assertThat(read.rows().version(found)).isGreaterThanOrEqualTo(before.version(row));
+                } else if (before.status(row) == Status.LIVE) {
+                    assertThat(cluster.world.newest.rows().version(row)).isGreaterThan(before.version(row));
+                }
+            }
+        }
+    }
+
+    @Test
+    void aReadFailsForAShardWithoutQuorumUnlessItMayBePartial() {
+        tracks(cluster.node(1), Bbox.WORLD);
+        cluster.world.shards.get(2).hasQuorum = false;
+        Picture picture = cluster.node(1).picture;
+
+        assertThatThrownBy(() -> cluster.await(picture.tracks(Bbox.WORLD, false)))
+                .cause()
+                .isInstanceOf(PictureException.class)
+                .hasMessageContaining("[2]");
+        TrackList partial = cluster.await(picture.tracks(Bbox.WORLD, true));
+        assertThat(partial.missingShards()).containsExactly(2);
+        assertThat(partial.shards()).isNotEmpty().doesNotContain(2);
+        long withheld = cluster.world.shards.get(2).tracks.rows().id(0);
+        assertThatThrownBy(() -> cluster.await(picture.track(withheld))).hasCauseInstanceOf(PictureException.class);
+    }
+
+    @Test
+    void inALargeClusterASmallBoxReadsOnlyTheShardsAroundIt() {
+        cluster = new FakeCluster(1, 96);
+        var box = Bbox.ofDegrees(22.99, 38.99, 23.01, 39.01);
+
+        tracks(cluster.node(4), box);
+
+        assertThat(cluster.node(4).askedAbout)
+                .hasSizeBetween(2, 12)
+                .contains(cluster.cells().ownerAt(box.southE7(), box.westE7()));
+    }
+
+    @Test
+    void aTrackComesWithItsSensorsUntilItEnds() {
+        tracks(cluster.node(1), Bbox.WORLD);
+        cluster.run(2_000);
+        cluster.settle();
+        long live = tracks(cluster.node(1), Bbox.WORLD).rows().id(0);
+        TrackRows all = cluster.world.newest.rows();
+        int ended = IntStream.range(0, all.size())
+                .filter(row -> all.status(row).isFinal())
+                .findFirst()
+                .orElseThrow();
+
+        TrackDetail detail = cluster.await(cluster.node(1).picture.track(live)).orElseThrow();
+
+        assertThat(detail.track().rows().version(0)).isEqualTo(all.version(cluster.world.newest.rowOf(live)));
+        assertThat(detail.sensors().getFirst().sensor()).isEqualTo("radar-" + cluster.world.owners.get(live));
+        assertThat(cluster.await(cluster.node(1).picture.track(all.id(ended)))).isEmpty();
+    }
+
+    @Test
+    void searchPutsWholeMatchesBeforePrefixesBeforeParts() {
+        cluster.settle();
+        TrackRows rows = tracks(cluster.node(1), Bbox.WORLD).rows();
+        List<String> names = List.of("Blue Star", "STARLIGHT", "star", "Moon");
+        for (int i = 0; i < names.size(); i++) {
+            cluster.names.put(rows.identity(i), new Name("", names.get(i), "SV" + i));
+        }
+
+        assertThat(search(" Star ", 9)).containsExactly(rows.id(2), rows.id(1), rows.id(0));
+        assertThat(search("star", 1)).containsExactly(rows.id(2));
+        assertThat(search("sv3", 9)).containsExactly(rows.id(3));
+        assertThat(search(String.valueOf(240_000_000 + rows.id(5)), 9)).containsExactly(rows.id(5));
+        assertThat(search(String.valueOf(Identity.text(rows.identity(6), null)), 9))
+                .containsExactly(rows.id(6));
+        assertThat(search(TrackRows.idText(rows.id(7)), 1)).containsExactly(rows.id(7));
+    }
+
+    private TrackList tracks(FakeCluster.Node node, Bbox box) {
+        return cluster.await(node.picture.tracks(box, false));
+    }
+
+    private long[] search(String text, int limit) {
+        TrackRows found =
+                cluster.await(cluster.node(2).picture.search(text, limit)).rows();
+        long[] ids = new long[found.size()];
+        Arrays.setAll(ids, found::id);
+        return ids;
+    }
+}

@@ -1,0 +1,267 @@
+package harborwatch.picture;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import harborwatch.model.FormatException;
+import harborwatch.model.UpdateFrame;
+import harborwatch.picture.port.PictureException.Reason;
+import harborwatch.picture.updates.Cursor;
+import harborwatch.picture.updates.UpdateQuery;
+import harborwatch.stream.commit.Position;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class UpdateStreamTest {
+    /** Checks, as the lines come, that versions rise and that nothing is applied twice. */
+    private static final class Client {
+        final Map<Long, Long> versions = new HashMap<>();
+        final BitSet applied = new BitSet();
+        final Set<Integer> shardsSeen = new TreeSet<>();
+
+        @Nullable
+        Cursor cursor;
+
+        FakeSubscriber open(FakeCluster.Node node, Integer... shards) {
+            var subscriber = new FakeSubscriber(this::read);
+            node.picture.subscribe(new UpdateQuery(true, true, new TreeSet<>(List.of(shards)), cursor), subscriber);
+            return subscriber;
+        }
+
+        void assertHasAll(long from, long to) {
+            assertThat(to).isGreaterThan(from);
+            assertThat(applied.nextClearBit((int) from)).isEqualTo(to);
+        }
+
+        private void read(byte[] bytes) {
+            ByteBuffer in = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+            UpdateFrame frame = null;
+            while (in.hasRemaining()) {
+                int length = in.getInt();
+                frame = UpdateFrame.decode(in.slice(in.position(), length));
+                in.position(in.position() + length);
+                switch (frame) {
+                    case UpdateFrame.Cursor line -> cursor = Cursor.parse(line.text());
+                    case UpdateFrame.Updates updates -> check(updates);
+                }
+            }
+            assertThat(frame).isInstanceOf(UpdateFrame.Cursor.class);
+        }
+
+        private void check(UpdateFrame.Updates updates) {
+            shardsSeen.add(updates.shard());
+            for (int row = 0; row < updates.tracks().size(); row++) {
+                long version = updates.tracks().version(row);
+                Long before = versions.put(updates.tracks().id(row), version);
+                assertThat(before == null || before < version).isTrue();
+                int seq = (int) updates.lineage().seq(row);
+                assertThat(applied.get(seq)).isFalse();
+                applied.set(seq);
+            }
+        }
+    }
+
+    private final Client client = new Client();
+    private FakeCluster cluster = new FakeCluster(1, 4);
+
+    static LongStream seeds() {
+        return LongStream.range(0, 12);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void losesAndRepeatsNothingAsTheClientHopsBetweenLaggingNodes(long seed) {
+        cluster = new FakeCluster(seed, 4);
+        var random = new Random(seed);
+        FakeSubscriber connection = client.open(cluster.node(1 + random.nextInt(4)));
+        cluster.run(400);
+        long from = cluster.world.observations();
+        for (int hop = 0; hop < 8; hop++) {
+            connection.close();
+            cluster.run(random.nextInt(3_000));
+            FakeCluster.Node node = cluster.node(1 + random.nextInt(4));
+            node.stuck.add(random.nextInt(4));
+            connection = client.open(node);
+            cluster.run(random.nextInt(2_000));
+            node.stuck.clear();
+        }
+        cluster.settle();
+
+        assertThat(connection.endedFor).isNull();
+        client.assertHasAll(from, cluster.world.observations());
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aNewStreamStartsAfterAllThatWasPublishedEvenOnALaggingNode(long seed) {
+        cluster = new FakeCluster(seed, 4);
+        cluster.node(2).stuck.add(1);
+        cluster.run(300);
+        long published = cluster.world.observations();
+
+        client.open(cluster.node(2));
+        cluster.run(2_000);
+
+        assertThat(client.applied.nextSetBit(0)).isGreaterThanOrEqualTo((int) published);
+    }
+
+    @Test
+    void aClientThatStopsReadingHoldsBoundedMemoryAndCatchesUpFromTheLog() {
+        cluster.world.tracksPerShard = 200;
+        FakeSubscriber connection = client.open(cluster.node(1));
+        cluster.run(400);
+        long from = cluster.world.observations();
+
+        connection.pause();
+        cluster.run(8_000);
+        assertThat(connection.unsentBytes()).isBetween(2L << 20, 3L << 20);
+        connection.resume();
+        cluster.settle();
+
+        client.assertHasAll(from, cluster.world.observations());
+    }
+
+    @Test
+    void aCursorIsGoneOnlyWhenNoReplicaReachesBackToIt() {
+        openAndClose();
+        Cursor old = client.cursor;
+        cluster.run(3_000);
+        cluster.node(1).logStartsAtIndex = 200;
+        cluster.node(2).logStartsAtIndex = 200;
+
+        FakeSubscriber served = client.open(cluster.node(1));
+        cluster.run(1_000);
+        served.close();
+        cluster.node(3).logStartsAtIndex = 200;
+        client.cursor = old;
+        FakeSubscriber refused = client.open(cluster.node(1));
+        cluster.run(1_000);
+
+        assertThat(served.endedFor).isNull();
+        assertThat(served.writes).isPositive();
+        assertRefused(refused, Reason.GONE);
+    }
+
+    @Test
+    void anotherClustersCursorIsRefused() {
+        cluster.run(3_000);
+        for (var position : List.of(new Position(90_000, 80_000), new Position(100, 3))) {
+            client.cursor = new Cursor(false, new TreeMap<>(Map.of(0, position)));
+            FakeSubscriber connection = client.open(cluster.node(1));
+            cluster.run(2_000);
+
+            assertRefused(connection, Reason.GONE);
+        }
+    }
+
+    @Test
+    void aShardAddedLaterIsReadFromItsStart() {
+        long from = openAndClose();
+        cluster.world.shards.add(new World.Shard());
+        cluster.run(3_000);
+
+        client.open(cluster.node(4));
+        cluster.run(1_000);
+        cluster.world.shards.add(new World.Shard());
+        cluster.run(1_000);
+        cluster.settle();
+
+        assertThat(client.shardsSeen).contains(4, 5);
+        client.assertHasAll(from, cluster.world.observations());
+    }
+
+    @Test
+    void aShardWithoutQuorumHoldsUpNoOther() {
+        FakeSubscriber connection = client.open(cluster.node(1));
+        cluster.run(400);
+        long from = cluster.world.observations();
+
+        cluster.world.shards.get(2).hasQuorum = false;
+        FakeSubscriber latecomer = new Client().open(cluster.node(1));
+        cluster.run(6_000);
+        cluster.settle();
+
+        assertThat(connection.endedFor).isNull();
+        client.assertHasAll(from, cluster.world.observations());
+        assertRefused(latecomer, Reason.UNAVAILABLE);
+    }
+
+    @Test
+    void aNarrowedStreamReadsOnlyItsShardsAndResumesAsNarrow() {
+        FakeSubscriber first = client.open(cluster.node(4), 1, 3);
+        cluster.run(1_000);
+        first.close();
+        client.open(cluster.node(4));
+        cluster.run(3_000);
+        FakeSubscriber widened = client.open(cluster.node(4), 0, 1);
+        FakeSubscriber unknown = new Client().open(cluster.node(4), 4);
+        cluster.run(100);
+
+        assertThat(client.shardsSeen).containsExactly(1, 3);
+        assertThat(cluster.node(4).askedAbout).containsExactlyInAnyOrder(1, 3);
+        assertRefused(widened, Reason.INVALID);
+        assertRefused(unknown, Reason.INVALID);
+    }
+
+    @Test
+    void aNodeThatIsCutOffEndsItsStreamsAndStartsNone() {
+        FakeSubscriber connection = client.open(cluster.node(3));
+        cluster.run(1_000);
+
+        cluster.node(3).isCutOff = true;
+        cluster.run(1_500);
+        FakeSubscriber resumed = client.open(cluster.node(3));
+        cluster.run(1_500);
+
+        assertThat(connection.endedFor).isEqualTo(Reason.UNAVAILABLE);
+        assertRefused(resumed, Reason.UNAVAILABLE);
+    }
+
+    @Test
+    void anIdleStreamStillGetsCursors() {
+        cluster.settle();
+        FakeSubscriber connection = client.open(cluster.node(1));
+        cluster.run(3_000);
+
+        assertThat(client.applied.cardinality()).isZero();
+        assertThat(connection.writes).isBetween(10, 13);
+    }
+
+    @Test
+    void onlyACursorsOwnTextParses() {
+        var cursor = new Cursor(true, new TreeMap<>(Map.of(0, Position.START, 1, new Position(9_000, 8_000))));
+        String text = cursor.text();
+
+        assertThat(Cursor.parse(text)).isEqualTo(cursor);
+        for (String wrong :
+                List.of("", "abc", "not a cursor", text.substring(1), text + "AAAA", "B" + text.substring(1))) {
+            assertThatThrownBy(() -> Cursor.parse(wrong)).isInstanceOf(FormatException.class);
+        }
+    }
+
+    /** Leaves the client with a cursor, and returns the first observation that it cannot have yet. */
+    private long openAndClose() {
+        FakeSubscriber connection = client.open(cluster.node(1));
+        cluster.run(400);
+        connection.close();
+        return cluster.world.observations();
+    }
+
+    private static void assertRefused(FakeSubscriber connection, Reason reason) {
+        assertThat(connection.endedFor).isEqualTo(reason);
+        assertThat(connection.writes).isZero();
+    }
+}

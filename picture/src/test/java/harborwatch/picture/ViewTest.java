@@ -1,0 +1,199 @@
+package harborwatch.picture;
+
+import static harborwatch.picture.World.LAT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import harborwatch.model.Bbox;
+import harborwatch.model.Identity;
+import harborwatch.model.Name;
+import harborwatch.model.TrackRows;
+import harborwatch.model.TrackTable;
+import harborwatch.model.ViewReader;
+import harborwatch.picture.port.PictureException.Reason;
+import harborwatch.picture.view.ViewQuery;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.assertj.core.data.Percentage;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ViewTest {
+    private static final ViewQuery EVERYTHING = new ViewQuery(Bbox.WORLD, true, true);
+
+    private FakeCluster cluster = new FakeCluster(1, 4);
+
+    static LongStream seeds() {
+        return LongStream.range(0, 10);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void everyScreenEndsUpWithExactlyItsTracksThroughHandoffsLagAndPauses(long seed) {
+        cluster = new FakeCluster(seed, 4);
+        cluster.world.tracksPerShard = 50;
+        var random = new Random(seed);
+        var screens = new ArrayList<Screen>();
+        for (int step = 0; step < 12; step++) {
+            int reach = random.nextInt(900_000, World.REACH);
+            int lon = cluster.world.centreLon;
+            var box = step % 4 == 0 ? Bbox.WORLD : new Bbox(lon - reach, LAT - reach, lon + reach, LAT + reach);
+            FakeCluster.Node node = cluster.node(1 + random.nextInt(4));
+            screens.add(new Screen(node, new ViewQuery(box, random.nextBoolean(), random.nextBoolean())));
+            screens.get(random.nextInt(screens.size())).connection.pause();
+            node.stuck.add(random.nextInt(4));
+            cluster.run(random.nextInt(2_000));
+            node.stuck.clear();
+            screens.get(random.nextInt(screens.size())).connection.resume();
+        }
+        screens.forEach(screen -> screen.connection.resume());
+        cluster.settle();
+
+        screens.forEach(screen -> screen.assertShows(cluster.world));
+    }
+
+    @Test
+    void aBoxMayCrossTheAntimeridian() {
+        cluster.world.centreLon = 1_799_900_000;
+        cluster.world.tracksPerShard = 60;
+        var screen = new Screen(cluster.node(1), new ViewQuery(Bbox.ofDegrees(179.9, 38, -179.9, 40), false, true));
+        cluster.run(3_000);
+        cluster.settle();
+
+        screen.assertShows(cluster.world);
+        assertThat(screen.binary.tracks()).anyMatch(track -> track.lonE7 < 0).anyMatch(track -> track.lonE7 > 0);
+    }
+
+    @Test
+    void theBinaryViewCarriesEachFieldAndNamesThatComeLater() {
+        var screen = new Screen(cluster.node(1), EVERYTHING);
+        cluster.run(1_000);
+        for (int id = 0; id < 1_000; id++) {
+            cluster.names.put(Identity.mmsi(240_000_000 + id), new Name("", "Ἀργώ " + id, "SV" + id));
+        }
+        cluster.run(4_000);
+        cluster.settle();
+
+        TrackRows rows = cluster.world.newest.rows();
+        screen.assertShows(cluster.world);
+        for (ViewReader.Track track : screen.binary.tracks()) {
+            int row = cluster.world.newest.rowOf(track.id);
+            assertThat(List.of(track.identity, track.name, track.callsign))
+                    .containsExactly("mmsi:" + (240_000_000 + track.id), "Ἀργώ " + track.id, "SV" + track.id);
+            assertThat(track.shard).isEqualTo(cluster.world.owners.get(track.id));
+            assertThat(track.time).isEqualTo(rows.time(row));
+            assertThat(track.flags).isEqualTo(rows.flags(row));
+            assertThat(track.latE7).isCloseTo(rows.latE7(row), within(8));
+            assertThat(track.lonE7).isCloseTo(rows.lonE7(row), within(8));
+            assertThat(track.eastMps).isCloseTo(rows.eastMps(row), within(0.03f));
+            assertThat(track.northMps).isCloseTo(rows.northMps(row), within(0.03f));
+            assertThat(track.errM).isCloseTo(rows.errM(row), Percentage.withPercentage(3));
+            assertThat(track.altM).isCloseTo(rows.altM(row), within(0.5f));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aClientThatStopsReadingHoldsBoundedMemoryAndThenGetsThePresent(boolean binary) {
+        cluster.world.tracksPerShard = 300;
+        var screen = new Screen(cluster.node(1), new ViewQuery(Bbox.WORLD, true, binary));
+        cluster.run(500);
+
+        screen.connection.pause();
+        cluster.run(2_000);
+        int writes = screen.connection.writes;
+        cluster.run(7_000);
+        assertThat(screen.connection.writes).isEqualTo(writes);
+        screen.connection.resume();
+        cluster.settle();
+
+        screen.assertShows(cluster.world);
+    }
+
+    @Test
+    void aScreenThatChangesToALaggingNodeNeverGoesBackward() {
+        var before = new Screen(cluster.node(1), EVERYTHING);
+        new Screen(cluster.node(2), EVERYTHING).connection.pause();
+        cluster.run(1_000);
+        cluster.node(2).stuck.addAll(List.of(0, 1));
+        cluster.run(300);
+        before.connection.close();
+
+        var after = new Screen(cluster.node(2), EVERYTHING);
+        while (!after.frame.hasPicture()) {
+            cluster.run(1);
+        }
+
+        assertThat(after.shown())
+                .isNotEmpty()
+                .allSatisfy((id, version) ->
+                        assertThat(version).isGreaterThanOrEqualTo(before.versions.getOrDefault(id, 0L)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aShardWithoutQuorumIsMarkedStaleAndWithheldFromNewScreens(boolean binary) {
+        cluster.world.tracksPerShard = 40;
+        var query = new ViewQuery(Bbox.WORLD, true, binary);
+        var old = new Screen(cluster.node(1), query);
+        cluster.run(1_000);
+        long lostAt = cluster.nowMs;
+        World.Shard lost = cluster.world.shards.get(2);
+        lost.hasQuorum = false;
+        cluster.world.handsOver = false;
+        var fresh = new Screen(cluster.node(1), query);
+        cluster.run(7_000);
+
+        assertThat(old.frame.staleShards()).containsExactly(2);
+        assertThat(old.frame.logTime()).isCloseTo(lostAt, within(100L));
+        assertThat(old.frame.staleAreas().isEmpty()).isNotEqualTo(binary);
+        assertThat(old.shown()).containsKey(lost.tracks.rows().id(0));
+        assertThat(fresh.frame.staleShards()).containsExactly(2);
+        assertThat(fresh.versions.keySet()).isNotEmpty().allMatch(id -> lost.tracks.rowOf(id) == TrackTable.ABSENT);
+
+        cluster.world.isStill = true;
+        lost.hasQuorum = true;
+        cluster.settle();
+
+        assertThat(old.frame.staleShards()).isEmpty();
+        old.assertShows(cluster.world);
+        fresh.assertShows(cluster.world);
+    }
+
+    @Test
+    void aNodeThatIsCutOffEndsItsViewsAndIsRightAgainAfterALongAbsence() {
+        var before = new Screen(cluster.node(3), EVERYTHING);
+        cluster.run(1_000);
+        cluster.node(3).isCutOff = true;
+        cluster.run(1_800);
+        assertThat(before.connection.endedFor).isEqualTo(Reason.UNAVAILABLE);
+
+        cluster.run(20_000);
+        cluster.node(3).isCutOff = false;
+        var after = new Screen(cluster.node(3), EVERYTHING);
+        cluster.run(1_000);
+        cluster.settle();
+
+        after.assertShows(cluster.world);
+    }
+
+    @Test
+    void aLargeViewTakesUnderSeventeenBytesATrackEachSecond() {
+        cluster.world.handsOver = false;
+        cluster.world.isCalm = true;
+        cluster.world.tracksPerShard = 3_000;
+        var screen = new Screen(cluster.node(1), EVERYTHING);
+        cluster.run(1_000);
+        long before = screen.bytes;
+        int framesBefore = screen.connection.writes;
+        cluster.run(2_000);
+
+        assertThat(screen.shown()).hasSize(12_000);
+        assertThat(screen.connection.writes - framesBefore).isEqualTo(8);
+        assertThat((screen.bytes - before) / 2.0 / 12_000).isBetween(10.0, 17.0);
+    }
+}

@@ -1,0 +1,195 @@
+package harborwatch.picture;
+
+import harborwatch.model.ByteWriter;
+import harborwatch.model.Identity;
+import harborwatch.model.Kind;
+import harborwatch.model.Lineage;
+import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
+import harborwatch.model.TrackTable;
+import harborwatch.stream.commit.Commit;
+import harborwatch.stream.commit.IdSet;
+import harborwatch.stream.commit.Ledger;
+import harborwatch.stream.commit.Position;
+import harborwatch.stream.commit.ShardCounters;
+import harborwatch.stream.log.LogReader;
+import harborwatch.stream.shard.ShardSnapshot;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+
+/** Shards that commit made-up tracks: they are born, wander, change shards and end, with stray records in between. */
+final class World {
+    /** The tracks stay within this many units of 1e-7 degrees of the centre: some tens of tiles. */
+    static final int REACH = 2_000_000;
+
+    static final int LAT = 390_000_000;
+
+    record Parcel(int from, TrackRows track, ShardCounters causes) {}
+
+    static final class Shard {
+        final List<LogReader.Entry> log = new ArrayList<>();
+        final List<Commit> commits = new ArrayList<>();
+        final List<ShardSnapshot> snapshots = new ArrayList<>();
+        final TrackTable tracks = new TrackTable();
+        final List<Parcel> inbox = new ArrayList<>();
+        ShardCounters dependencies = ShardCounters.ZERO;
+        boolean hasQuorum = true;
+    }
+
+    final List<Shard> shards = new ArrayList<>();
+    /** The newest published row of every track there has been. */
+    final TrackTable newest = new TrackTable();
+
+    final Map<Long, Integer> owners = new HashMap<>();
+    int centreLon = 230_000_000;
+    int tracksPerShard = 12;
+    boolean handsOver = true;
+    boolean isStill;
+    /** Tracks keep their status, and move slowly. */
+    boolean isCalm;
+
+    private final Random random;
+    private long nextId = 1;
+    private long nextSeq;
+
+    World(long seed) {
+        random = new Random(seed);
+    }
+
+    /** How many observations there have been. Each is a number from 0, in the lineage of one update. */
+    long observations() {
+        return nextSeq;
+    }
+
+    void commit(int number, long logTime) {
+        Shard shard = shards.get(number);
+        long sequence = shard.commits.size() + 1L;
+        var changes = new TrackRows();
+        var released = new LongArrayList();
+        if (!isStill) {
+            wander(number, changes, released, logTime);
+        }
+        for (Parcel parcel : shard.inbox) {
+            shard.dependencies = shard.dependencies.raise(parcel.causes());
+            int row = changes.add(parcel.track(), 0);
+            publish(number, changes, row, changes.status(row));
+        }
+        shard.inbox.clear();
+        var lineage = new Lineage();
+        for (int row = 0; row < changes.size(); row++) {
+            lineage.add(row, "radar-" + number, nextSeq++);
+        }
+        if (random.nextInt(10) == 0) {
+            append(shard, draft(shard, sequence + 1, logTime, changes, released, lineage));
+        }
+        LogReader.Entry entry = append(shard, draft(shard, sequence, logTime, changes, released, lineage));
+        Commit commit = Objects.requireNonNull(
+                Commit.accept(number, new Position(0, sequence - 1), entry.index(), entry.term(), entry.bytes()));
+        shard.commits.add(commit);
+        shard.snapshots.add(snapshot(commit));
+    }
+
+    private void wander(int number, TrackRows changes, LongArrayList released, long logTime) {
+        Shard shard = shards.get(number);
+        TrackRows owned = shard.tracks.rows().copy();
+        for (int old = 0; old < owned.size(); old++) {
+            if (random.nextInt(4) != 0) {
+                continue;
+            }
+            int row = changes.add(owned, old);
+            move(changes, row, logTime);
+            Status status = isCalm ? changes.status(row) : nextStatus(changes.status(row));
+            changes.setMergedInto(row, status == Status.MERGED ? 1 : 0);
+            publish(number, changes, row, status);
+            int receiver = random.nextInt(shards.size());
+            if (handsOver && !status.isFinal() && receiver != number && random.nextInt(8) == 0) {
+                var track = new TrackRows(1);
+                track.add(changes, row);
+                ShardCounters causes = shard.dependencies.raise(number, shard.commits.size() + 1L);
+                shards.get(receiver).inbox.add(new Parcel(number, track, causes));
+                shard.tracks.remove(changes.id(row));
+                released.add(changes.id(row));
+            }
+        }
+        for (int count = owned.size(); count < tracksPerShard; count++) {
+            int row = changes.add(nextId++);
+            changes.setHead(row, random.nextInt(300), Status.TENTATIVE, Kind.VESSEL, 0);
+            changes.setIdentity(row, Identity.mmsi(240_000_000 + (int) changes.id(row)), null);
+            place(changes, row, logTime, random.nextInt(-REACH, REACH), random.nextInt(-REACH, REACH));
+            publish(number, changes, row, random.nextBoolean() ? Status.LIVE : Status.TENTATIVE);
+        }
+    }
+
+    private Status nextStatus(Status status) {
+        return switch (random.nextInt(100)) {
+            case 0 -> Status.ENDED;
+            case 1 -> Status.MERGED;
+            case 2, 3 -> Status.TENTATIVE;
+            case 4, 5, 6, 7, 8, 9 -> Status.LIVE;
+            default -> status;
+        };
+    }
+
+    private void move(TrackRows rows, int row, long logTime) {
+        long step = isCalm ? 100 : 90_000;
+        long east = Math.floorMod((long) rows.lonE7(row) - centreLon + 1_800_000_000L, 3_600_000_000L) - 1_800_000_000;
+        place(
+                rows,
+                row,
+                logTime,
+                Math.clamp(rows.latE7(row) - LAT + random.nextLong(-step, step), -REACH, REACH),
+                Math.clamp(east + random.nextLong(-step, step), -REACH, REACH));
+    }
+
+    private void place(TrackRows rows, int row, long logTime, int north, int east) {
+        long lon = Math.floorMod((long) centreLon + east + 1_800_000_000L, 3_600_000_000L) - 1_800_000_000;
+        float altitude = random.nextBoolean() ? Float.NaN : random.nextInt(9_000);
+        rows.setPosition(row, logTime - random.nextInt(900), LAT + north, (int) lon, random.nextInt(1, 90), altitude);
+        rows.setVelocity(row, random.nextFloat(-9, 9), random.nextFloat(-9, 9));
+    }
+
+    private void publish(int number, TrackRows changes, int row, Status status) {
+        changes.setHead(row, changes.version(row) + 1, status, changes.kind(row), random.nextInt(4));
+        newest.put(changes, row);
+        owners.put(changes.id(row), number);
+        if (status.isFinal()) {
+            shards.get(number).tracks.remove(changes.id(row));
+        } else {
+            shards.get(number).tracks.put(changes, row);
+        }
+    }
+
+    private ShardSnapshot snapshot(Commit commit) {
+        List<ShardSnapshot.InTransit> inTransit = shards.stream()
+                .flatMap(receiver -> receiver.inbox.stream())
+                .filter(parcel -> parcel.from() == commit.shard())
+                .map(parcel -> new ShardSnapshot.InTransit(0, 0, parcel.track()))
+                .toList();
+        return new ShardSnapshot(
+                commit.shard(),
+                commit.position(),
+                commit.epoch(),
+                commit.logTime(),
+                commit.dependencies(),
+                shards.get(commit.shard()).tracks.rows().copy(),
+                inTransit,
+                ShardCounters.ZERO);
+    }
+
+    private static Commit.Draft draft(
+            Shard shard, long sequence, long logTime, TrackRows changes, LongArrayList released, Lineage lineage) {
+        var ledger = new Ledger(0, new IdSet(), List.of(), ShardCounters.ZERO, ShardCounters.ZERO, null);
+        return new Commit.Draft(
+                1, sequence, logTime, shard.dependencies, changes, released.toLongArray(), lineage, ledger);
+    }
+
+    private static LogReader.Entry append(Shard shard, Commit.Draft draft) {
+        shard.log.add(new LogReader.Entry(2L * shard.log.size(), draft.epoch(), draft.toEntry(new ByteWriter())));
+        return shard.log.getLast();
+    }
+}
