@@ -7,6 +7,6 @@ public final class ClusterCommands {
     private ClusterCommands() {}
 
     public static List<Class<?>> all() {
-        return List.of();
+        return List.of(ClusterCommand.class, NodeCommand.class, InitCommand.class, AddCommand.class);
     }
 }

@@ -39,7 +39,7 @@ public record ClusterFolder(Path path) {
     /**
      * Writes the files of a new cluster.
      *
-     * @param settings further keys for each node's file
+     * @param settings further keys for each node's file; a dot separates a section from its key
      */
     public static ClusterFolder create(Path path, List<Host> hosts, int basePort, Map<String, ?> settings)
             throws IOException {
@@ -52,7 +52,12 @@ public record ClusterFolder(Path path) {
         ObjectNode template = NodeFile.YAML.createObjectNode();
         Stream.of("id", "data", "pid_file", "listen", "nodes").forEach(template::putNull);
         String token = Tokens.mint();
-        template.put("founders", hosts.size()).setAll(NodeFile.YAML.<ObjectNode>valueToTree(settings));
+        template.put("founders", hosts.size());
+        settings.forEach((key, value) -> {
+            int dot = key.indexOf('.');
+            ObjectNode section = dot < 0 ? template : template.withObjectProperty(key.substring(0, dot));
+            section.set(key.substring(dot + 1), NodeFile.YAML.valueToTree(value));
+        });
         template.put("admin_token_sha256", Tokens.hash(token));
 
         Files.createDirectories(path);
@@ -189,6 +194,7 @@ public record ClusterFolder(Path path) {
                 .put("authority", Pem.of(issued.authority()))
                 .put("certificate", Pem.of(issued.certificate()))
                 .put("key", Pem.of(issued.key()));
+        var _ = NodeFile.parse(file, nodeFile(self.id()));
         writePrivate(nodeFile(self.id()), NodeFile.YAML.writeValueAsString(file));
     }
 

@@ -45,9 +45,7 @@ public final class NodeFile {
     /** Throws {@link FormatException}, naming the file and the key, if anything in it is wrong. */
     public static NodeConfig read(Path file) throws IOException {
         try {
-            return parse(
-                    tree(file),
-                    text -> file.toAbsolutePath().resolveSibling(text).normalize());
+            return parse(tree(file), file);
         } catch (FormatException e) {
             throw new FormatException(file + ": " + e.getMessage());
         }
@@ -66,7 +64,9 @@ public final class NodeFile {
         }
     }
 
-    private static NodeConfig parse(JsonNode tree, Function<String, Path> path) {
+    static NodeConfig parse(JsonNode tree, Path file) {
+        Function<String, Path> path =
+                text -> file.toAbsolutePath().resolveSibling(text).normalize();
         var top = new Section(
                 tree,
                 "",

@@ -1,0 +1,59 @@
+package harborwatch.cli.cluster;
+
+import harborwatch.node.config.ClusterFolder;
+import harborwatch.node.config.ClusterFolder.Host;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of every command that can make a new cluster. */
+final class FoundingOptions {
+    private static final int DEFAULT_BASE_PORT = 8400;
+
+    @Option(
+            names = "--base-port",
+            paramLabel = "P",
+            description = "Node K serves HTTP on port P+K, and all ports lie in P..P+999. Default: " + DEFAULT_BASE_PORT
+                    + ".")
+    private @Nullable Integer basePort;
+
+    @Option(
+            names = "--zones",
+            paramLabel = "ZONE",
+            split = ",",
+            description = "Zones, given to the nodes in turn. Copies are spread over them.")
+    private List<String> zones = List.of(Host.DEFAULT_ZONE);
+
+    @Option(
+            names = "--set",
+            paramLabel = "KEY=VALUE",
+            description = "A setting for every node's file, such as history_hours=48 or map.geojson=coast.json.")
+    private Map<String, String> settings = new LinkedHashMap<>();
+
+    ClusterFolder create(Path path, List<String> hosts, Map<String, String> defaults) throws IOException {
+        var all = new LinkedHashMap<>(defaults);
+        all.putAll(settings);
+        return ClusterFolder.create(
+                path,
+                IntStream.range(0, hosts.size())
+                        .mapToObj(index -> host(hosts.get(index), index + 1))
+                        .toList(),
+                Objects.requireNonNullElse(basePort, DEFAULT_BASE_PORT),
+                all);
+    }
+
+    Host host(String name, int node) {
+        return new Host(name, zones.get((node - 1) % zones.size()));
+    }
+
+    Optional<Integer> basePort() {
+        return Optional.ofNullable(basePort);
+    }
+}

@@ -1,0 +1,58 @@
+package harborwatch.cli.cluster;
+
+import harborwatch.node.Node;
+import harborwatch.node.config.NodeFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "node",
+        description = {
+            "Runs one node in the foreground.",
+            "This is also how a node is restarted, whatever became of its data folder. On SIGINT or SIGTERM it hands"
+                    + " its work to the others first."
+        },
+        footer = {"", "Example: harbor-watch node coast/node-1.yaml"})
+final class NodeCommand implements Callable<Integer> {
+    private static final Logger log = LoggerFactory.getLogger(NodeCommand.class);
+    private static final int BROKEN_INVARIANT = 70;
+    private static final long STOP_TIMEOUT_MS = 8000;
+
+    @Parameters(paramLabel = "FILE", description = "The node's YAML file, as init, add or cluster wrote it.")
+    private Path file = Path.of("");
+
+    @Override
+    public Integer call() throws IOException {
+        Thread.setDefaultUncaughtExceptionHandler((_, failure) -> halt(failure));
+        var node = new Node(NodeFile.read(file), NodeCommand::halt);
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "stop"));
+        node.serve();
+        return 0;
+    }
+
+    /** Nothing is flushed or handed over: a crash is always safe, whereas the state may no longer be. */
+    private static void halt(Throwable failure) {
+        log.error("halting thread={}", Thread.currentThread().getName(), failure);
+        Runtime.getRuntime().halt(BROKEN_INVARIANT);
+    }
+
+    private static void stop(Node node) {
+        Thread closing = Thread.ofPlatform().daemon().name("closing").start(() -> {
+            try {
+                node.close();
+            } catch (IOException e) {
+                log.warn("stop-incomplete reason=\"{}\"", e.getMessage());
+            }
+        });
+        try {
+            closing.join(STOP_TIMEOUT_MS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

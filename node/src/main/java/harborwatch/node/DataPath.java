@@ -1,0 +1,37 @@
+package harborwatch.node;
+
+import harborwatch.model.Names;
+import harborwatch.node.config.NodeConfig;
+import harborwatch.node.hosting.HostedShards;
+import harborwatch.node.hosting.StreamNetwork;
+import harborwatch.picture.Picture;
+import harborwatch.picture.port.PictureContext;
+import harborwatch.stream.cluster.Directory;
+import harborwatch.stream.cluster.Peers;
+import harborwatch.stream.gateway.Router;
+import java.security.SecureRandom;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+
+/** The parts that an observation passes on one node: router, network, shards, then picture and history. */
+record DataPath(StreamNetwork network, HostedShards shards, Picture picture, Names names) {
+    static DataPath create(
+            NodeConfig.Tuning tuning, Peers peers, Directory directory, HostedShards shards, Names names) {
+        long firstRequestId = new SecureRandom().nextLong(1L << 60);
+        var network = new StreamNetwork(peers, shards, directory, System::nanoTime, firstRequestId);
+        Router router = network.router();
+        var context = new PictureContext(
+                shards, peers, directory, router::barrier, names, System::nanoTime, System::currentTimeMillis);
+        var picture = new Picture(context, thread("updates"), thread("views"));
+        return new DataPath(network, shards, picture, names);
+    }
+
+    Router router() {
+        return network.router();
+    }
+
+    private static Executor thread(String name) {
+        return Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().name(name).daemon().factory());
+    }
+}

@@ -1,0 +1,108 @@
+package harborwatch.node;
+
+import harborwatch.api.access.Tokens;
+import harborwatch.api.cluster.AdminEndpoints;
+import harborwatch.api.cluster.ClusterEndpoints;
+import harborwatch.api.cluster.ClusterMetrics;
+import harborwatch.api.cluster.ClusterStatus;
+import harborwatch.api.cluster.MapEndpoints;
+import harborwatch.api.http.ApiConfig;
+import harborwatch.api.http.ApiServer;
+import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.Limits;
+import harborwatch.api.ingest.IngestEndpoints;
+import harborwatch.api.monitoring.MonitoringEndpoints;
+import harborwatch.api.picture.PictureEndpoints;
+import harborwatch.api.sensors.SensorEndpoints;
+import harborwatch.api.sensors.SensorLedger;
+import harborwatch.api.tokens.TokenEndpoints;
+import harborwatch.control.topology.Member;
+import harborwatch.node.config.NodeConfig;
+import harborwatch.node.link.Address;
+import harborwatch.node.tls.Pem;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.net.KeyCertOptions;
+import io.vertx.core.net.PemKeyCertOptions;
+import java.io.IOException;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A node's client port, with every endpoint on it. */
+final class HttpFront implements AutoCloseable {
+    private final Vertx vertx = Vertx.vertx();
+    private final PrometheusRegistry metrics = new PrometheusRegistry();
+    private final Limits limits = Limits.forHeap(Runtime.getRuntime().maxMemory());
+    private final NodeConfig config;
+    private final ClusterView cluster;
+    private final Tokens tokens;
+    private final List<Endpoints> endpoints;
+
+    HttpFront(NodeConfig config, ClusterView cluster, DataPath data) throws IOException {
+        this.config = config;
+        this.cluster = cluster;
+        tokens = new Tokens(config.adminTokenSha256(), cluster.controller());
+        var ledger = new SensorLedger(limits.sensors(), InstantSource.system());
+        NodeConfig.Chart chart = config.chart();
+        endpoints = List.of(
+                new IngestEndpoints(data.router()::submit, ledger, limits, metrics),
+                new PictureEndpoints(data.picture()),
+                new SensorEndpoints(
+                        ledger,
+                        cluster.peers(),
+                        () -> List.copyOf(cluster.topology().members().keySet()),
+                        data.shards()::sensorEstimates),
+                new ClusterEndpoints(cluster),
+                new AdminEndpoints(cluster),
+                new MapEndpoints(chart.geojson(), chart.tiles(), chart.attribution()),
+                new TokenEndpoints(tokens, InstantSource.system()),
+                new MonitoringEndpoints(metrics, () -> ClusterStatus.whyNotReady(cluster)));
+        ClusterMetrics.register(metrics, cluster);
+        CounterWithCallback.builder()
+                .name("harborwatch_peer_messages_dropped_total")
+                .help("Messages to other nodes that met a link which was down or full.")
+                .callback(counter -> counter.call((double) cluster.peers().dropped()))
+                .register(metrics);
+    }
+
+    void open() throws IOException {
+        Address address = config.listen().http();
+        List<String> tileOrigins = config.chart().tiles().stream()
+                .map(tiles -> tiles.replaceFirst("(//[^/]+)/.*", "$1"))
+                .toList();
+        var api = new ApiConfig(address.host(), address.port(), tls(), this::nodeUrls, tileOrigins, limits);
+        var _ = ApiServer.start(vertx, api, tokens, metrics, endpoints);
+    }
+
+    @Override
+    public void close() {
+        vertx.close().await();
+    }
+
+    private List<String> nodeUrls() {
+        return Stream.concat(config.nodes().stream(), cluster.topology().members().values().stream())
+                .map(Member::url)
+                .distinct()
+                .toList();
+    }
+
+    private @Nullable KeyCertOptions tls() {
+        Optional<NodeConfig.Https> operators = config.https();
+        if (operators.isPresent()) {
+            return new PemKeyCertOptions()
+                    .setCertPath(operators.get().certificateFile().toString())
+                    .setKeyPath(operators.get().keyFile().toString());
+        }
+        if (config.self().url().startsWith("http://")) {
+            return null;
+        }
+        return new PemKeyCertOptions()
+                .setCertValue(Buffer.buffer(Pem.of(config.credentials().certificate())))
+                .setKeyValue(Buffer.buffer(Pem.of(config.credentials().key())));
+    }
+}

@@ -1,0 +1,100 @@
+package harborwatch.node;
+
+import harborwatch.control.ControllerClient;
+import harborwatch.control.Request;
+import harborwatch.control.plan.Placer;
+import harborwatch.control.state.ClusterState;
+import harborwatch.control.state.StateCopy;
+import harborwatch.control.topology.Member;
+import harborwatch.control.topology.Standing;
+import harborwatch.control.topology.Topology;
+import harborwatch.model.CellMap;
+import harborwatch.node.config.NodeConfig;
+import harborwatch.node.gossip.Gossip;
+import harborwatch.node.link.Address;
+import harborwatch.node.link.PeerLinks;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps this node linked to the cluster's members, and listed among them as its own settings describe it. */
+final class Membership {
+    private static final Logger log = LoggerFactory.getLogger(Membership.class);
+    // Long enough for a removed node to hear of it, and stop by itself.
+    private static final long SHUT_OUT_AFTER_MS = 2000;
+
+    private final NodeConfig config;
+    private final PeerLinks links;
+    private final StateCopy copy;
+    private final Gossip gossip;
+    private final ControllerClient controller;
+    private final Map<Integer, Long> removedAtMs = new HashMap<>();
+    private CompletableFuture<Void> joining = CompletableFuture.completedFuture(null);
+
+    Membership(NodeConfig config, PeerLinks links, StateCopy copy, Gossip gossip, ControllerClient controller) {
+        this.config = config;
+        this.links = links;
+        this.copy = copy;
+        this.gossip = gossip;
+        this.controller = controller;
+        config.nodes().forEach(member -> links.connect(member.id(), Address.parse(member.peers())));
+    }
+
+    /** What a node can tell from its settings alone: nothing, unless it is a founder. */
+    static Topology founding(NodeConfig config) {
+        int cellLevel = config.tuning().cellLevel();
+        return config.id() > config.founders()
+                ? Topology.empty(new CellMap(cellLevel, 1))
+                : Placer.found(config.nodes().subList(0, config.founders()), cellLevel);
+    }
+
+    /** On one thread. */
+    void step(long nowMs) {
+        Topology topology = copy.get().topology();
+        for (int node : topology.members().keySet()) {
+            member(node).ifPresent(member -> links.connect(node, Address.parse(member.peers())));
+        }
+        for (int node : topology.nodesThatAre(Standing.REMOVED)) {
+            if (nowMs - removedAtMs.computeIfAbsent(node, _ -> nowMs) >= SHUT_OUT_AFTER_MS) {
+                links.shutOut(node);
+            }
+        }
+        boolean listed = config.self().equals(topology.members().get(config.id()));
+        if (!listed && !isRemoved() && isInformed() && joining.isDone()) {
+            log.info("joining node={} url={}", config.id(), config.self().url());
+            joining = controller.submit(new Request.Join(config.self(), config.replaces()));
+        }
+    }
+
+    boolean isRemoved() {
+        return copy.get().topology().is(config.id(), Standing.REMOVED);
+    }
+
+    /** Whether this node hears at least half of the members, and none of them knows a newer state. */
+    boolean isInformed() {
+        var members = copy.get().topology().members().keySet();
+        long up = members.stream().filter(gossip::isUp).count();
+        return 2 * up >= Math.max(1, members.size()) && !gossip.isBehind();
+    }
+
+    /** A node with an empty disk must not found again what the cluster has since moved. */
+    boolean mayHost(ClusterState state) {
+        return state.version() > 0 || (isInformed() && copy.get().version() == 0);
+    }
+
+    @Nullable
+    InetSocketAddress logAddress(int node) {
+        return member(node).map(member -> Address.parse(member.log()).resolve()).orElse(null);
+    }
+
+    /** The settings come first, so that an operator can always say where a node now is. */
+    private Optional<Member> member(int node) {
+        return config.listed(node)
+                .or(() -> Optional.ofNullable(copy.get().topology().members().get(node)));
+    }
+}

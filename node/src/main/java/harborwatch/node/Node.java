@@ -1,0 +1,187 @@
+package harborwatch.node;
+
+import harborwatch.control.Controller;
+import harborwatch.control.ControllerClient;
+import harborwatch.control.state.ClusterState;
+import harborwatch.control.state.StateCopy;
+import harborwatch.control.topology.Topology;
+import harborwatch.model.Names;
+import harborwatch.node.config.NodeConfig;
+import harborwatch.node.gossip.Gossip;
+import harborwatch.node.hosting.HostedShards;
+import harborwatch.node.hosting.Hosting;
+import harborwatch.node.hosting.NodeMachines;
+import harborwatch.node.hosting.RemoteWorkers;
+import harborwatch.node.link.Address;
+import harborwatch.node.link.PeerLinks;
+import harborwatch.picture.Picture;
+import harborwatch.storage.Credentials;
+import harborwatch.storage.LogServer;
+import harborwatch.storage.Retention;
+import harborwatch.stream.gateway.Router;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One running node: makes its parts, joins them up, and stops them in order. */
+public final class Node implements Closeable {
+    private static final Logger log = LoggerFactory.getLogger(Node.class);
+    private static final int LINK_THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 2);
+    private static final int DISK_READ_THREADS = 4;
+    private static final long RECONCILE_EVERY_MS = 100;
+    private static final long REFRESH_REPORTS_EVERY_MS = 500;
+    private static final long SERVE_UNINFORMED_AFTER_MS = 3000;
+
+    private final NodeConfig config;
+    private final PeerLinks links;
+    private final StateCopy copy;
+    private final StateKeeper stateKeeper;
+    private final Gossip gossip;
+    private final Membership membership;
+    private final DataPath data;
+    private final LogServer logs;
+    private final Hosting hosting;
+    private final HttpFront http;
+    private final Timers timers;
+    private final Timers reconciler;
+    private final CompletableFuture<Void> mayServe = new CompletableFuture<>();
+    private final CompletableFuture<Void> removed = new CompletableFuture<>();
+    private volatile boolean stopping;
+
+    /** {@code onFatal} is told of a broken invariant, after which the process must not go on. */
+    public Node(NodeConfig config, Consumer<Throwable> onFatal) throws IOException {
+        this.config = config;
+        timers = new Timers(onFatal);
+        reconciler = new Timers(onFatal);
+        // The port is taken first, so that a second start of a running node touches none of its files.
+        links = new PeerLinks(config.credentials(), Address.parse(config.self().peers()), LINK_THREADS);
+        links.bind(config.listen().peers());
+        Files.writeString(config.pidFile(), ProcessHandle.current().pid() + "\n");
+        Files.createDirectories(config.data());
+
+        Topology founding = Membership.founding(config);
+        var stateFile = new StateFile(config.data(), "node " + config.id() + " of cluster " + config.clusterId());
+        ClusterState saved = stateFile.load().orElse(ClusterState.initial(founding));
+        stateKeeper = new StateKeeper(stateFile, saved, Timers::monotonicMs);
+        copy = new StateCopy(saved, links, ForkJoinPool.commonPool());
+        gossip = new Gossip(links, links::nodes, copy, System::currentTimeMillis, Timers::monotonicMs);
+        var controller = new ControllerClient(links, copy, this::controllerLeader);
+        membership = new Membership(config, links, copy, gossip, controller);
+
+        var shards = new HostedShards(Executors.newFixedThreadPool(
+                DISK_READ_THREADS,
+                Thread.ofPlatform().name("log-read-", 1).daemon().factory()));
+        data = DataPath.create(config.tuning(), links, gossip.directory(), shards, Names.NONE);
+        var workers = new RemoteWorkers(links, gossip.directory(), shards);
+        logs = startLogs(onFatal);
+        long rebuildAfterMs = config.tuning().rebuildAfter().toMillis();
+        var machines = new NodeMachines(
+                logs,
+                new Controller.Context(founding, rebuildAfterMs, copy, gossip::health, workers, Timers::monotonicMs),
+                new NodeMachines.ShardParts(
+                        shards,
+                        gossip,
+                        data.network(),
+                        data.picture(),
+                        config.tuning().tickMs()));
+        hosting = new Hosting(config.id(), logs, machines, shards);
+        ControllerClient.serve(links, machines::decide);
+        ClusterView.serveVouching(links, logs::vouch);
+        startTimers();
+        http = new HttpFront(config, new ClusterView(links, copy, gossip, controller, workers), data);
+    }
+
+    /** Serves clients, and returns only if the node is removed from the cluster. */
+    public void serve() throws IOException {
+        // A node that has been away first learns of new shards and revoked tokens. If it cannot, it can still say why.
+        if (copy.get().topology().shardCount() > 0) {
+            var _ = mayServe.completeOnTimeout(null, SERVE_UNINFORMED_AFTER_MS, TimeUnit.MILLISECONDS);
+        }
+        mayServe.join();
+        http.open();
+        log.info("serving node={} url={}", config.id(), config.self().url());
+        removed.join();
+        log.warn("removed node={}", config.id());
+    }
+
+    /** Sends clients to other nodes, hands over the logs that this one leads, and stops. */
+    @Override
+    public void close() throws IOException {
+        log.info("stopping node={}", config.id());
+        stopping = true;
+        beat();
+        try (links;
+                timers;
+                logs;
+                reconciler) {
+            http.close();
+        }
+        stateKeeper.save(copy.get());
+    }
+
+    private LogServer startLogs(Consumer<Throwable> onFatal) throws IOException {
+        var own = config.credentials();
+        var settings = new LogServer.Settings(
+                config.data().resolve("logs"),
+                LogServer.markFolder(config.clusterId(), config.id()),
+                config.listen().log().resolve(),
+                membership::logAddress,
+                new Credentials(own.key(), own.certificate(), own.authority()),
+                Retention.DEFAULT);
+        return LogServer.start(settings, links, new LogServer.Listener() {
+            @Override
+            public void onLeader(int group, int node, long term) {
+                gossip.onElected(group, node, term);
+            }
+
+            @Override
+            public void onFatal(int group, Throwable failure) {
+                onFatal.accept(new IllegalStateException("the replica of group " + group + " failed", failure));
+            }
+        });
+    }
+
+    private void startTimers() {
+        timers.every(Gossip.BEAT_EVERY_MS, "heartbeat", this::beat);
+        timers.every(Router.POLL_INTERVAL_MS, "router", data.router()::poll);
+        timers.every(Picture.POLL_INTERVAL_MS, "picture", data.picture()::poll);
+        timers.every(REFRESH_REPORTS_EVERY_MS, "reports", data.shards()::refresh);
+        reconciler.every(RECONCILE_EVERY_MS, "reconcile", this::reconcile);
+    }
+
+    private void beat() {
+        gossip.describe(hosting.condition(stopping));
+        gossip.beat();
+    }
+
+    private void reconcile() {
+        membership.step(Timers.monotonicMs());
+        boolean informed = membership.isInformed();
+        if (informed) {
+            mayServe.complete(null);
+        }
+        ClusterState state = copy.get();
+        stateKeeper.saveIfDue(state);
+        if (membership.mayHost(state)) {
+            hosting.startMissing(state.topology());
+        }
+        if (informed && state.version() > 0 && state.version() == copy.get().version()) {
+            hosting.follow(state.topology());
+        }
+        if (membership.isRemoved()) {
+            mayServe.complete(null);
+            removed.complete(null);
+        }
+    }
+
+    private int controllerLeader() {
+        return gossip.directory().leader(Topology.CONTROLLER).node();
+    }
+}

@@ -1,0 +1,117 @@
+package harborwatch.node.hosting;
+
+import harborwatch.picture.port.LocalShards;
+import harborwatch.storage.Replica;
+import harborwatch.stream.log.LogReader;
+import harborwatch.stream.shard.ShardReplica;
+import harborwatch.stream.shard.ShardReport;
+import harborwatch.stream.shard.ShardSnapshot;
+import harborwatch.tracking.SensorEstimate;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The shard replicas on this node, and what each worker last said of itself. Thread-safe, and no call blocks. */
+public final class HostedShards implements LocalShards {
+    private final Map<Integer, Hosted> shards = new ConcurrentHashMap<>();
+    private final Executor diskReads;
+
+    private static final class Hosted {
+        final Replica<?> replica;
+        /** Only for the replica's thread. */
+        final ShardReplica shard;
+
+        volatile @Nullable ShardReport report;
+        volatile List<SensorEstimate> estimates = List.of();
+
+        Hosted(Replica<?> replica, ShardReplica shard) {
+            this.replica = replica;
+            this.shard = shard;
+        }
+    }
+
+    public HostedShards(Executor diskReads) {
+        this.diskReads = diskReads;
+    }
+
+    @Override
+    public CompletableFuture<ShardSnapshot> snapshot(int shard) {
+        return ask(shard, ShardReplica::snapshot);
+    }
+
+    @Override
+    public CompletableFuture<List<LogReader.Entry>> read(int shard, long fromIndex, int maxBytes) {
+        return find(shard)
+                .thenApplyAsync(
+                        hosted -> {
+                            try {
+                                return hosted.replica.read(fromIndex, maxBytes);
+                            } catch (IOException e) {
+                                throw new CompletionException(e);
+                            }
+                        },
+                        diskReads);
+    }
+
+    /** Has the workers here renew their reports and estimates, each when its thread is free. */
+    public void refresh() {
+        shards.values().forEach(hosted -> {
+            if (hosted.replica.status().leads()) {
+                hosted.replica.post(_ -> {
+                    hosted.report = hosted.shard.report();
+                    hosted.estimates = hosted.shard.sensorEstimates();
+                });
+            } else {
+                hosted.estimates = List.of();
+            }
+        });
+    }
+
+    public List<SensorEstimate> sensorEstimates() {
+        return shards.values().stream()
+                .flatMap(hosted -> hosted.estimates.stream())
+                .toList();
+    }
+
+    void add(int id, Replica<?> replica, ShardReplica shard) {
+        shards.put(id, new Hosted(replica, shard));
+    }
+
+    void remove(int shard) {
+        shards.remove(shard);
+    }
+
+    /** Runs a task on the shard's thread. False if the shard is not here, or has too many waiting. */
+    boolean post(int shard, Consumer<ShardReplica> task) {
+        Hosted hosted = shards.get(shard);
+        return hosted != null && hosted.replica.post(_ -> task.accept(hosted.shard));
+    }
+
+    <T> CompletableFuture<T> ask(int shard, Function<ShardReplica, T> question) {
+        return find(shard).thenCompose(hosted -> hosted.replica.ask(_ -> question.apply(hosted.shard)));
+    }
+
+    CompletableFuture<Void> handOver(int shard, int toNode) {
+        return find(shard).thenCompose(hosted -> hosted.replica.transferLeader(toNode));
+    }
+
+    @Nullable
+    ShardReport lastReport(int shard) {
+        Hosted hosted = shards.get(shard);
+        return hosted == null ? null : hosted.report;
+    }
+
+    private CompletableFuture<Hosted> find(int shard) {
+        Hosted hosted = shards.get(shard);
+        return hosted == null
+                ? CompletableFuture.failedFuture(new IOException("shard " + shard + " is not on this node"))
+                : CompletableFuture.completedFuture(hosted);
+    }
+}

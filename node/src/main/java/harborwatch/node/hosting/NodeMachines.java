@@ -1,0 +1,101 @@
+package harborwatch.node.hosting;
+
+import harborwatch.control.Controller;
+import harborwatch.control.Request;
+import harborwatch.control.topology.Topology;
+import harborwatch.model.CellMap;
+import harborwatch.node.gossip.Gossip;
+import harborwatch.storage.LogServer;
+import harborwatch.storage.Replica;
+import harborwatch.stream.cluster.Directory;
+import harborwatch.stream.commit.Commit;
+import harborwatch.stream.commit.Position;
+import harborwatch.stream.log.ReplicatedLog;
+import harborwatch.stream.message.Network;
+import harborwatch.stream.shard.CommitListener;
+import harborwatch.stream.shard.ShardConfig;
+import harborwatch.stream.shard.ShardContext;
+import harborwatch.stream.shard.ShardReplica;
+import harborwatch.tracking.Tracker;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the machine behind each replica: the controller, or a shard with the picture and history listening. */
+public final class NodeMachines implements Hosting.Machines {
+    /** What every shard on a node shares. */
+    public record ShardParts(HostedShards shards, Gossip gossip, Network network, CommitListener picture, int tickMs) {}
+
+    private final LogServer logs;
+    private final Controller.Context controllerContext;
+    private final ShardParts parts;
+    private volatile @Nullable Replica<Controller> controller;
+
+    public NodeMachines(LogServer logs, Controller.Context controllerContext, ShardParts parts) {
+        this.logs = logs;
+        this.controllerContext = controllerContext;
+        this.parts = parts;
+    }
+
+    @Override
+    public Replica<?> start(int group, List<Integer> members) throws IOException {
+        if (group == Topology.CONTROLLER) {
+            Replica<Controller> replica = logs.host(group, members, (log, _) -> new Controller(log, controllerContext));
+            controller = replica;
+            return replica;
+        }
+        var shard = new CompletableFuture<ShardReplica>();
+        Replica<?> replica = logs.host(group, members, (log, _) -> {
+            shard.complete(shard(group, log, parts.picture()));
+            return shard.resultNow();
+        });
+        parts.shards().add(group, replica, shard.resultNow());
+        return replica;
+    }
+
+    @Override
+    public void detach(int group) {
+        if (group == Topology.CONTROLLER) {
+            controller = null;
+        } else {
+            parts.shards().remove(group);
+        }
+    }
+
+    /** Hands a request to the controller's replica here, which takes it only if it leads. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The nested future is unwrapped.
+    public CompletableFuture<Long> decide(Request request) {
+        Replica<Controller> replica = controller;
+        return replica == null
+                ? CompletableFuture.failedFuture(new IOException("the controller is not on this node"))
+                : replica.ask(machine -> machine.submit(request)).thenCompose(version -> version);
+    }
+
+    private ShardReplica shard(int shard, ReplicatedLog log, CommitListener listener) {
+        Directory directory = parts.gossip().directory();
+        var founding =
+                new CellMap(directory.cells().baseLevel(), directory.cells().foundingShards());
+        var context = new ShardContext(
+                System::nanoTime,
+                () -> parts.gossip().clocks().majorityTimeMs(directory.replicas(shard)),
+                parts.network(),
+                directory,
+                Tracker::new);
+        return new ShardReplica(new ShardConfig(shard, founding, parts.tickMs()), log, context, listener);
+    }
+
+    record Both(CommitListener first, CommitListener second) implements CommitListener {
+        @Override
+        public void onCommit(Commit commit) {
+            first.onCommit(commit);
+            second.onCommit(commit);
+        }
+
+        @Override
+        public void onRestore(Position position) {
+            first.onRestore(position);
+            second.onRestore(position);
+        }
+    }
+}

@@ -1,0 +1,77 @@
+package harborwatch.node.hosting;
+
+import harborwatch.control.Workers;
+import harborwatch.control.plan.WorkerSpread.Handover;
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.stream.cluster.Directory;
+import harborwatch.stream.cluster.Peers;
+import harborwatch.stream.shard.ShardReport;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+
+/** Both ends of the calls that the controller and operators make on workers. */
+public final class RemoteWorkers implements Workers {
+    private static final String REPORT = "report";
+    private static final String MOVE_CELL = "move-cell";
+    private static final String HAND_OVER = "hand-over";
+    private static final int VERSION = 1;
+    private static final long TIMEOUT_MS = 1000;
+
+    private final Peers peers;
+    private final Directory directory;
+
+    public RemoteWorkers(Peers peers, Directory directory, HostedShards shards) {
+        this.peers = peers;
+        this.directory = directory;
+        peers.respond(
+                REPORT,
+                (_, bytes) -> shards.ask(open(bytes).getVarintAsInt(), shard -> {
+                    var out = new ByteWriter();
+                    shard.report().write(out);
+                    return out.view();
+                }));
+        peers.respond(MOVE_CELL, (_, bytes) -> {
+            ByteReader in = open(bytes);
+            return shards.ask(in.getVarintAsInt(), shard -> shard.moveCell(in.getLong(), in.getVarintAsInt()))
+                    .thenApply(started -> call(started ? 1 : 0).view());
+        });
+        peers.listen(HAND_OVER, (_, bytes) -> {
+            ByteReader in = open(bytes);
+            var _ = shards.handOver(in.getVarintAsInt(), in.getVarintAsInt());
+        });
+    }
+
+    @Override
+    public CompletableFuture<ShardReport> report(int shard) {
+        return peers.request(directory.leader(shard).node(), REPORT, call(shard).view(), TIMEOUT_MS)
+                .thenApply(bytes -> ShardReport.read(new ByteReader(bytes)))
+                .thenCompose(report -> report.load() != null
+                        ? CompletableFuture.completedFuture(report)
+                        : CompletableFuture.failedFuture(new IOException("shard " + shard + " has no worker")));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> moveCell(int shard, long cell, int toShard) {
+        ByteBuffer request = call(shard).putLong(cell).putVarint(toShard).view();
+        return peers.request(directory.leader(shard).node(), MOVE_CELL, request, TIMEOUT_MS)
+                .thenApply(bytes -> open(bytes).getVarint() == 1);
+    }
+
+    @Override
+    public void handOver(Handover handover) {
+        peers.send(
+                handover.from(),
+                HAND_OVER,
+                call(handover.group()).putVarint(handover.to()).view());
+    }
+
+    private static ByteWriter call(int first) {
+        return new ByteWriter(32).putByte(VERSION).putVarint(first);
+    }
+
+    private static ByteReader open(ByteBuffer bytes) {
+        return new ByteReader(bytes).expectVersion("a call on a worker", VERSION);
+    }
+}

@@ -1,0 +1,50 @@
+package harborwatch.node.hosting;
+
+import harborwatch.node.link.Lane;
+import harborwatch.stream.cluster.Directory;
+import harborwatch.stream.cluster.Peers;
+import harborwatch.stream.gateway.Router;
+import harborwatch.stream.message.Message;
+import harborwatch.stream.message.MessageCodec;
+import harborwatch.stream.message.Network;
+import java.util.function.LongSupplier;
+
+/** Carries messages between this node's router and shards and those of the others. Local ones are not encoded. */
+public final class StreamNetwork implements Network {
+    private final Peers peers;
+    private final HostedShards shards;
+    private final Router router;
+
+    public StreamNetwork(
+            Peers peers, HostedShards shards, Directory directory, LongSupplier nanoTime, long firstRequestId) {
+        this.peers = peers;
+        this.shards = shards;
+        router = new Router(peers.self(), directory, this, nanoTime, firstRequestId);
+        peers.listen(Lane.STREAM.channel(), (_, bytes) -> deliver(MessageCodec.decode(bytes)));
+    }
+
+    public Router router() {
+        return router;
+    }
+
+    @Override
+    public void send(int node, Message message) {
+        if (node == peers.self()) {
+            deliver(message);
+        } else {
+            peers.send(node, Lane.STREAM.channel(), MessageCodec.encode(message));
+        }
+    }
+
+    private void deliver(Message message) {
+        switch (message) {
+            case Message.ToRouter reply -> router.receive(reply);
+            case Message.ToShard toShard -> {
+                boolean taken = shards.post(toShard.shard(), shard -> shard.receive(toShard));
+                if (!taken && toShard instanceof Message.Submit submit) {
+                    send(submit.replyNode(), submit.declined());
+                }
+            }
+        }
+    }
+}
