@@ -5,6 +5,7 @@ import io.vertx.ext.web.RoutingContext;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.Objects;
+import java.util.OptionalLong;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
@@ -39,16 +40,17 @@ public final class Params {
     }
 
     /** Milliseconds since 1970, given as such or in RFC 3339. */
-    public static long time(RoutingContext request, String name, long ifAbsent) {
+    public static OptionalLong time(RoutingContext request, String name) {
         String text = request.queryParams().get(name);
         if (text == null) {
-            return ifAbsent;
+            return OptionalLong.empty();
         }
         try {
             // An offset's plus sign arrives as a space unless the caller escaped it.
-            return text.matches("\\d{1,15}")
-                    ? Long.parseLong(text)
-                    : Instant.parse(text.replace(' ', '+')).toEpochMilli();
+            return OptionalLong.of(
+                    text.matches("\\d{1,15}")
+                            ? Long.parseLong(text)
+                            : Instant.parse(text.replace(' ', '+')).toEpochMilli());
         } catch (DateTimeParseException | ArithmeticException e) {
             throw new ApiException(
                     400, name + " must be milliseconds since 1970, or RFC 3339 as in 2027-01-04T22:15:00Z");

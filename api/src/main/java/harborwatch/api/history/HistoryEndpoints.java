@@ -1,0 +1,91 @@
+package harborwatch.api.history;
+
+import harborwatch.api.access.Access;
+import harborwatch.api.http.ApiException;
+import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.Params;
+import harborwatch.api.http.Routes;
+import harborwatch.history.History;
+import harborwatch.model.Bbox;
+import harborwatch.model.Names;
+import harborwatch.model.TrackRows;
+import io.vertx.core.Future;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.ext.web.RoutingContext;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+
+/** One track's trail, and playback of an area. */
+public final class HistoryEndpoints implements Endpoints {
+    private static final int TRAILS_AT_ONCE = 256;
+    /** Each can take some tens of megabytes until its client has read it. */
+    private static final int PLAYBACKS_AT_ONCE = 4;
+
+    private final History history;
+    private final HistoryJson json;
+    private final Semaphore trails = new Semaphore(TRAILS_AT_ONCE);
+    private final Semaphore playbacks = new Semaphore(PLAYBACKS_AT_ONCE);
+
+    public HistoryEndpoints(History history, Names names) {
+        this.history = history;
+        json = new HistoryJson(names);
+    }
+
+    @Override
+    public void addTo(Routes routes) {
+        routes.get("/v1/tracks/:id", Access.READ, this::trail);
+        routes.get("/v1/history", Access.READ, this::playback);
+    }
+
+    private void trail(RoutingContext request) {
+        String id = request.pathParam("id");
+        var unknown = new ApiException(404, "no such track: it was never live, or its history is no longer kept");
+        if (!id.matches("\\p{XDigit}{1,16}")) {
+            throw unknown;
+        }
+        OptionalLong from = Params.time(request, "from");
+        OptionalLong to = Params.time(request, "to");
+        checkOrder(from.orElse(0), to.orElse(Long.MAX_VALUE));
+        reply(
+                request,
+                trails,
+                () -> history.trail(TrackRows.parseId(id), from, to)
+                        .thenApply(trail -> json.trail(trail.orElseThrow(() -> unknown))));
+    }
+
+    private void playback(RoutingContext request) {
+        Bbox box = Params.bbox(request);
+        long from = Params.time(request, "from").orElseThrow(() -> new ApiException(400, "from is missing"));
+        long to = Params.time(request, "to").orElseThrow(() -> new ApiException(400, "to is missing"));
+        long stepMs = Params.number(request, "step_ms", 1, Duration.ofDays(1).toMillis(), 1_000);
+        checkOrder(from, to);
+        reply(
+                request,
+                playbacks,
+                () -> history.playback(box, from, to, stepMs)
+                        .thenApply(playback -> json.playback(playback, from, to, stepMs)));
+    }
+
+    private static void checkOrder(long from, long to) {
+        if (from > to) {
+            throw new ApiException(400, "from is after to");
+        }
+    }
+
+    /** Holds a permit until the reply has left this node's memory. */
+    private static void reply(RoutingContext request, Semaphore permits, Supplier<CompletableFuture<byte[]>> body) {
+        if (!permits.tryAcquire()) {
+            throw new ApiException(429, "this node is reading as much history as it can");
+        }
+        Future.fromCompletionStage(body.get(), request.vertx().getOrCreateContext())
+                .compose(bytes -> request.response()
+                        .putHeader(HttpHeaders.CONTENT_TYPE, "application/json")
+                        .end(Buffer.buffer(bytes)))
+                .andThen(sent -> permits.release())
+                .onFailure(request::fail);
+    }
+}

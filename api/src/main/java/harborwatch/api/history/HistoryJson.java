@@ -1,0 +1,85 @@
+package harborwatch.api.history;
+
+import static harborwatch.model.JsonBytes.literal;
+
+import harborwatch.api.http.Replies;
+import harborwatch.history.Chunk;
+import harborwatch.history.Playback;
+import harborwatch.history.Point;
+import harborwatch.history.Trail;
+import harborwatch.model.Identity;
+import harborwatch.model.JsonBytes;
+import harborwatch.model.Names;
+import harborwatch.model.TrackRows;
+import harborwatch.model.UpdateJson;
+import java.util.List;
+
+/** Trails and playback as JSON: a track is its newest update with a list of points. */
+final class HistoryJson {
+    private static final byte[] POINTS = literal(",\"points\":");
+    private static final byte[] NULL = literal("null");
+    private static final int TENTHS_IN_A_CIRCLE = 3600;
+
+    private final Names names;
+
+    HistoryJson(Names names) {
+        this.names = names;
+    }
+
+    byte[] trail(Trail trail) {
+        var out = new JsonBytes();
+        openTrack(out, trail.track());
+        List<String> mergedFrom =
+                trail.mergedFrom().stream().map(TrackRows::idText).toList();
+        out.put(literal(",\"merged_from\":")).put(Replies.JSON.writeValueAsBytes(mergedFrom));
+        out.put(literal(",\"sensors\":")).put(Replies.JSON.writeValueAsBytes(trail.sensors()));
+        writePoints(out.put(literal(",\"trail\":")), trail.track().points());
+        return out.put('}').take();
+    }
+
+    byte[] playback(Playback playback, long from, long to, long stepMs) {
+        var out = new JsonBytes();
+        out.put(literal("{\"oldest\":")).putNumber(playback.oldest());
+        out.put(literal(",\"newest\":")).putNumber(playback.newest());
+        out.put(literal(",\"from\":")).putNumber(from);
+        out.put(literal(",\"to\":")).putNumber(playback.coveredTo());
+        out.put(literal(",\"step_ms\":")).putNumber(stepMs);
+        if (playback.coveredTo() < to) {
+            out.put(literal(",\"next\":")).putNumber(playback.coveredTo() + 1);
+        }
+        out.put(literal(",\"tracks\":["));
+        for (int i = 0; i < playback.tracks().size(); i++) {
+            Chunk track = playback.tracks().get(i);
+            openTrack(i == 0 ? out : out.put(','), track);
+            writePoints(out.put(POINTS), track.points());
+            out.put('}');
+        }
+        return out.put(']').put('}').take();
+    }
+
+    private void openTrack(JsonBytes out, Chunk track) {
+        long identity = track.last().identity(0);
+        UpdateJson.openObject(
+                out,
+                track.last(),
+                0,
+                track.shard(),
+                track.epoch(),
+                identity == Identity.NONE ? null : names.find(identity));
+    }
+
+    private static void writePoints(JsonBytes out, List<Point> points) {
+        out.put('[');
+        for (int i = 0; i < points.size(); i++) {
+            Point point = points.get(i);
+            (i == 0 ? out : out.put(',')).put('[').putNumber(point.time());
+            out.put(',').putFixed(point.latE6(), 6).put(',').putFixed(point.lonE6(), 6);
+            out.put(',').putFixed(Math.round(point.speedMps() * 10), 1);
+            out.put(',')
+                    .putFixed(Math.floorMod(Math.round(point.courseDeg() * 10), TENTHS_IN_A_CIRCLE), 1)
+                    .put(',');
+            (point.altM() == Point.NO_ALTITUDE ? out.put(NULL) : out.putNumber(point.altM())).put(']');
+        }
+        out.put(']');
+    }
+}

@@ -1,0 +1,147 @@
+package harborwatch.history;
+
+import harborwatch.model.Bbox;
+import harborwatch.stream.cluster.Directory;
+import harborwatch.stream.cluster.Peers;
+import harborwatch.stream.log.KeyValueStore;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+
+/**
+ * One node's part in history: it records that of its replicas, answers other nodes from it, and gathers trails and
+ * playback from the whole cluster. Thread-safe. A search fails unless every shard answers.
+ */
+public final class History implements AutoCloseable {
+    private static final int POINTS_PER_PLAYBACK = 500_000;
+    private static final int READER_THREADS = 2;
+    private static final int WAITING_READS = 4_096;
+
+    private final Peers peers;
+    private final Directory directory;
+    private final IntFunction<CompletableFuture<Long>> barrier;
+    private final Retention retention;
+    private final Map<Integer, ShardHistory> hosted = new ConcurrentHashMap<>();
+    // Apart, so that a long playback never holds up an officer's click on a track.
+    private final ExecutorService trackReaders = readers("history-tracks-");
+    private final ExecutorService areaReaders = readers("history-areas-");
+    private final ExecutorService searches = Executors.newVirtualThreadPerTaskExecutor();
+
+    /** {@code barrier} is {@link harborwatch.stream.gateway.Router#barrier}. */
+    public History(
+            Peers peers, Directory directory, IntFunction<CompletableFuture<Long>> barrier, Retention retention) {
+        this.peers = peers;
+        this.directory = directory;
+        this.barrier = barrier;
+        this.retention = retention;
+        peers.respond(Shards.CHANNEL, (node, request) -> answer(Shards.Request.decode(request)));
+    }
+
+    public ShardHistory open(int shard, KeyValueStore store) {
+        var history = new ShardHistory(shard, store, this::oldestEraToKeep);
+        hosted.put(shard, history);
+        return history;
+    }
+
+    public void remove(int shard) {
+        hosted.remove(shard);
+    }
+
+    /** What the final minutes of this node's replicas take, before the store's compression. */
+    public long bytes() {
+        return hosted.values().stream()
+                .mapToLong(history -> history.archive.bytes())
+                .sum();
+    }
+
+    /** Empty if the track was never live, or is past retention. The span is its last hour unless given. */
+    public CompletableFuture<Optional<Trail>> trail(long id, OptionalLong from, OptionalLong to) {
+        return search(shards -> new TrailSearch(shards, id).find(from, to));
+    }
+
+    /** Both times are included. */
+    public CompletableFuture<Playback> playback(Bbox box, long from, long to, long stepMs) {
+        return search(shards -> {
+            List<Answer> answers =
+                    shards.ask(new Question.Area(box, from, to, stepMs, POINTS_PER_PLAYBACK / shards.count()));
+            long coveredTo = answers.stream().mapToLong(Answer::coveredTo).min().orElseThrow();
+            var paths = new Paths(stepMs);
+            answers.stream()
+                    .flatMap(answer -> answer.chunks().stream())
+                    .forEach(chunk -> paths.add(
+                            chunk,
+                            chunk.points().stream()
+                                    .filter(point -> point.time() <= coveredTo)
+                                    .toList()));
+            return new Playback(
+                    answers.stream().mapToLong(Answer::oldest).min().orElseThrow(),
+                    answers.stream().mapToLong(Answer::logTime).max().orElseThrow(),
+                    coveredTo,
+                    paths.joined().stream()
+                            .filter(track -> !track.points().isEmpty())
+                            .toList());
+        });
+    }
+
+    @Override
+    public void close() {
+        List.of(searches, trackReaders, areaReaders).forEach(ExecutorService::shutdownNow);
+    }
+
+    private <T> CompletableFuture<T> search(Function<Shards, T> search) {
+        return CompletableFuture.supplyAsync(() -> search.apply(new Shards(peers, directory, barrier)), searches);
+    }
+
+    private CompletableFuture<ByteBuffer> answer(Shards.Request request) {
+        try {
+            return CompletableFuture.supplyAsync(
+                    () -> read(request).encode(),
+                    request.question() instanceof Question.Area ? areaReaders : trackReaders);
+        } catch (RejectedExecutionException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    private Answer read(Shards.Request request) {
+        ShardHistory history = hosted.get(request.shard());
+        if (history == null) {
+            throw new IllegalStateException("shard " + request.shard() + " is not on this node");
+        }
+        return new ShardReader(history, history.viewFrom(request.sequence())).answer(request.question());
+    }
+
+    /** Over the budget, the node's oldest era goes, on every shard that has it. The current one always stays. */
+    private int oldestEraToKeep(long logTime) {
+        int era = Keys.eraOfMinute(Minute.of(logTime - retention.maxAge().toMillis()));
+        if (bytes() > retention.maxBytes()) {
+            long oldest = hosted.values().stream()
+                    .mapToLong(history -> history.archive.oldestMinute())
+                    .min()
+                    .orElse(Archive.NO_MINUTE);
+            era = Math.max(era, Keys.eraOfMinute(oldest) + 1);
+        }
+        return Math.min(era, Keys.eraOfMinute(Minute.of(logTime) - 2));
+    }
+
+    private static ExecutorService readers(String name) {
+        return new ThreadPoolExecutor(
+                READER_THREADS,
+                READER_THREADS,
+                0,
+                TimeUnit.SECONDS,
+                new ArrayBlockingQueue<>(WAITING_READS),
+                Thread.ofPlatform().name(name, 1).daemon().factory());
+    }
+}

@@ -1,0 +1,170 @@
+package harborwatch.history;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
+import harborwatch.model.TrackTable;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * One minute of event time on one shard, while it is still in memory: each track's newest update, and its points,
+ * thinned. Every replica runs {@link #record} for every update, so all of it lies in a few flat arrays. A track's
+ * place in them is its slot.
+ */
+final class Minute {
+    static final long LENGTH_MS = 60_000;
+
+    // A point is kept once the track has moved about 25 m, but not more or less often than this.
+    private static final int SHORTEST_GAP_MS = 2_000;
+    private static final int LONGEST_GAP_MS = 20_000;
+    private static final int MOVED_E6 = 225;
+
+    private static final int NONE = -1;
+    // For each slot: its newest point, and a copy of that point's time and place, which saves a cache miss.
+    private static final int NEWEST_POINT = 0;
+    private static final int KEPT_OFFSET = 1;
+    private static final int KEPT_LAT = 2;
+    private static final int KEPT_LON = 3;
+    private static final int EPOCH = 4;
+    private static final int[] EMPTY_SLOT = {NONE, -LONGEST_GAP_MS, 0, 0, 0};
+
+    /** Minutes since 1970. */
+    final long number;
+
+    final Contributors contributors = new Contributors();
+
+    private final int shard;
+    private final TrackTable newest = new TrackTable();
+    private final IntArrayList slots = new IntArrayList();
+    // For each point: the track's point before it, then the fields of a Point with the time as an offset.
+    private final IntArrayList points = new IntArrayList();
+
+    Minute(int shard, long number) {
+        this.shard = shard;
+        this.number = number;
+    }
+
+    static long of(long time) {
+        return Math.floorDiv(time, LENGTH_MS);
+    }
+
+    /** The newest updates, by slot. */
+    TrackRows rows() {
+        return newest.rows();
+    }
+
+    /** Or {@link TrackTable#ABSENT}. */
+    int slotOf(long id) {
+        return newest.rowOf(id);
+    }
+
+    /** Returns the track's slot. */
+    int record(TrackRows updates, int row, long epoch) {
+        int slot = newest.rowOf(updates.id(row));
+        if (slot == TrackTable.ABSENT) {
+            slot = rows().size();
+            newest.put(updates, row);
+            slots.addElements(slots.size(), EMPTY_SLOT);
+        } else {
+            rows().set(slot, updates, row);
+        }
+        int at = slot * EMPTY_SLOT.length;
+        slots.elements()[at + EPOCH] = Math.toIntExact(epoch);
+        if (isMeasured(updates, row) && isDue(at, updates, row)) {
+            keep(at, Point.of(updates, row));
+        }
+        return slot;
+    }
+
+    /** A track's points end with its newest position, whether or not that was due. */
+    Chunk chunk(int slot) {
+        int at = slot * EMPTY_SLOT.length;
+        var trail = new ArrayList<Point>();
+        if (isMeasured(rows(), slot) && offset(rows().time(slot)) > slots.getInt(at + KEPT_OFFSET)) {
+            trail.add(Point.of(rows(), slot));
+        }
+        int[] all = points.elements();
+        for (int p = slots.getInt(at + NEWEST_POINT); p != NONE; p = all[p]) {
+            trail.add(new Point(
+                    number * LENGTH_MS + all[p + 1], all[p + 2], all[p + 3], all[p + 4], all[p + 5], all[p + 6]));
+        }
+        Collections.reverse(trail);
+        return new Chunk(shard, slots.getInt(at + EPOCH), withoutMemo(slot), trail);
+    }
+
+    void write(ByteWriter out) {
+        rows().write(out.putLong(number));
+        for (IntArrayList list : List.of(slots, points)) {
+            out.putVarint(list.size()).putInts(list.elements(), list.size());
+        }
+    }
+
+    static Minute read(int shard, ByteReader in) {
+        var minute = new Minute(shard, in.getLong());
+        TrackRows rows = TrackRows.read(in);
+        for (int row = 0; row < rows.size(); row++) {
+            minute.newest.put(rows, row);
+        }
+        for (IntArrayList list : List.of(minute.slots, minute.points)) {
+            list.size(in.getCount());
+            in.getInts(list.elements(), list.size());
+        }
+        return minute;
+    }
+
+    /** Predictions are not history, and an update from a minute that is already final adds nothing to it. */
+    private boolean isMeasured(TrackRows updates, int row) {
+        return updates.status(row) == Status.LIVE
+                && (updates.flags(row) & TrackRows.FLAG_COASTING) == 0
+                && of(updates.time(row)) == number;
+    }
+
+    private boolean isDue(int at, TrackRows updates, int row) {
+        int[] state = slots.elements();
+        int gap = offset(updates.time(row)) - state[at + KEPT_OFFSET];
+        // A degree of longitude counts as on the equator, which only keeps more points toward the poles.
+        int moved = Math.max(
+                Math.abs(updates.latE7(row) / 10 - state[at + KEPT_LAT]),
+                Math.abs(updates.lonE7(row) / 10 - state[at + KEPT_LON]));
+        return gap >= LONGEST_GAP_MS || (gap >= SHORTEST_GAP_MS && moved >= MOVED_E6);
+    }
+
+    private void keep(int at, Point point) {
+        int[] state = slots.elements();
+        int previous = state[at + NEWEST_POINT];
+        state[at + NEWEST_POINT] = points.size();
+        state[at + KEPT_OFFSET] = offset(point.time());
+        state[at + KEPT_LAT] = point.latE6();
+        state[at + KEPT_LON] = point.lonE6();
+        points.addElements(points.size(), new int[] {
+            previous,
+            offset(point.time()),
+            point.latE6(),
+            point.lonE6(),
+            point.eastDmps(),
+            point.northDmps(),
+            point.altM()
+        });
+    }
+
+    private int offset(long time) {
+        return (int) (time - number * LENGTH_MS);
+    }
+
+    /** The tracker's memo is of no use later, and zeros compress away. */
+    private TrackRows withoutMemo(int slot) {
+        var one = new TrackRows(1);
+        one.add(rows(), slot);
+        for (int word = 0; word < TrackRows.MEMO_WORDS; word++) {
+            one.setMemo(0, word, 0);
+        }
+        if (one.status(0) == Status.MERGED) {
+            one.setMergedInto(0, rows().mergedInto(slot));
+        }
+        return one;
+    }
+}

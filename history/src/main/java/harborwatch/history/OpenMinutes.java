@@ -1,0 +1,120 @@
+package harborwatch.history;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.Lineage;
+import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
+import harborwatch.model.TrackTable;
+import harborwatch.model.Verdict;
+import harborwatch.stream.commit.Commit;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * The history of one shard that is not yet in its store, and so belongs in its checkpoint. It follows from the
+ * commits alone. A minute is open until the watermark has passed it, and at most two are open at a time.
+ */
+final class OpenMinutes {
+    /** A report can wait this long between its admission and its update, as when it is forwarded across a takeover. */
+    private static final long GRACE_MS = 5_000;
+
+    private final int shard;
+    private final NavigableMap<Long, Minute> minutes = new TreeMap<>();
+    /** The shard's tracks that have been live. Other plots are clutter, and have no history. */
+    private final LongOpenHashSet shown = new LongOpenHashSet();
+
+    private long sequence;
+    private long logTime;
+
+    OpenMinutes(int shard) {
+        this.shard = shard;
+    }
+
+    /** The log time at which a minute becomes final. */
+    static long finalAt(long minute) {
+        return (minute + 1) * Minute.LENGTH_MS + Verdict.LATE_AFTER_MS + GRACE_MS;
+    }
+
+    long sequence() {
+        return sequence;
+    }
+
+    long logTime() {
+        return logTime;
+    }
+
+    /** Oldest first. The first may be final, and on its way to the store. */
+    List<Minute> all() {
+        return List.copyOf(minutes.values());
+    }
+
+    void removeOldest() {
+        minutes.pollFirstEntry();
+    }
+
+    void record(Commit commit, boolean withContributors) {
+        sequence = commit.position().sequence();
+        logTime = commit.logTime();
+        TrackRows updates = commit.tracks();
+        if (updates.size() > 0) {
+            Lineage lineage = withContributors ? commit.lineage() : new Lineage();
+            long older = Minute.of(logTime - Verdict.LATE_AFTER_MS - GRACE_MS);
+            long newer = Minute.of(logTime + Verdict.FUTURE_AFTER_MS);
+            if (older == newer) {
+                recordSpan(commit, lineage, older, Long.MIN_VALUE, Long.MAX_VALUE);
+            } else {
+                recordSpan(commit, lineage, older, Long.MIN_VALUE, newer * Minute.LENGTH_MS);
+                recordSpan(commit, lineage, newer, newer * Minute.LENGTH_MS, Long.MAX_VALUE);
+            }
+        }
+        Arrays.stream(commit.released()).forEach(shown::remove);
+    }
+
+    void write(ByteWriter out) {
+        long[] ids = shown.toLongArray();
+        out.putVarint(sequence).putLong(logTime).putVarint(ids.length).putLongs(ids, ids.length);
+        out.putVarint(minutes.size());
+        minutes.values().forEach(minute -> minute.write(out));
+    }
+
+    static OpenMinutes read(int shard, ByteReader in) {
+        var open = new OpenMinutes(shard);
+        open.sequence = in.getVarint();
+        open.logTime = in.getLong();
+        for (int left = in.getCount(); left > 0; left--) {
+            open.shown.add(in.getLong());
+        }
+        for (int left = in.getCount(); left > 0; left--) {
+            Minute minute = Minute.read(shard, in);
+            open.minutes.put(minute.number, minute);
+        }
+        return open;
+    }
+
+    /** Records the updates whose time is in {@code [from, to)} in one minute. */
+    private void recordSpan(Commit commit, Lineage lineage, long number, long from, long to) {
+        TrackRows updates = commit.tracks();
+        Minute minute = minutes.computeIfAbsent(number, absent -> new Minute(shard, number));
+        int[] slotOfRow = new int[updates.size()];
+        for (int row = 0; row < slotOfRow.length; row++) {
+            boolean wanted = updates.time(row) >= from && updates.time(row) < to && isWorthKeeping(updates, row);
+            slotOfRow[row] = wanted ? minute.record(updates, row, commit.epoch()) : TrackTable.ABSENT;
+        }
+        minute.contributors.count(lineage, slotOfRow, logTime);
+    }
+
+    private boolean isWorthKeeping(TrackRows updates, int row) {
+        long id = updates.id(row);
+        Status status = updates.status(row);
+        if (status == Status.LIVE) {
+            shown.add(id);
+            return true;
+        }
+        // A duplicate is hidden before it is sent to the shard that merges it, which thus never saw it live.
+        return (status.isFinal() ? shown.remove(id) : shown.contains(id)) || status == Status.MERGED;
+    }
+}

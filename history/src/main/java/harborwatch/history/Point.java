@@ -1,0 +1,63 @@
+package harborwatch.history;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.TrackRows;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Where a track was: to a millionth of a degree, a tenth of a metre a second, and a metre of altitude. */
+public record Point(long time, int latE6, int lonE6, int eastDmps, int northDmps, int altM) {
+    public static final int NO_ALTITUDE = Integer.MIN_VALUE;
+
+    private static final Point ORIGIN = new Point(0, 0, 0, 0, 0, NO_ALTITUDE);
+
+    static Point of(TrackRows rows, int row) {
+        return new Point(
+                rows.time(row),
+                Math.floorDiv(rows.latE7(row) + 5, 10),
+                Math.floorDiv(rows.lonE7(row) + 5, 10),
+                Math.round(rows.eastMps(row) * 10),
+                Math.round(rows.northMps(row) * 10),
+                Float.isNaN(rows.altM(row)) ? NO_ALTITUDE : Math.round(rows.altM(row)));
+    }
+
+    public double speedMps() {
+        return Math.sqrt((double) eastDmps * eastDmps + (double) northDmps * northDmps) / 10;
+    }
+
+    /** From -180 to 180. */
+    public double courseDeg() {
+        return Math.toDegrees(Math.atan2(eastDmps, northDmps));
+    }
+
+    /** Each point as its difference from the one before, which takes about nine bytes. Differences may wrap. */
+    static void write(ByteWriter out, List<Point> points) {
+        out.putVarint(points.size());
+        Point last = ORIGIN;
+        for (Point point : points) {
+            out.putSignedVarint(point.time - last.time);
+            out.putSignedVarint(point.latE6 - last.latE6).putSignedVarint(point.lonE6 - last.lonE6);
+            out.putSignedVarint(point.eastDmps - last.eastDmps).putSignedVarint(point.northDmps - last.northDmps);
+            out.putSignedVarint(point.altM - last.altM);
+            last = point;
+        }
+    }
+
+    static List<Point> read(ByteReader in) {
+        int count = in.getCount();
+        var points = new ArrayList<Point>(count);
+        Point last = ORIGIN;
+        for (int i = 0; i < count; i++) {
+            last = new Point(
+                    last.time + in.getSignedVarint(),
+                    last.latE6 + (int) in.getSignedVarint(),
+                    last.lonE6 + (int) in.getSignedVarint(),
+                    last.eastDmps + (int) in.getSignedVarint(),
+                    last.northDmps + (int) in.getSignedVarint(),
+                    last.altM + (int) in.getSignedVarint());
+            points.add(last);
+        }
+        return points;
+    }
+}

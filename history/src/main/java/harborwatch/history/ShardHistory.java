@@ -1,0 +1,162 @@
+package harborwatch.history;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.stream.commit.Commit;
+import harborwatch.stream.log.KeyValueStore;
+import harborwatch.stream.log.LogMachine;
+import harborwatch.stream.shard.CommitListener;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records one replica's history, on that replica's thread: commits go into open minutes, and minutes go into the
+ * store in order as the watermark passes them. Readers on other threads hold {@link #lock} for one track at a time.
+ */
+public final class ShardHistory implements CommitListener {
+    private static final int VERSION = 1;
+    /** Writing a minute is spread over this much log time. */
+    private static final double WRITING_MS = 10_000;
+
+    private static final Duration COMMIT_WAIT = Duration.ofMillis(300);
+
+    final Object lock = new Object();
+    final Archive archive;
+
+    private final int shard;
+    private final LongToIntFunction oldestEraToKeep;
+    private OpenMinutes open;
+    private @Nullable MinuteWriter writer;
+    private boolean archiveLoaded;
+    private boolean leading;
+
+    /** {@code oldestEraToKeep} takes the log time. */
+    ShardHistory(int shard, KeyValueStore store, LongToIntFunction oldestEraToKeep) {
+        this.shard = shard;
+        this.oldestEraToKeep = oldestEraToKeep;
+        archive = new Archive(store);
+        open = new OpenMinutes(shard);
+    }
+
+    /** The machine for the shard's log: {@code replica}, with this history added to its checkpoints. */
+    public LogMachine around(LogMachine replica) {
+        return new Machine(replica);
+    }
+
+    @Override
+    public void onCommit(Commit commit) {
+        if (!archiveLoaded) {
+            archive.load();
+            archiveLoaded = true;
+        }
+        long minuteBefore = Minute.of(open.logTime());
+        synchronized (lock) {
+            open.record(commit, leading);
+            lock.notifyAll();
+        }
+        writeFinalMinutes();
+        if (Minute.of(open.logTime()) != minuteBefore) {
+            archive.dropErasBefore(oldestEraToKeep.applyAsInt(open.logTime()));
+        }
+    }
+
+    /** What a reader starts from. Minutes before the first of these are in the archive. */
+    record View(long logTime, List<Minute> minutes) {
+        long lastArchivedMinute() {
+            return (minutes.isEmpty() ? Minute.of(logTime) : minutes.getFirst().number) - 1;
+        }
+    }
+
+    /** Waits briefly for a commit: a worker answers a barrier just before its listeners hear of it. */
+    View viewFrom(long sequence) {
+        long deadline = System.nanoTime() + COMMIT_WAIT.toNanos();
+        synchronized (lock) {
+            try {
+                while (open.sequence() < sequence && System.nanoTime() < deadline) {
+                    TimeUnit.NANOSECONDS.timedWait(lock, deadline - System.nanoTime());
+                }
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+            }
+            if (open.sequence() < sequence) {
+                throw new IllegalStateException("this replica of shard " + shard + " is behind");
+            }
+            return new View(open.logTime(), open.all());
+        }
+    }
+
+    private void writeFinalMinutes() {
+        for (Minute minute : open.all()) {
+            long sinceFinal = open.logTime() - OpenMinutes.finalAt(minute.number);
+            if (sinceFinal < 0) {
+                return;
+            }
+            writer = writer == null ? archive.writerFor(minute) : writer;
+            if (!writer.writeUpTo(sinceFinal / WRITING_MS)) {
+                return;
+            }
+            archive.onWritten(minute.number, writer.bytesWritten());
+            writer = null;
+            synchronized (lock) {
+                open.removeOldest();
+            }
+        }
+    }
+
+    private final class Machine implements LogMachine {
+        private final LogMachine replica;
+        private int checkpointBytes = 1 << 10;
+
+        Machine(LogMachine replica) {
+            this.replica = replica;
+        }
+
+        @Override
+        public void onCommitted(long index, long term, ByteBuffer entry) {
+            replica.onCommitted(index, term, entry);
+        }
+
+        @Override
+        public void onLeader(long term) {
+            leading = true;
+            replica.onLeader(term);
+        }
+
+        @Override
+        public void onFollower() {
+            leading = false;
+            replica.onFollower();
+        }
+
+        @Override
+        public long poll() {
+            return replica.poll();
+        }
+
+        @Override
+        public byte[] checkpoint() {
+            var out = new ByteWriter(checkpointBytes + checkpointBytes / 4);
+            open.write(out.putByte(VERSION).putBlob(replica.checkpoint()));
+            checkpointBytes = out.size();
+            return out.toBytes();
+        }
+
+        @Override
+        public void restore(byte[] checkpoint) {
+            var in = new ByteReader(checkpoint).expectVersion("a checkpoint with history", VERSION);
+            byte[] ofReplica = in.getBlob();
+            OpenMinutes restored = OpenMinutes.read(shard, in);
+            archive.load();
+            archiveLoaded = true;
+            writer = null;
+            synchronized (lock) {
+                open = restored;
+            }
+            replica.restore(ofReplica);
+        }
+    }
+}
