@@ -88,6 +88,11 @@ public final class HarborClient implements AutoCloseable {
         return call("GET", pathAndQuery, BodyPublishers.noBody());
     }
 
+    /** Like {@link #get}, for an endless reply. A read fails when the reply ends, or after 15 s of silence. */
+    public InputStream open(String pathAndQuery) throws IOException {
+        return nodes.firstToAnswer(node -> nodes.open(node, pathAndQuery, CALL_TIMEOUT));
+    }
+
     /** Like {@link #get}. A node that fails to answer may have acted all the same. */
     public byte[] post(String path, byte[] body) throws IOException {
         return call("POST", path, BodyPublishers.ofByteArray(body));

@@ -21,7 +21,7 @@ import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.exc.JacksonIOException;
 import tools.jackson.core.json.JsonFactory;
 
-/** Reads the JSON update stream into the form that the binary one has. Lines carry no log time, so it is 0. */
+/** Reads the JSON update stream into the form that the binary one has. */
 final class JsonUpdates implements UpdateReader.Batches {
     private static final JsonFactory JSON = JsonFactory.builder()
             .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
@@ -57,7 +57,7 @@ final class JsonUpdates implements UpdateReader.Batches {
         if (groups.isEmpty()
                 || groups.getLast().shard() != line.shard
                 || groups.getLast().epoch() != line.epoch) {
-            groups.add(new Updates(line.shard, line.epoch, 0, new TrackRows(), new Lineage()));
+            groups.add(new Updates(line.shard, line.epoch, new TrackRows(), new Lineage()));
         }
         return groups.getLast();
     }

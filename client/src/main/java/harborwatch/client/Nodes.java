@@ -6,6 +6,8 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandler;
+import java.net.http.HttpResponse.BodySubscribers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -67,6 +69,19 @@ final class Nodes {
             }
         }
         throw new IOException("no node answered (" + String.join("; ", failures) + ")");
+    }
+
+    /** Opens an endless reply. */
+    ImpatientStream open(URI node, String pathAndQuery, Duration patience) throws IOException, InterruptedException {
+        var stream = new ImpatientStream(patience);
+        BodyHandler<byte[]> handler = head -> head.statusCode() == 200
+                ? BodySubscribers.mapping(BodySubscribers.ofPublisher(), body -> {
+                    body.subscribe(stream);
+                    return new byte[0];
+                })
+                : BodySubscribers.ofByteArray();
+        bodyOf(http.send(request(node, pathAndQuery).timeout(patience).build(), handler));
+        return stream;
     }
 
     /** Throws unless the reply is a success. */

@@ -4,9 +4,6 @@ import harborwatch.model.UpdateFrame;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse.BodyHandler;
-import java.net.http.HttpResponse.BodySubscribers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
@@ -19,8 +16,8 @@ import java.util.function.Consumer;
 public final class UpdateReader implements AutoCloseable {
     /** A new stream waits for every shard, which can take an election. */
     private static final Duration OPENING_PATIENCE = Duration.ofSeconds(5);
-    /** A node sends a cursor at least every second. */
-    private static final Duration PATIENCE = Duration.ofMillis(1_500);
+    /** A node sends a cursor every 250 ms. */
+    private static final Duration PATIENCE = Duration.ofSeconds(1);
 
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
@@ -99,22 +96,13 @@ public final class UpdateReader implements AutoCloseable {
     }
 
     private Connection connect(URI node) throws IOException, InterruptedException {
-        var stream = new ImpatientStream(OPENING_PATIENCE);
-        BodyHandler<byte[]> handler = head -> head.statusCode() == 200
-                ? BodySubscribers.mapping(BodySubscribers.ofPublisher(), body -> {
-                    body.subscribe(stream);
-                    return new byte[0];
-                })
-                : BodySubscribers.ofByteArray();
-        HttpRequest request =
-                nodes.request(node, query.toPath()).timeout(OPENING_PATIENCE).build();
+        ImpatientStream stream = nodes.open(node, query.toPath(), OPENING_PATIENCE);
         try {
-            Nodes.bodyOf(nodes.http().send(request, handler));
             Batches batches = query.format() == Format.JSON ? new JsonUpdates(stream) : () -> nextBinary(stream);
             UpdateBatch first = batches.next();
             stream.setPatience(PATIENCE);
             return new Connection(node, stream, batches, first);
-        } catch (IOException | InterruptedException | RuntimeException e) {
+        } catch (IOException | RuntimeException e) {
             stream.close();
             throw e;
         }

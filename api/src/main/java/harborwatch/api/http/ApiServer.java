@@ -13,6 +13,7 @@ import java.net.InetAddress;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,14 +62,14 @@ public final class ApiServer implements AutoCloseable {
         HttpServerOptions options = options(config);
         int wanted = config.port() == 0 ? FREE_PORT_KEYS.decrementAndGet() : config.port();
         var port = new AtomicInteger();
-        Deployable listener = context -> vertx.createHttpServer(options)
+        Supplier<Deployable> listener = () -> context -> vertx.createHttpServer(options)
                 .connectionHandler(connections::onConnection)
                 .exceptionHandler(failure -> LOG.debug("connection-failed", failure))
                 .requestHandler(router)
                 .listen(wanted, config.host())
                 .onSuccess(server -> port.set(server.actualPort()));
         try {
-            String deployment = vertx.deployVerticle(() -> listener, new DeploymentOptions().setInstances(EVENT_LOOPS))
+            String deployment = vertx.deployVerticle(listener, new DeploymentOptions().setInstances(EVENT_LOOPS))
                     .toCompletionStage()
                     .toCompletableFuture()
                     .join();

@@ -3,6 +3,7 @@ package harborwatch.api.http;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import harborwatch.control.Refusal;
 import harborwatch.model.FormatException;
+import harborwatch.picture.port.PictureException;
 import harborwatch.stream.gateway.UnavailableException;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.vertx.core.Future;
@@ -86,6 +87,7 @@ public final class Replies {
             case FormatException e -> new ApiException(400, String.valueOf(e.getMessage()));
             case Refusal e -> new ApiException(409, String.valueOf(e.getMessage()));
             case UnavailableException e -> new ApiException(503, e.getMessage() + "; send this again, to any node");
+            case PictureException e -> new ApiException(status(e.reason()), String.valueOf(e.getMessage()));
             case TimeoutException _, IOException _ ->
                 new ApiException(503, "the cluster did not answer in time; ask again, on any node");
             default -> {
@@ -95,6 +97,14 @@ public final class Replies {
                 LOG.error("request-failed path={}", request.normalizedPath(), failure);
                 yield new ApiException(500, "an internal error; this node's log has the details");
             }
+        };
+    }
+
+    private static int status(PictureException.Reason reason) {
+        return switch (reason) {
+            case INVALID -> 400;
+            case GONE -> 410;
+            case UNAVAILABLE -> 503;
         };
     }
 

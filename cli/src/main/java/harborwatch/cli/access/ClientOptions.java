@@ -2,11 +2,14 @@ package harborwatch.cli.access;
 
 import harborwatch.cli.UserError;
 import harborwatch.client.HarborClient;
+import harborwatch.node.config.ClusterFolder;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.NoSuchAlgorithmException;
 import java.util.List;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -42,16 +45,20 @@ public final class ClientOptions {
     private @Nullable Path authority;
 
     public HarborClient connect() throws IOException {
-        List<URI> nodes = nodes();
-        Path pem = authority == null && data != null && Files.exists(data.resolve("ca.pem"))
-                ? data.resolve("ca.pem")
-                : authority;
         try {
-            return pem == null
-                    ? new HarborClient(nodes, token())
-                    : new HarborClient(nodes, token(), HarborClient.trusting(pem));
+            return new HarborClient(nodes(), token(), tls());
         } catch (IllegalArgumentException e) {
             throw new UserError(String.valueOf(e.getMessage()), e);
+        }
+    }
+
+    /** Trusts the cluster's own authority if it is known, and else those that the JDK trusts. */
+    public SSLContext tls() throws IOException {
+        Path pem = authority == null && data != null ? new ClusterFolder(data).authorityCertificate() : authority;
+        try {
+            return pem == null ? SSLContext.getDefault() : HarborClient.trusting(pem);
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
         }
     }
 
@@ -62,9 +69,11 @@ public final class ClientOptions {
         if (data == null) {
             throw new UserError("say which cluster: --data DIR for one made here, or --url");
         }
-        return Files.readAllLines(data.resolve("urls")).stream()
-                .map(URI::create)
-                .toList();
+        var folder = new ClusterFolder(data);
+        if (!folder.exists()) {
+            throw new UserError(data + " holds no cluster");
+        }
+        return folder.urls();
     }
 
     public String token() throws IOException {
@@ -78,6 +87,6 @@ public final class ClientOptions {
         if (data == null) {
             throw new UserError("give a token: --token-file FILE, or $" + TOKEN_VARIABLE);
         }
-        return Files.readString(data.resolve("admin.token")).strip();
+        return Files.readString(new ClusterFolder(data).adminToken()).strip();
     }
 }
