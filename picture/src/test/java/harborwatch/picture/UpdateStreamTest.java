@@ -8,6 +8,7 @@ import harborwatch.model.UpdateFrame;
 import harborwatch.picture.port.PictureException.Reason;
 import harborwatch.picture.updates.Cursor;
 import harborwatch.picture.updates.UpdateQuery;
+import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.Position;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -35,6 +36,9 @@ class UpdateStreamTest {
         @Nullable
         Cursor cursor;
 
+        @Nullable
+        Cursor firstCursor;
+
         FakeSubscriber open(FakeCluster.Node node, Integer... shards) {
             var subscriber = new FakeSubscriber(this::read);
             node.picture.subscribe(new UpdateQuery(true, true, new TreeSet<>(List.of(shards)), cursor), subscriber);
@@ -59,6 +63,7 @@ class UpdateStreamTest {
                 }
             }
             assertThat(frame).isInstanceOf(UpdateFrame.Cursor.class);
+            firstCursor = firstCursor == null ? cursor : firstCursor;
         }
 
         private void check(UpdateFrame.Updates updates) {
@@ -116,6 +121,26 @@ class UpdateStreamTest {
         cluster.run(2_000);
 
         assertThat(client.applied.nextSetBit(0)).isGreaterThanOrEqualTo((int) published);
+    }
+
+    @Test
+    void everyFirstCursorCoversWhatItsCommitsDependOn() {
+        cluster.world.tracksPerShard = 100;
+        for (int round = 0; round < 200; round++) {
+            var newcomer = new Client();
+            FakeSubscriber connection = newcomer.open(cluster.node(1 + round % 4));
+            while (newcomer.firstCursor == null) {
+                cluster.run(1);
+            }
+            connection.close();
+
+            Map<Integer, Position> covered = newcomer.firstCursor.positions();
+            covered.forEach((shard, position) -> {
+                Commit last = cluster.world.shards.get(shard).commits.get((int) position.sequence() - 1);
+                covered.forEach((other, at) -> assertThat(at.sequence())
+                        .isGreaterThanOrEqualTo(last.dependencies().get(other)));
+            });
+        }
     }
 
     @Test
