@@ -25,7 +25,7 @@
     </dependency>
     <dependency>
       <groupId>org.harborwatch</groupId>
-      <artifactId>harbor-watch-control</artifactId>
+      <artifactId>harbor-watch-checker</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

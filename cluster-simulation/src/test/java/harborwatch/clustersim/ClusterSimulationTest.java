@@ -11,18 +11,19 @@ class ClusterSimulationTest {
     private static final long FIRST_SEED = Long.getLong("seed", 1);
     private static final long SEEDS = Long.getLong("seeds", 200);
 
-    private record Coverage(int applied, int handoffs, int cellMoves) {}
+    private record Run(long seed, String brokenPromise, int applied, int handoffs, int cellMoves) {}
 
     @Test
     void keepsEveryPromiseUnderSeededFaults() {
-        List<Coverage> runs = LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
+        List<Run> runs = LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
                 .parallel()
                 .mapToObj(ClusterSimulationTest::run)
                 .toList();
 
+        assertThat(runs.stream().filter(run -> !run.brokenPromise().isEmpty())).isEmpty();
         assertThat(runs).allMatch(run -> run.applied() > 500);
-        assertThat(runs.stream().mapToLong(Coverage::handoffs).sum()).isGreaterThan(SEEDS);
-        assertThat(runs.stream().mapToLong(Coverage::cellMoves).sum()).isGreaterThan(SEEDS);
+        assertThat(runs.stream().mapToLong(Run::handoffs).sum()).isGreaterThan(SEEDS);
+        assertThat(runs.stream().mapToLong(Run::cellMoves).sum()).isGreaterThan(SEEDS);
     }
 
     @Test
@@ -38,12 +39,12 @@ class ClusterSimulationTest {
                 .isPositive();
     }
 
-    private static Coverage run(long seed) {
+    private static Run run(long seed) {
         try {
             CommitRecord record = SimulatedCluster.runSmall(seed);
-            return new Coverage(record.applied.size(), record.handoffs(), record.cellMoves());
+            return new Run(seed, "", record.applied.size(), record.handoffs(), record.cellMoves());
         } catch (AssertionError | RuntimeException broken) {
-            throw new AssertionError("replay with -Dseeds=1 -Dseed=" + seed + ": " + broken.getMessage(), broken);
+            return new Run(seed, broken + " at " + broken.getStackTrace()[0], 0, 0, 0);
         }
     }
 }

@@ -1,7 +1,10 @@
 package harborwatch.clustersim;
 
+import harborwatch.stream.commit.Cargo;
+import harborwatch.stream.commit.Letter;
 import static harborwatch.clustersim.Promise.require;
 
+import harborwatch.checker.score.PictureScorer;
 import harborwatch.model.CellMap;
 import harborwatch.model.Cells;
 import harborwatch.model.Lineage;
@@ -33,11 +36,15 @@ final class CommitRecord {
     private final IdSet savedIds = new IdSet();
     private final Map<Long, Integer> owners = new HashMap<>();
     private final Map<Long, Release> inTransit = new HashMap<>();
+    private final PictureScorer scorer;
+    private CellMap cells;
     private int handoffs;
     private int cellMoves;
     private long digest;
 
-    CommitRecord(int shards, CellMap foundingCells) {
+    CommitRecord(int shards, CellMap foundingCells, PictureScorer scorer) {
+        this.scorer = scorer;
+        cells = foundingCells;
         for (int shard = 0; shard < shards; shard++) {
             commits.add(new ArrayList<>());
             ownership.add(foundingCells);
@@ -70,6 +77,7 @@ final class CommitRecord {
         digest = 31 * digest + commit.entry().hashCode();
         checkLineage(commit.lineage());
         checkTracks(commit);
+        scorer.published(commit.tracks(), commit.lineage(), commit.logTime());
         noteLedger(commit.shard(), commit.ledger());
     }
 
@@ -88,8 +96,12 @@ final class CommitRecord {
                 .toList();
     }
 
-    long lastSequence(int shard) {
-        return commits.get(shard).size();
+    long version(long track) {
+        return tracks.rows().version(tracks.rowOf(track));
+    }
+
+    CellMap cells() {
+        return cells;
     }
 
     int handoffs() {
@@ -155,7 +167,12 @@ final class CommitRecord {
         savedIds.addAll(ledger.savedIds());
         if (ledger.ownership() != null) {
             ownership.set(shard, ledger.ownership());
-            cellMoves++;
+        }
+        for (Letter letter : ledger.letters()) {
+            if (Cargo.decode(letter.cargo()) instanceof Cargo.Cell release) {
+                cells = cells.assign(release.cell(), letter.toShard());
+                cellMoves++;
+            }
         }
     }
 }

@@ -1,6 +1,5 @@
 package harborwatch.clustersim;
 
-import harborwatch.model.CellMap;
 import harborwatch.model.Cells;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -20,13 +19,11 @@ final class Faults {
             this::loseDiskWithItsOnlyWitness,
             _ -> rebootAll(),
             _ -> loseMessages());
-    private CellMap cells;
     private boolean active = true;
 
     Faults(SimulatedCluster cluster) {
         this.cluster = cluster;
         random = cluster.random.split();
-        cells = cluster.foundingCells;
         cluster.scheduler.after(1_500, this::strike);
         cluster.scheduler.every(400, this::moveCell);
     }
@@ -119,26 +116,19 @@ final class Faults {
         });
     }
 
-    /** Plays a careless controller: it moves any cell at any time, and its hints are late and can be wrong. */
+    /** Plays a careless controller: it moves any cell at any time. */
     private void moveCell() {
         List<Long> leaves = cluster.sensors.leaves;
         if (!active || leaves.isEmpty()) {
             return;
         }
-        long cell = Cells.parent(leaves.get(random.nextInt(leaves.size())), cells.baseLevel() + random.nextInt(3));
+        long cell = Cells.parent(leaves.get(random.nextInt(leaves.size())), cluster.foundingCells.baseLevel() + random.nextInt(3));
         int receiver = random.nextInt(cluster.shards);
         for (Host host : cluster.hosts) {
-            withProcess(
-                    host,
-                    process -> process.run(() -> process.logs
-                            .values()
-                            .forEach(log -> log.call(replica -> {
-                                if (replica.moveCell(cell, receiver)) {
-                                    cells = cells.assign(cell, receiver);
-                                }
-                            }))));
+            host.run(process -> process.logs
+                    .values()
+                    .forEach(log -> log.call(replica -> replica.moveCell(cell, receiver))));
         }
-        withProcess(cluster.anyHost(), process -> process.hint(cells));
     }
 
     private void soon(Runnable undo) {

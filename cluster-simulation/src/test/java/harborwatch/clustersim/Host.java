@@ -2,6 +2,7 @@ package harborwatch.clustersim;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A machine: its disks outlive the processes that run on it. */
@@ -21,6 +22,14 @@ final class Host {
     @Nullable
     NodeProcess process() {
         return process;
+    }
+
+    /** Runs a task in the process: later if it is paused, and never if there is none. */
+    void run(Consumer<NodeProcess> task) {
+        NodeProcess current = process;
+        if (current != null) {
+            current.run(() -> task.accept(current));
+        }
     }
 
     void start() {

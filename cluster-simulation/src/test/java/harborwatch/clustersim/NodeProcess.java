@@ -1,14 +1,22 @@
 package harborwatch.clustersim;
 
 import harborwatch.model.CellMap;
+import harborwatch.model.Names;
+import harborwatch.picture.Picture;
+import harborwatch.picture.port.LocalShards;
+import harborwatch.picture.port.PictureContext;
 import harborwatch.stream.cluster.Directory;
 import harborwatch.stream.gateway.Router;
+import harborwatch.stream.log.LogReader;
 import harborwatch.stream.message.Message;
 import harborwatch.stream.message.MessageCodec;
+import harborwatch.stream.shard.CommitListener;
 import harborwatch.stream.shard.ShardConfig;
 import harborwatch.stream.shard.ShardContext;
 import harborwatch.stream.shard.ShardReplica;
+import harborwatch.stream.shard.ShardSnapshot;
 import harborwatch.tracking.Tracker;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,16 +24,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 
-/** One run of a node: the real router and replicas, on simulated logs. It can be paused and killed. */
-final class NodeProcess implements Directory {
+/** One run of a node: the real router, replicas and picture, on simulated logs. It can be paused and killed. */
+final class NodeProcess implements Directory, LocalShards {
     private static final long TICK_MS = 40;
 
     final SimulatedCluster cluster;
     final int node;
     final Router router;
+    final SimulatedPeers peers = new SimulatedPeers(this);
+    final Picture picture;
     final Map<Integer, SimulatedLog> logs = new TreeMap<>();
 
     private final Map<Integer, Leader> leaders = new HashMap<>();
@@ -43,6 +56,16 @@ final class NodeProcess implements Directory {
         long clockErrorMs = cluster.random.nextInt(-300, 300);
         var context = new ShardContext(
                 cluster.scheduler::nanoTime, () -> nowMs() + clockErrorMs, this::send, this, Tracker::new);
+        Executor queue = task -> after(0, task);
+        picture = new Picture(
+                new PictureContext(
+                        this, peers, this, router::barrier, Names.NONE, cluster.scheduler::nanoTime, this::nowMs),
+                queue,
+                queue);
+        CommitListener listener = commit -> {
+            cluster.record.onCommit(commit);
+            picture.onCommit(commit);
+        };
         for (int shard = 0; shard < shardCount(); shard++) {
             if (replicas(shard).contains(node)) {
                 var config = new ShardConfig(shard, cluster.foundingCells, TICK_MS);
@@ -52,11 +75,13 @@ final class NodeProcess implements Directory {
                                 this,
                                 shard,
                                 disks.apply(shard),
-                                log -> new ShardReplica(config, log, context, cluster.record::onCommit)));
+                                log -> new ShardReplica(config, log, context, listener)));
             }
         }
         logs.values().forEach(SimulatedLog::start);
+        every(cluster.random.nextInt(300, 2_000), () -> cellHint = cluster.record.cells());
         every(Router.POLL_INTERVAL_MS * 3, router::poll);
+        every(Picture.POLL_INTERVAL_MS * 2, picture::poll);
     }
 
     long nowMs() {
@@ -107,10 +132,6 @@ final class NodeProcess implements Directory {
         }
     }
 
-    void hint(CellMap cells) {
-        cellHint = cells;
-    }
-
     void pause() {
         paused = true;
     }
@@ -145,6 +166,24 @@ final class NodeProcess implements Directory {
     @Override
     public Leader leader(int shard) {
         return leaders.getOrDefault(shard, Leader.UNKNOWN);
+    }
+
+    @Override
+    public CompletableFuture<ShardSnapshot> snapshot(int shard) {
+        return ask(shard, log -> log.machine.snapshot());
+    }
+
+    @Override
+    public CompletableFuture<List<LogReader.Entry>> read(int shard, long fromIndex, int maxBytes) {
+        return ask(shard, log -> log.committedFrom(fromIndex));
+    }
+
+    private <T> CompletableFuture<T> ask(int shard, Function<SimulatedLog, T> question) {
+        SimulatedLog log = logs.get(shard);
+        if (log == null) {
+            return CompletableFuture.failedFuture(new IOException("shard " + shard + " is not here"));
+        }
+        return CompletableFuture.supplyAsync(() -> question.apply(log), task -> after(1, task));
     }
 
     private void deliver(Message message) {

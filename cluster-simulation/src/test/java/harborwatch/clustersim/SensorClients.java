@@ -65,7 +65,13 @@ final class SensorClients {
         }
         var batch = new Observations();
         if (sending) {
-            simulation.advanceTo(cluster.scheduler.nowMs(), packet -> batch.addAll(packet.rows()), _ -> {});
+            simulation.advanceTo(
+                    cluster.scheduler.nowMs(),
+                    packet -> {
+                        cluster.scorer.sent(packet);
+                        batch.addAll(packet.rows());
+                    },
+                    cluster.scorer::sample);
         }
         if (batch.size() > 0) {
             leaves.add(Cells.leafAt(batch.latE7[0], batch.lonE7[0]));

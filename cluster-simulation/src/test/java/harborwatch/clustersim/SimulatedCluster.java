@@ -1,11 +1,16 @@
 package harborwatch.clustersim;
 
+import harborwatch.checker.score.Score;
 import static harborwatch.clustersim.Promise.require;
 
+import harborwatch.checker.score.PictureScorer;
 import harborwatch.model.CellMap;
+import harborwatch.model.TrackRows;
+import harborwatch.simulator.scenario.Scenario;
 import harborwatch.simulator.scenario.Scenarios;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
@@ -22,6 +27,7 @@ final class SimulatedCluster {
     final int shards;
     final CellMap foundingCells;
     final List<Host> hosts;
+    final PictureScorer scorer;
     final CommitRecord record;
     final SensorClients sensors;
 
@@ -37,9 +43,11 @@ final class SimulatedCluster {
         hosts = IntStream.rangeClosed(1, nodes)
                 .mapToObj(node -> new Host(this, node))
                 .toList();
-        record = new CommitRecord(shards, foundingCells);
-        String scenario = SCENARIOS.get(random.nextInt(SCENARIOS.size()));
-        sensors = new SensorClients(this, Scenarios.named(scenario, objects).withSeed(seed));
+        Scenario scenario = Scenarios.named(SCENARIOS.get(random.nextInt(SCENARIOS.size())), objects)
+                .withSeed(seed);
+        scorer = new PictureScorer(scenario, scheduler.nowMs());
+        record = new CommitRecord(shards, foundingCells, scorer);
+        sensors = new SensorClients(this, scenario);
     }
 
     /** Mostly three nodes; sometimes four, where not every node has every shard, or five. */
@@ -52,10 +60,15 @@ final class SimulatedCluster {
     CommitRecord run() {
         hosts.forEach(Host::start);
         var faults = new Faults(this);
+        var wholeStream = new StreamClient(this, Set.of());
+        var narrowStream = new StreamClient(this, Set.of(0, 2));
+        var officer = new Officer(this, wholeStream);
         scheduler.runFor(FAULTS_MS);
         faults.endAll();
         scheduler.runFor(RECOVERY_MS);
         sensors.stop();
+        officer.settleDown();
+        TrackRows beforeTheQuiet = record.tracks.rows().copy();
         scheduler.runFor(QUIET_MS);
 
         List<SimulatedLog> logs = hosts.stream()
@@ -63,6 +76,14 @@ final class SimulatedCluster {
                 .toList();
         require(logs.stream().allMatch(SimulatedLog::isCaughtUp), Promise.RECOVERS, "a replica is behind in %s", logs);
         sensors.checkAccounts();
+        officer.checkScreen(beforeTheQuiet);
+        require(wholeStream.applied.equals(record.applied), Promise.EXACTLY_ONCE, "the stream lacks observations");
+        require(!narrowStream.applied.isEmpty(), Promise.RECOVERS, "a narrowed stream stayed empty");
+        for (Score.Spell spell : scorer.score().spells()) {
+            // The faults often leave a shard without a quorum, and views then mark its tracks as stale.
+            long secondsAfterFaults = spell.seconds() - Math.max(0, FAULTS_MS - spell.startMs()) / 1000;
+            require(secondsAfterFaults <= 10, Promise.SHOWN_ONCE, "%s", spell);
+        }
         for (long leaf : sensors.leaves) {
             List<Integer> owners = record.ownersOf(leaf);
             require(owners.size() == 1, Promise.ONE_OWNER, "cell %x belongs to shards %s", leaf, owners);

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SimulatedLog implements ReplicatedLog {
     private static final ByteBuffer NO_OP = ByteBuffer.allocate(0);
+    private static final int ENTRIES_PER_READ = 30;
     private static final int HEARTBEAT_MS = 80;
     private static final int CHECKPOINT_EVERY_ENTRIES = 150;
 
@@ -81,6 +82,7 @@ final class SimulatedLog implements ReplicatedLog {
     List<Entry> committedFrom(long index) {
         return disk.log.subList((int) Math.min(Math.max(index, 0), applied + 1), applied + 1).stream()
                 .filter(entry -> entry.bytes().hasRemaining())
+                .limit(ENTRIES_PER_READ)
                 .toList();
     }
 

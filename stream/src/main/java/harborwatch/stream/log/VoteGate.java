@@ -81,7 +81,8 @@ public final class VoteGate {
     /** The members according to the most complete log. */
     public static List<Set<Integer>> voters(Report own, Map<Integer, Report> peers) {
         return Stream.concat(Stream.of(own), peers.values().stream())
-                .reduce((best, next) -> best.progress().end().isBefore(next.progress().end()) ? next : best)
+                .reduce((best, next) ->
+                        best.progress().end().isBefore(next.progress().end()) ? next : best)
                 .orElseThrow()
                 .voters();
     }

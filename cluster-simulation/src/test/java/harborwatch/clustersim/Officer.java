@@ -1,0 +1,108 @@
+package harborwatch.clustersim;
+
+import static harborwatch.clustersim.Promise.require;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import harborwatch.model.Bbox;
+import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
+import harborwatch.picture.view.TrackList;
+import harborwatch.picture.view.ViewQuery;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Watches a view and asks for snapshots, on one node after another. Neither may be older than what was seen. */
+final class Officer {
+    private static final Pattern LINE = Pattern.compile("\\{\"track\":\"(\\w+)\",(?:\"gone\"|\"version\":(\\d+))");
+
+    private final SimulatedCluster cluster;
+    private final StreamClient otherClient;
+    private final Map<Long, Long> newestSeen = new HashMap<>();
+    private Map<Long, Long> onScreen = new HashMap<>();
+    private @Nullable Connection connection;
+    private boolean restless = true;
+
+    Officer(SimulatedCluster cluster, StreamClient otherClient) {
+        this.cluster = cluster;
+        this.otherClient = otherClient;
+        cluster.scheduler.every(100, this::stayConnected);
+        cluster.scheduler.every(700, this::readSnapshot);
+    }
+
+    void settleDown() {
+        restless = false;
+    }
+
+    /** The screen must show each live track that has not changed since {@code earlier}, and no other such track. */
+    void checkScreen(TrackRows earlier) {
+        for (int row = 0; row < earlier.size(); row++) {
+            long id = earlier.id(row);
+            if (cluster.record.version(id) == earlier.version(row)) {
+                long expected = earlier.status(row) == Status.LIVE ? earlier.version(row) : -1;
+                long shown = onScreen.getOrDefault(id, -1L);
+                require(shown == expected, Promise.RECOVERS, "a view has track %x at %d, not %d", id, shown, expected);
+            }
+        }
+    }
+
+    private void stayConnected() {
+        if (connection == null || connection.isClosed()) {
+            cluster.anyHost().run(process -> {
+                if (connection == null || connection.isClosed()) {
+                    onScreen = new HashMap<>();
+                    connection = new Connection(cluster, this::readView);
+                    process.picture.subscribe(new ViewQuery(Bbox.WORLD, false, false), connection);
+                }
+            });
+        } else if (restless) {
+            connection.misbehave();
+        }
+    }
+
+    private void readView(byte[] lines) {
+        for (Matcher line = LINE.matcher(new String(lines, UTF_8)); line.find(); ) {
+            long id = TrackRows.parseId(line.group(1));
+            if (line.group(2) == null) {
+                onScreen.remove(id);
+                continue;
+            }
+            long version = Long.parseLong(line.group(2));
+            Long shown = onScreen.put(id, version);
+            require(
+                    (shown == null || shown < version) && newestSeen.merge(id, version, Math::max) == version,
+                    Promise.VERSIONS_RISE,
+                    "a view showed track %x going back to %d",
+                    id,
+                    version);
+        }
+    }
+
+    private void readSnapshot() {
+        Map<Long, Long> seen = Map.copyOf(otherClient.versions);
+        TrackRows committed = cluster.record.tracks.rows().copy();
+        cluster.anyHost().run(process -> {
+            var _ = process.picture
+                    .tracks(Bbox.WORLD, false)
+                    .thenAccept(list -> cluster.scheduler.after(0, () -> checkSnapshot(list, seen, committed)));
+        });
+    }
+
+    private void checkSnapshot(TrackList list, Map<Long, Long> seen, TrackRows committed) {
+        var listed = new HashMap<Long, Long>();
+        for (int row = 0; row < list.size(); row++) {
+            long id = list.rows().id(row);
+            long version = list.rows().version(row);
+            require(listed.put(id, version) == null, Promise.FRESH_READS, "a snapshot lists track %x twice", id);
+            require(version >= seen.getOrDefault(id, 0L), Promise.FRESH_READS, "a snapshot has an old track %x", id);
+        }
+        for (int row = 0; row < committed.size(); row++) {
+            long id = committed.id(row);
+            boolean liveThroughout =
+                    committed.status(row) == Status.LIVE && cluster.record.version(id) == committed.version(row);
+            require(!liveThroughout || listed.containsKey(id), Promise.FRESH_READS, "a snapshot lacks track %x", id);
+        }
+    }
+}
