@@ -1,5 +1,7 @@
 package harborwatch.node;
 
+import harborwatch.history.History;
+import harborwatch.history.Retention;
 import harborwatch.model.Names;
 import harborwatch.node.config.NodeConfig;
 import harborwatch.node.hosting.HostedShards;
@@ -14,7 +16,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 
 /** The parts that an observation passes on one node: router, network, shards, then picture and history. */
-record DataPath(StreamNetwork network, HostedShards shards, Picture picture, Names names) {
+record DataPath(StreamNetwork network, HostedShards shards, Picture picture, History history, Names names) {
     static DataPath create(
             NodeConfig.Tuning tuning, Peers peers, Directory directory, HostedShards shards, Names names) {
         long firstRequestId = new SecureRandom().nextLong(1L << 60);
@@ -23,7 +25,8 @@ record DataPath(StreamNetwork network, HostedShards shards, Picture picture, Nam
         var context = new PictureContext(
                 shards, peers, directory, router::barrier, names, System::nanoTime, System::currentTimeMillis);
         var picture = new Picture(context, thread("updates"), thread("views"));
-        return new DataPath(network, shards, picture, names);
+        var retention = new Retention(tuning.historyAge(), tuning.historyBytes());
+        return new DataPath(network, shards, picture, new History(peers, directory, router::barrier, retention), names);
     }
 
     Router router() {

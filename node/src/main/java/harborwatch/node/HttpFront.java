@@ -6,6 +6,7 @@ import harborwatch.api.cluster.ClusterEndpoints;
 import harborwatch.api.cluster.ClusterMetrics;
 import harborwatch.api.cluster.ClusterStatus;
 import harborwatch.api.cluster.MapEndpoints;
+import harborwatch.api.history.HistoryEndpoints;
 import harborwatch.api.http.ApiConfig;
 import harborwatch.api.http.ApiServer;
 import harborwatch.api.http.Endpoints;
@@ -52,6 +53,7 @@ final class HttpFront implements AutoCloseable {
         endpoints = List.of(
                 new IngestEndpoints(data.router()::submit, ledger, limits, metrics),
                 new PictureEndpoints(data.picture()),
+                new HistoryEndpoints(data.history(), data.names()),
                 new SensorEndpoints(
                         ledger,
                         cluster.peers(),

@@ -90,6 +90,7 @@ public final class Node implements Closeable {
                         gossip,
                         data.network(),
                         data.picture(),
+                        data.history(),
                         config.tuning().tickMs()));
         hosting = new Hosting(config.id(), logs, machines, shards);
         ControllerClient.serve(links, machines::decide);
@@ -119,6 +120,7 @@ public final class Node implements Closeable {
         beat();
         try (links;
                 timers;
+                var _ = data.history();
                 logs;
                 reconciler) {
             http.close();

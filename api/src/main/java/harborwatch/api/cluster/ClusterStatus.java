@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,19 @@ public record ClusterStatus(int node, List<Node> nodes, List<Shard> shards, Cont
             boolean balancing,
             List<Integer> replicas,
             @Nullable List<Integer> movingTo) {}
+
+    /** How many logs a node holds or is being given, the controller's included. */
+    public long copiesOn(int id) {
+        return Stream.concat(
+                        shards.stream().map(shard -> holds(id, shard.replicas(), shard.movingTo())),
+                        Stream.of(holds(id, controller.replicas(), controller.movingTo())))
+                .filter(held -> held)
+                .count();
+    }
+
+    private static boolean holds(int id, List<Integer> replicas, @Nullable List<Integer> movingTo) {
+        return replicas.contains(id) || (movingTo != null && movingTo.contains(id));
+    }
 
     static ClusterStatus of(Cluster cluster) {
         Topology topology = cluster.topology();

@@ -7,6 +7,17 @@ public final class ClusterCommands {
     private ClusterCommands() {}
 
     public static List<Class<?>> all() {
-        return List.of(ClusterCommand.class, NodeCommand.class, InitCommand.class, AddCommand.class);
+        return List.of(
+                DemoCommand.class,
+                ClusterCommand.class,
+                NodeCommand.class,
+                InitCommand.class,
+                AddCommand.class,
+                StatusCommand.class,
+                DrainCommand.class,
+                RemoveCommand.class,
+                VouchCommand.class,
+                BalancerCommand.class,
+                MoveCellCommand.class);
     }
 }

@@ -3,6 +3,8 @@ package harborwatch.node.hosting;
 import harborwatch.control.Controller;
 import harborwatch.control.Request;
 import harborwatch.control.topology.Topology;
+import harborwatch.history.History;
+import harborwatch.history.ShardHistory;
 import harborwatch.model.CellMap;
 import harborwatch.node.gossip.Gossip;
 import harborwatch.storage.LogServer;
@@ -25,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 /** Builds the machine behind each replica: the controller, or a shard with the picture and history listening. */
 public final class NodeMachines implements Hosting.Machines {
     /** What every shard on a node shares. */
-    public record ShardParts(HostedShards shards, Gossip gossip, Network network, CommitListener picture, int tickMs) {}
+    public record ShardParts(
+            HostedShards shards, Gossip gossip, Network network, CommitListener picture, History history, int tickMs) {}
 
     private final LogServer logs;
     private final Controller.Context controllerContext;
@@ -46,9 +49,10 @@ public final class NodeMachines implements Hosting.Machines {
             return replica;
         }
         var shard = new CompletableFuture<ShardReplica>();
-        Replica<?> replica = logs.host(group, members, (log, _) -> {
-            shard.complete(shard(group, log, parts.picture()));
-            return shard.resultNow();
+        Replica<?> replica = logs.host(group, members, (log, store) -> {
+            ShardHistory history = parts.history().open(group, store);
+            shard.complete(shard(group, log, new Both(parts.picture(), history)));
+            return history.around(shard.resultNow());
         });
         parts.shards().add(group, replica, shard.resultNow());
         return replica;
@@ -60,6 +64,7 @@ public final class NodeMachines implements Hosting.Machines {
             controller = null;
         } else {
             parts.shards().remove(group);
+            parts.history().remove(group);
         }
     }
 
@@ -85,7 +90,7 @@ public final class NodeMachines implements Hosting.Machines {
         return new ShardReplica(new ShardConfig(shard, founding, parts.tickMs()), log, context, listener);
     }
 
-    record Both(CommitListener first, CommitListener second) implements CommitListener {
+    private record Both(CommitListener first, CommitListener second) implements CommitListener {
         @Override
         public void onCommit(Commit commit) {
             first.onCommit(commit);

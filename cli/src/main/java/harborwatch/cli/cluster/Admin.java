@@ -1,0 +1,70 @@
+package harborwatch.cli.cluster;
+
+import harborwatch.api.cluster.CellLoads;
+import harborwatch.api.cluster.ClusterStatus;
+import harborwatch.api.http.Replies;
+import harborwatch.client.HarborClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** An admin's calls on a cluster. Closing it closes the client. */
+public record Admin(HarborClient client) implements AutoCloseable {
+    private static final Duration POLL_EVERY = Duration.ofMillis(250);
+
+    public ClusterStatus status() throws IOException {
+        return Replies.JSON.readValue(client.get("/v1/cluster"), ClusterStatus.class);
+    }
+
+    /** Hottest first. */
+    public List<CellLoads.Cell> cells() throws IOException {
+        return Replies.JSON.readValue(client.get("/v1/cells"), CellLoads.class).cells();
+    }
+
+    public void drain(int node) throws IOException {
+        post("/v1/nodes/" + node + "/drain", Map.of());
+    }
+
+    public void activate(int node) throws IOException {
+        post("/v1/nodes/" + node + "/activate", Map.of());
+    }
+
+    public void remove(int node) throws IOException {
+        client.delete("/v1/nodes/" + node);
+    }
+
+    /** Returns how many of the node's replicas were waiting. */
+    public int vouch(int node) throws IOException {
+        byte[] reply = post("/v1/nodes/" + node + "/vouch", Map.of());
+        return Replies.JSON.readTree(reply).path("released").asInt();
+    }
+
+    public void setBalancing(boolean on) throws IOException {
+        post("/v1/balancer", Map.of("on", on));
+    }
+
+    /** Returns once the shard has the cell. */
+    public void moveCell(String token, int shard) throws IOException {
+        post("/v1/cells/" + token + "/move", Map.of("shard", shard));
+    }
+
+    public ClusterStatus await(Predicate<ClusterStatus> test) throws IOException, InterruptedException {
+        ClusterStatus status = status();
+        while (!test.test(status)) {
+            Thread.sleep(POLL_EVERY);
+            status = status();
+        }
+        return status;
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+
+    private byte[] post(String path, Map<String, ?> body) throws IOException {
+        return client.post(path, Replies.JSON.writeValueAsBytes(body));
+    }
+}

@@ -1,0 +1,122 @@
+package harborwatch.cli.cluster;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import harborwatch.cli.Main;
+import harborwatch.cli.UserError;
+import harborwatch.client.Format;
+import harborwatch.client.HarborClient;
+import harborwatch.node.config.ClusterFolder;
+import harborwatch.simulator.Broadcast;
+import harborwatch.simulator.scenario.Scenario;
+import harborwatch.simulator.scenario.Scenarios;
+import harborwatch.simulator.world.Chart;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "demo",
+        description = {
+            "Starts a local cluster and the simulator, and prints the map's address.",
+            "Its data is deleted when it stops."
+        },
+        footer = {"", "Examples:", "  harbor-watch demo --objects 10000", "  harbor-watch demo harbor.nmea"})
+final class DemoCommand implements Callable<Integer> {
+    private static final int NODES = 3;
+    private static final int OBJECTS_PER_CORE = 1500;
+    private static final int CORES_FOR_WHOLE_COAST = 16;
+    private static final int FEWEST_OBJECTS = 100;
+    private static final String HISTORY_GIB = "1";
+    private static final String CHART = "coast.geojson";
+
+    @Option(
+            names = "--objects",
+            paramLabel = "N",
+            description = "Default: what suits this machine, here ${DEFAULT-VALUE}.")
+    private int objects = objectsFor(Runtime.getRuntime().availableProcessors());
+
+    @Parameters(
+            paramLabel = "FILE",
+            description = "A recording to replay in place of the simulator. Options for 'feed' may follow '--'.")
+    private List<String> feed = new ArrayList<>();
+
+    @Mixin
+    private FoundingOptions founding = new FoundingOptions();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        if (objects < FEWEST_OBJECTS) {
+            throw new UserError("--objects must be " + FEWEST_OBJECTS + " or more");
+        }
+        if (!feed.isEmpty() && !Files.isRegularFile(Path.of(feed.getFirst()))) {
+            throw new UserError(feed.getFirst() + " is not a file");
+        }
+        Path path = Files.createTempDirectory("harbor-watch-demo-");
+        var cluster = new LocalCluster(new ClusterFolder(path), System.err::println);
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> discard(cluster, path)));
+        return feed.isEmpty() ? simulate(cluster, path) : replay(cluster, path);
+    }
+
+    private int simulate(LocalCluster cluster, Path path) throws IOException, InterruptedException {
+        Scenario coast = Scenarios.named("tessaly", objects);
+        Files.writeString(path.resolve(CHART), Chart.geoJson(coast));
+        start(cluster, path, Map.of("history_gib", HISTORY_GIB, "map.geojson", CHART));
+        System.err.printf("Simulating %,d objects. Stop with Ctrl-C.%n", objects);
+        try (HarborClient client = cluster.connect();
+                var sender = client.sender(Format.BINARY);
+                var broadcast = new Broadcast(List.of(coast), sender, InstantSource.system())) {
+            Throwable failure = broadcast.failure().join();
+            throw new UserError("the simulator was turned away: " + failure.getMessage(), failure);
+        }
+    }
+
+    private int replay(LocalCluster cluster, Path path) throws IOException, InterruptedException {
+        start(cluster, path, Map.of("history_gib", HISTORY_GIB));
+        var arguments = new ArrayList<>(List.of("feed", "--data", path.toString()));
+        arguments.addAll(List.of("--spool", path.resolve("spool").toString()));
+        arguments.addAll(
+                List.of("--token-file", new ClusterFolder(path).adminToken().toString()));
+        arguments.addAll(feed);
+        int status = Main.commandLine().execute(arguments.toArray(String[]::new));
+        if (status == 0) {
+            System.err.println("The recording has ended; the map can still play it back. Stop with Ctrl-C.");
+            Thread.currentThread().join();
+        }
+        return status;
+    }
+
+    private void start(LocalCluster cluster, Path path, Map<String, String> settings)
+            throws IOException, InterruptedException {
+        ClusterFolder folder = founding.create(path, Collections.nCopies(NODES, ClusterFolder.LOOPBACK), settings);
+        System.err.println("Starting " + NODES + " nodes in " + path);
+        cluster.startAll();
+        cluster.awaitReady();
+        String token = Files.readString(folder.adminToken()).strip();
+        System.out.println("Open the map: " + folder.urls().getFirst() + "/#token=" + token);
+    }
+
+    private static int objectsFor(int cores) {
+        return cores >= CORES_FOR_WHOLE_COAST ? Scenarios.TESSALY_OBJECTS : cores * OBJECTS_PER_CORE;
+    }
+
+    private static void discard(LocalCluster cluster, Path path) {
+        cluster.close();
+        try {
+            MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

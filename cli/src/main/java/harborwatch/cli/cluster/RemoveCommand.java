@@ -1,0 +1,30 @@
+package harborwatch.cli.cluster;
+
+import harborwatch.node.config.ClusterFolder;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "remove",
+        description = "Drains a node, dead or alive, and shuts it out for good. If it is running, it then stops.",
+        footer = {"", "Example: harbor-watch remove --data coast 4"})
+final class RemoveCommand extends AdminCommand {
+    @Parameters(paramLabel = "NODE")
+    private int node;
+
+    @Override
+    void run(Admin admin, PrintWriter out) throws IOException, InterruptedException {
+        admin.remove(node);
+        out.println("draining node " + node + "; this goes on if you stop waiting");
+        admin.await(status -> status.nodes().stream().noneMatch(member -> member.id() == node));
+        Optional<Path> folder = folder();
+        if (folder.isPresent()) {
+            new ClusterFolder(folder.get()).retire(node);
+        }
+        out.println("node " + node + " is removed");
+    }
+}

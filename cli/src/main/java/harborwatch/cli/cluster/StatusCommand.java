@@ -1,0 +1,97 @@
+package harborwatch.cli.cluster;
+
+import harborwatch.api.cluster.CellLoads;
+import harborwatch.api.cluster.ClusterStatus;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+
+@Command(
+        name = "status",
+        description = "Shows the nodes, the shards with their lag, and the hottest cells.",
+        footer = {"", "Example: harbor-watch status --data coast"})
+final class StatusCommand extends AdminCommand {
+    private static final int HOTTEST_CELLS = 5;
+
+    @Override
+    void run(Admin admin, PrintWriter out) throws IOException {
+        ClusterStatus status = admin.status();
+        print(out, "NODE STATE ZONE WORKERS COPIES URL", status.nodes(), node -> row(status, node));
+        status.nodes().stream()
+                .filter(node -> node.waiting() != null)
+                .forEach(node -> out.printf("node %d is waiting: %s%n%n", node.id(), node.waiting()));
+        print(out, "SHARD WORKER EPOCH TRACKS OBS/S LAG_MS REPLICAS", status.shards(), StatusCommand::row);
+        List<CellLoads.Cell> hottest =
+                admin.cells().stream().limit(HOTTEST_CELLS).toList();
+        print(out, "HOT_CELL LEVEL SHARD OBS/S NEAR", hottest, StatusCommand::row);
+        ClusterStatus.Controller controller = status.controller();
+        out.printf(
+                "controller: leader %s, replicas %s, balancer %s%n",
+                nodeOrNone(controller.leader()),
+                nodes(controller.replicas(), controller.movingTo()),
+                controller.balancing() ? "on" : "off");
+    }
+
+    private static List<Object> row(ClusterStatus status, ClusterStatus.Node node) {
+        String state = (node.up() ? "up" : "DOWN") + (node.standing().equals("active") ? "" : ", " + node.standing());
+        long workers = status.shards().stream()
+                .filter(shard -> shard.worker() == node.id())
+                .count();
+        return List.of(node.id(), state, node.zone(), workers, status.copiesOn(node.id()), node.url());
+    }
+
+    private static List<Object> row(ClusterStatus.Shard shard) {
+        return List.of(
+                shard.id(),
+                nodeOrNone(shard.worker()),
+                shard.epoch(),
+                shard.tracks(),
+                shard.load(),
+                shard.lagMs(),
+                nodes(shard.replicas(), shard.movingTo()));
+    }
+
+    private static List<Object> row(CellLoads.Cell cell) {
+        double[] corner = cell.ring().getFirst();
+        String near = String.format(Locale.ROOT, "%.2f, %.2f", corner[1], corner[0]);
+        return List.of(cell.cell(), cell.level(), cell.shard(), cell.load(), near);
+    }
+
+    private static String nodeOrNone(int node) {
+        return node == 0 ? "NONE" : String.valueOf(node);
+    }
+
+    private static String nodes(List<Integer> now, @Nullable List<Integer> next) {
+        return Stream.of(now, next)
+                .filter(Objects::nonNull)
+                .map(nodes -> nodes.stream().map(String::valueOf).collect(Collectors.joining(",")))
+                .collect(Collectors.joining(" -> "));
+    }
+
+    private static <T> void print(PrintWriter out, String headings, List<T> items, Function<T, List<Object>> columns) {
+        List<List<String>> rows = Stream.concat(
+                        Stream.of(Arrays.asList(headings.split(" ", -1))),
+                        items.stream()
+                                .map(columns)
+                                .map(row -> row.stream().map(String::valueOf).toList()))
+                .toList();
+        String format = IntStream.range(0, rows.getFirst().size())
+                .map(column -> rows.stream()
+                        .mapToInt(row -> row.get(column).length())
+                        .max()
+                        .orElseThrow())
+                .mapToObj(width -> "%-" + width + "s")
+                .collect(Collectors.joining("  "));
+        rows.forEach(row -> out.println(format.formatted(row.toArray()).stripTrailing()));
+        out.println();
+    }
+}
