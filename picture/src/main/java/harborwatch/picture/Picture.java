@@ -9,13 +9,11 @@ import harborwatch.picture.port.PictureException;
 import harborwatch.picture.port.Subscriber;
 import harborwatch.picture.updates.UpdateQuery;
 import harborwatch.picture.updates.UpdateStreams;
-import harborwatch.picture.view.TrackDetail;
 import harborwatch.picture.view.TrackList;
 import harborwatch.picture.view.ViewQuery;
 import harborwatch.picture.view.Views;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.shard.CommitListener;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -83,11 +81,6 @@ public final class Picture implements CommitListener {
      */
     public CompletableFuture<TrackList> tracks(Bbox box, boolean mayBePartial) {
         return views.reads().tracks(box, mayBePartial);
-    }
-
-    /** Empty if the track has ended, was merged or never was. */
-    public CompletableFuture<Optional<TrackDetail>> track(long id) {
-        return views.reads().track(id);
     }
 
     /** The live tracks whose name, callsign, identity or id matches, the best first. May be partial. */

@@ -10,7 +10,6 @@ import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackTable;
 import harborwatch.picture.port.PictureException;
-import harborwatch.picture.view.TrackDetail;
 import harborwatch.picture.view.TrackList;
 import java.util.Arrays;
 import java.util.List;
@@ -57,8 +56,6 @@ class ReadTest {
         TrackList partial = cluster.await(picture.tracks(Bbox.WORLD, true));
         assertThat(partial.missingShards()).containsExactly(2);
         assertThat(partial.shards()).isNotEmpty().doesNotContain(2);
-        long withheld = cluster.world.shards.get(2).tracks.rows().id(0);
-        assertThatThrownBy(() -> cluster.await(picture.track(withheld))).hasCauseInstanceOf(PictureException.class);
     }
 
     @Test
@@ -71,25 +68,6 @@ class ReadTest {
         assertThat(cluster.node(4).askedAbout)
                 .hasSizeBetween(2, 12)
                 .contains(cluster.cells().ownerAt(box.southE7(), box.westE7()));
-    }
-
-    @Test
-    void aTrackComesWithItsSensorsUntilItEnds() {
-        tracks(cluster.node(1), Bbox.WORLD);
-        cluster.run(2_000);
-        cluster.settle();
-        long live = tracks(cluster.node(1), Bbox.WORLD).rows().id(0);
-        TrackRows all = cluster.world.newest.rows();
-        int ended = IntStream.range(0, all.size())
-                .filter(row -> all.status(row).isFinal())
-                .findFirst()
-                .orElseThrow();
-
-        TrackDetail detail = cluster.await(cluster.node(1).picture.track(live)).orElseThrow();
-
-        assertThat(detail.track().rows().version(0)).isEqualTo(all.version(cluster.world.newest.rowOf(live)));
-        assertThat(detail.sensors().getFirst().sensor()).isEqualTo("radar-" + cluster.world.owners.get(live));
-        assertThat(cluster.await(cluster.node(1).picture.track(all.id(ended)))).isEmpty();
     }
 
     @Test

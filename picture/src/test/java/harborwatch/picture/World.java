@@ -71,11 +71,11 @@ final class World {
         long sequence = shard.commits.size() + 1L;
         var changes = new TrackRows();
         var released = new LongArrayList();
+        shard.inbox.forEach(parcel -> shard.dependencies = shard.dependencies.raise(parcel.causes()));
         if (!isStill) {
             wander(number, changes, released, logTime);
         }
         for (Parcel parcel : shard.inbox) {
-            shard.dependencies = shard.dependencies.raise(parcel.causes());
             int row = changes.add(parcel.track(), 0);
             publish(number, changes, row, changes.status(row));
         }

@@ -94,7 +94,7 @@ public final class CommitReader {
         scannedIndex = page.entries().getLast().index();
         fetchAtMs = Long.MIN_VALUE;
         // Only a position from another cluster's log can pass the tail without meeting its successor.
-        Position kept = tail.commits().getFirst().position();
+        Position kept = tail.oldest();
         gone = scannedIndex >= kept.index() && fetchedSequence() < kept.sequence();
     }
 

@@ -1,9 +1,9 @@
 package harborwatch.picture.follow;
 
 import harborwatch.stream.commit.Commit;
+import harborwatch.stream.commit.Position;
 import harborwatch.stream.commit.ShardCounters;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,8 +39,9 @@ public final class Tail {
         return sequence <= sequence() - commits.size();
     }
 
-    public List<Commit> commits() {
-        return Collections.unmodifiableList(commits);
+    /** Only for a tail that is not empty. */
+    Position oldest() {
+        return commits.getFirst().position();
     }
 
     /** Returns false for a commit that is not news. After a gap the tail starts again. */

@@ -109,7 +109,6 @@ final class Mirror {
             return;
         }
         table.load(snapshot);
-        feeds.tail(snapshot.shard()).commits().forEach(table::noteSensors);
         state.reader = new CommitReader(feeds, snapshot.shard(), snapshot.position());
         state.logTime = snapshot.logTime();
         state.loadAtMs = feeds.loop().nowMs() + RETRY_MS;

@@ -6,7 +6,6 @@ import harborwatch.model.TrackRows;
 import harborwatch.picture.port.PictureException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -45,20 +44,6 @@ public final class Reads {
     public CompletableFuture<TrackList> search(String text, int limit) {
         return read(
                 Bbox.WORLD, true, scope -> copy(new Search(table, text).best(liveIn(Bbox.WORLD, scope), limit), scope));
-    }
-
-    public CompletableFuture<Optional<TrackDetail>> track(long id) {
-        return read(Bbox.WORLD, true, scope -> {
-            Entry entry = table.find(id);
-            if (entry != null && !scope.withholds(entry)) {
-                return Optional.of(
-                        new TrackDetail(copy(List.of(entry), scope), entry.contributions(mirror.logTime(entry.shard))));
-            }
-            if (!scope.isConfirmed()) {
-                throw PictureException.unconfirmed(scope.unconfirmed());
-            }
-            return Optional.empty();
-        });
     }
 
     void poll(long nowMs) {

@@ -1,10 +1,7 @@
 package harborwatch.picture.view;
 
-import com.google.common.collect.Interner;
-import com.google.common.collect.Interners;
 import harborwatch.model.Bbox;
 import harborwatch.model.Identity;
-import harborwatch.model.Lineage;
 import harborwatch.model.Name;
 import harborwatch.model.Names;
 import harborwatch.model.Status;
@@ -17,7 +14,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -39,7 +35,6 @@ final class TileTable {
     private final Long2ObjectOpenHashMap<Entry> entries = new Long2ObjectOpenHashMap<>(16, 0.5f);
     private final Long2ObjectOpenHashMap<Tile> tiles = new Long2ObjectOpenHashMap<>();
     private final Tombstones tombstones = new Tombstones();
-    private final Interner<String> sensorNames = Interners.newWeakInterner();
     private final LongArrayFIFOQueue sweepStamps = new LongArrayFIFOQueue();
     private long stamp = 1;
     private long forgottenStamp;
@@ -102,18 +97,6 @@ final class TileTable {
         }
         for (long id : commit.released()) {
             release(id, commit.shard(), commit.logTime());
-        }
-        noteSensors(commit);
-    }
-
-    void noteSensors(Commit commit) {
-        Lineage lineage = commit.lineage();
-        var interned = new IdentityHashMap<String, String>();
-        for (int i = 0; i < lineage.size(); i++) {
-            Entry entry = entries.get(commit.tracks().id(lineage.trackRow(i)));
-            if (entry != null) {
-                entry.noteSensor(interned.computeIfAbsent(lineage.sensor(i), sensorNames::intern), commit.logTime());
-            }
         }
     }
 
