@@ -1,7 +1,5 @@
 package harborwatch.clustersim;
 
-import harborwatch.stream.commit.Cargo;
-import harborwatch.stream.commit.Letter;
 import static harborwatch.clustersim.Promise.require;
 
 import harborwatch.checker.score.PictureScorer;
@@ -11,9 +9,11 @@ import harborwatch.model.Lineage;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackTable;
+import harborwatch.stream.commit.Cargo;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.Ledger;
+import harborwatch.stream.commit.Letter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

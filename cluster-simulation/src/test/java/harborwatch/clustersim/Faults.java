@@ -122,12 +122,12 @@ final class Faults {
         if (!active || leaves.isEmpty()) {
             return;
         }
-        long cell = Cells.parent(leaves.get(random.nextInt(leaves.size())), cluster.foundingCells.baseLevel() + random.nextInt(3));
+        long cell = Cells.parent(
+                leaves.get(random.nextInt(leaves.size())), cluster.foundingCells.baseLevel() + random.nextInt(3));
         int receiver = random.nextInt(cluster.shards);
         for (Host host : cluster.hosts) {
-            host.run(process -> process.logs
-                    .values()
-                    .forEach(log -> log.call(replica -> replica.moveCell(cell, receiver))));
+            host.run(process ->
+                    process.logs.values().forEach(log -> log.call(replica -> replica.moveCell(cell, receiver))));
         }
     }
 

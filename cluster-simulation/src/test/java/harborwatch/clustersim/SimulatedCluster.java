@@ -1,9 +1,9 @@
 package harborwatch.clustersim;
 
-import harborwatch.checker.score.Score;
 import static harborwatch.clustersim.Promise.require;
 
 import harborwatch.checker.score.PictureScorer;
+import harborwatch.checker.score.Score;
 import harborwatch.model.CellMap;
 import harborwatch.model.TrackRows;
 import harborwatch.simulator.scenario.Scenario;
