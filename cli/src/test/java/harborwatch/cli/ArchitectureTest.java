@@ -36,7 +36,9 @@ class ArchitectureTest {
             entry("simulator", List.of("client", "feeds")),
             entry("checker", List.of("client", "simulator", "tracking")));
 
-    private static final String[] LOGIC = {"harborwatch.tracking..", "harborwatch.stream..", "harborwatch.picture..", "harborwatch.control.."};
+    private static final String[] LOGIC = {
+        "harborwatch.tracking..", "harborwatch.stream..", "harborwatch.picture..", "harborwatch.control.."
+    };
     private static final Set<String> AMBIENT = Set.of(
             "java.lang.System.currentTimeMillis",
             "java.lang.System.nanoTime",
@@ -53,8 +55,10 @@ class ArchitectureTest {
                 .flatMap(type -> type.getDirectDependenciesFromSelf().stream())
                 .filter(use -> use.getTargetClass().getPackageName().startsWith("harborwatch."))
                 .map(use -> List.of(moduleOf(use.getOriginClass()), moduleOf(use.getTargetClass())))
-                .filter(pair -> !pair.getLast().equals("model") && !pair.getLast().equals(pair.getFirst()))
-                .filter(pair -> !MAY_USE.getOrDefault(pair.getFirst(), List.of()).contains(pair.getLast()))
+                .filter(pair ->
+                        !pair.getLast().equals("model") && !pair.getLast().equals(pair.getFirst()))
+                .filter(pair ->
+                        !MAY_USE.getOrDefault(pair.getFirst(), List.of()).contains(pair.getLast()))
                 .map(pair -> pair.getFirst() + " uses " + pair.getLast())
                 .distinct()
                 .toList();
@@ -68,7 +72,12 @@ class ArchitectureTest {
         DescribedPredicate<JavaAccess<?>> ambient = DescribedPredicate.describe(
                 "reads the real clock, draws at random or manages a thread",
                 access -> AMBIENT.contains(access.getTargetOwner().getName() + "." + access.getName()));
-        noClasses().that().resideInAnyPackage(LOGIC).should().accessTargetWhere(ambient).check(CLASSES);
+        noClasses()
+                .that()
+                .resideInAnyPackage(LOGIC)
+                .should()
+                .accessTargetWhere(ambient)
+                .check(CLASSES);
     }
 
     @Test
@@ -78,7 +87,13 @@ class ArchitectureTest {
                 .resideInAnyPackage(LOGIC)
                 .should()
                 .dependOnClassesThat()
-                .resideInAnyPackage("java.nio.file..", "java.nio.channels..", "io.vertx..", "io.netty..", "org.apache.ratis..", "org.rocksdb..")
+                .resideInAnyPackage(
+                        "java.nio.file..",
+                        "java.nio.channels..",
+                        "io.vertx..",
+                        "io.netty..",
+                        "org.apache.ratis..",
+                        "org.rocksdb..")
                 .check(CLASSES);
     }
 
