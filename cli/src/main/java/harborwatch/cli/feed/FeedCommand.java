@@ -1,0 +1,100 @@
+package harborwatch.cli.feed;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import harborwatch.cli.UserError;
+import harborwatch.cli.access.ClientOptions;
+import harborwatch.client.HarborClient;
+import harborwatch.client.RefusedException;
+import harborwatch.feeds.live.Endpoint;
+import harborwatch.feeds.live.Feed;
+import harborwatch.feeds.live.LiveInputs;
+import harborwatch.feeds.recording.Timeline;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "feed", description = "Send live sensor feeds, or a recording shifted to the present, to a cluster.")
+final class FeedCommand implements Callable<Integer> {
+    @Parameters(
+            paramLabel = "SOURCE",
+            arity = "1..*",
+            description = "One file; or any of tcp://HOST:PORT, tcp-listen://HOST:PORT, udp://HOST:PORT and - for"
+                    + " standard input.")
+    private List<String> sources = new ArrayList<>();
+
+    @Option(
+            names = "--spool",
+            paramLabel = "DIR",
+            description = "For unanswered reports and the refusal log. Default: a folder for these sources under"
+                    + " $XDG_STATE_HOME/harbor-watch or ~/.local/state/harbor-watch.")
+    private @Nullable Path spool;
+
+    @Mixin
+    private FormatOptions options = new FormatOptions();
+
+    @Mixin
+    private ClientOptions cluster = new ClientOptions();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        boolean live = sources.stream().allMatch(source -> source.equals("-") || source.contains("://"));
+        if (!live && sources.size() > 1) {
+            throw new UserError("a file is replayed alone; run a feed for each");
+        }
+        try (HarborClient client = cluster.connect()) {
+            if (!(live ? relay(client) : replay(client, Path.of(sources.getFirst())))) {
+                throw new UserError("every report was refused. If they were late, name the recording as a file, and it"
+                        + " is shifted to the present");
+            }
+        }
+        return 0;
+    }
+
+    private boolean relay(HarborClient client) throws IOException, InterruptedException {
+        LiveInputs live = options.live();
+        List<Feed.Input> inputs = sources.stream()
+                .map(source -> source.equals("-") ? live.stream("stdin", System.in) : live.at(Endpoint.parse(source)))
+                .toList();
+        try {
+            checkToken(client);
+        } catch (RefusedException e) {
+            throw e;
+        } catch (IOException e) {
+            System.err.println("note: " + e.getMessage() + "; spooling until one does");
+        }
+        String source = String.join(" ", sources);
+        return FeedRun.run(client, spoolFor(source), source, inputs);
+    }
+
+    private boolean replay(HarborClient client, Path file) throws IOException, InterruptedException {
+        String path = file.toRealPath().toString();
+        String source = path + " " + Files.size(file) + " " + Files.getLastModifiedTime(file);
+        checkToken(client);
+        try (Timeline timeline = Timeline.of(options.recording(file), System.err::println)) {
+            return FeedRun.replay(client, spoolFor(path), source, timeline);
+        }
+    }
+
+    private static void checkToken(HarborClient client) throws IOException {
+        client.get("/v1/whoami");
+    }
+
+    private Path spoolFor(String source) {
+        String state = Objects.requireNonNullElse(
+                System.getenv("XDG_STATE_HOME"), System.getProperty("user.home") + "/.local/state");
+        return spool != null
+                ? spool
+                : Path.of(state, "harbor-watch", "feed-" + UUID.nameUUIDFromBytes(source.getBytes(UTF_8)));
+    }
+}

@@ -1,0 +1,118 @@
+package harborwatch.feeds.live;
+
+import harborwatch.model.FormatException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A socket as the user names it: {@code tcp://HOST:PORT}, {@code tcp-listen://HOST:PORT} or {@code udp://HOST:PORT}. */
+public record Endpoint(String scheme, String host, int port) {
+    private static final Logger log = LoggerFactory.getLogger(Endpoint.class);
+    private static final Pattern FORM = Pattern.compile("(tcp|tcp-listen|udp)://([^/]+):(\\d{1,5})");
+    private static final int CONNECT_TIMEOUT_MS = 5_000;
+    private static final long FIRST_RETRY_MS = 100;
+    private static final long LAST_RETRY_MS = 2_000;
+    private static final int MAX_CONNECTIONS = 256;
+
+    public interface Conversation {
+        /** The socket is closed afterwards. {@code peer} names the other end, for messages. */
+        void hold(Socket socket, String peer) throws IOException;
+    }
+
+    public static Endpoint parse(String text) {
+        Matcher parts = FORM.matcher(text);
+        int port = parts.matches() ? Integer.parseInt(parts.group(3)) : 0;
+        if (port < 1 || port > 0xffff) {
+            throw new FormatException(text + " is not tcp://HOST:PORT, tcp-listen://HOST:PORT or udp://HOST:PORT");
+        }
+        return new Endpoint(parts.group(1), parts.group(2), port);
+    }
+
+    public boolean isUdp() {
+        return scheme.equals("udp");
+    }
+
+    /** Looked up anew each time, since a host's address can change. */
+    public InetSocketAddress resolve() {
+        return new InetSocketAddress(host, port);
+    }
+
+    /**
+     * Connects again and again, or accepts connections, until the thread is interrupted. What goes wrong on one
+     * connection ends only that one. Only a virtual thread can be interrupted while it waits on a socket.
+     */
+    public void forEachConnection(Conversation conversation) throws IOException, InterruptedException {
+        if (scheme.equals("tcp")) {
+            connect(conversation);
+        } else {
+            listen(conversation);
+        }
+    }
+
+    @Override
+    public String toString() {
+        return scheme + "://" + host + ":" + port;
+    }
+
+    private void connect(Conversation conversation) throws InterruptedException {
+        long retryMs = FIRST_RETRY_MS;
+        while (true) {
+            try (var socket = new Socket()) {
+                socket.connect(resolve(), CONNECT_TIMEOUT_MS);
+                converse(conversation, socket, toString());
+                retryMs = FIRST_RETRY_MS;
+            } catch (IOException e) {
+                if (retryMs <= 2 * FIRST_RETRY_MS) {
+                    log.warn("cannot-connect to={} detail=\"{}; trying again\"", this, e);
+                }
+                retryMs = Math.min(LAST_RETRY_MS, 3 * retryMs);
+            }
+            Thread.sleep(retryMs);
+        }
+    }
+
+    private void listen(Conversation conversation) throws IOException, InterruptedException {
+        var room = new Semaphore(MAX_CONNECTIONS);
+        ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+        try (var server = new ServerSocket()) {
+            server.bind(resolve());
+            log.info("listening at={}", this);
+            while (true) {
+                room.acquire();
+                Socket socket = server.accept();
+                threads.execute(() -> {
+                    try {
+                        converse(conversation, socket, String.valueOf(socket.getRemoteSocketAddress()));
+                    } finally {
+                        room.release();
+                    }
+                });
+            }
+        } catch (SocketException e) {
+            throw new IOException("cannot listen at " + this + ": " + e.getMessage(), e);
+        } finally {
+            threads.shutdownNow();
+        }
+    }
+
+    private static void converse(Conversation conversation, Socket socket, String peer) {
+        try (socket) {
+            socket.setKeepAlive(true);
+            log.info("connected peer={}", peer);
+            conversation.hold(socket, peer);
+            log.info("disconnected peer={}", peer);
+        } catch (IOException | UncheckedIOException | FormatException e) {
+            log.warn("disconnected peer={} detail=\"{}\"", peer, e.getMessage());
+        }
+    }
+}
