@@ -2,6 +2,7 @@ package harborwatch.cli;
 
 import harborwatch.cli.access.AccessCommands;
 import harborwatch.cli.cluster.ClusterCommands;
+import harborwatch.cli.feed.FeedCommands;
 import harborwatch.model.FormatException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -36,7 +37,7 @@ public final class Main {
 
     public static CommandLine commandLine() {
         var commandLine = new CommandLine(new Main());
-        Stream.of(ClusterCommands.all(), AccessCommands.all())
+        Stream.of(ClusterCommands.all(), FeedCommands.all(), AccessCommands.all())
                 .flatMap(List::stream)
                 .forEach(commandLine::addSubcommand);
         return commandLine.setCaseInsensitiveEnumValuesAllowed(true).setExecutionExceptionHandler(Main::report);

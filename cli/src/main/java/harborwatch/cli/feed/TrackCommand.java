@@ -19,7 +19,9 @@ final class TrackCommand implements Callable<Integer> {
     private static final long EPOCH = 1;
     private static final int PRINT_FROM_BYTES = 64 << 10;
 
-    @Parameters(paramLabel = "FILE", description = "In any format that decode reads, in any order; - for standard input.")
+    @Parameters(
+            paramLabel = "FILE",
+            description = "In any format that decode reads, in any order; - for standard input.")
     private Path file = Path.of("");
 
     @Mixin

@@ -1,0 +1,61 @@
+package harborwatch.api.standards;
+
+import harborwatch.api.access.Access;
+import harborwatch.api.http.ApiException;
+import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.Params;
+import harborwatch.api.http.Replies;
+import harborwatch.api.http.Routes;
+import harborwatch.model.Name;
+import harborwatch.model.ObservationRules;
+import io.vertx.ext.web.RoutingContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Takes names and callsigns, which have no position and so belong to no cell. */
+public final class NameEndpoints implements Endpoints {
+    private final NameDirectory directory;
+
+    public NameEndpoints(NameDirectory directory) {
+        this.directory = directory;
+    }
+
+    @Override
+    public void addTo(Routes routes) {
+        routes.post("/v1/names", Access.WRITE, this::put);
+    }
+
+    private void put(RoutingContext request) {
+        JsonNode entries = Params.jsonBody(request).path("names");
+        if (!entries.isArray()) {
+            throw new ApiException(400, "names must be a list of objects with an identity and a name or a callsign");
+        }
+        List<Name> names = new ArrayList<>();
+        for (JsonNode entry : entries) {
+            String where = "names[" + names.size() + "]";
+            String identity = text(entry, where, "identity", ObservationRules.MAX_TEXT_LENGTH);
+            String name = text(entry, where, "name", Name.MAX_LENGTH);
+            String callsign = text(entry, where, "callsign", Name.MAX_LENGTH);
+            if (identity == null || (name == null && callsign == null)) {
+                throw new ApiException(400, where + " needs an identity, and a name or a callsign");
+            }
+            names.add(new Name(identity, name, callsign));
+        }
+        Replies.when(request, directory.put(names), _ -> Replies.json(request, Map.of("saved", names.size())));
+    }
+
+    private static @Nullable String text(JsonNode entry, String where, String field, int maxLength) {
+        JsonNode value = entry.path(field);
+        if (value.isNull() || value.isMissingNode()) {
+            return null;
+        }
+        String text = value.isString() ? value.asString() : "";
+        if (text.isBlank() || text.length() > maxLength || !text.matches("[^\\p{Cc}\\p{Cs}]*")) {
+            throw new ApiException(400, where + "." + field + " must be 1 to " + maxLength + " printable characters");
+        }
+        return text;
+    }
+}
