@@ -81,7 +81,7 @@ final class FeedCommand implements Callable<Integer> {
         String path = file.toRealPath().toString();
         String source = path + " " + Files.size(file) + " " + Files.getLastModifiedTime(file);
         checkToken(client);
-        try (Timeline timeline = Timeline.of(options.recording(file), System.err::println)) {
+        try (Timeline timeline = options.timeline(file)) {
             return FeedRun.replay(client, spoolFor(path), source, timeline);
         }
     }

@@ -7,6 +7,8 @@ import harborwatch.feeds.decode.DecodeOptions.DateOrder;
 import harborwatch.feeds.decode.Site;
 import harborwatch.feeds.live.LiveInputs;
 import harborwatch.feeds.recording.Recording;
+import harborwatch.feeds.recording.Timeline;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneId;
@@ -56,8 +58,13 @@ public final class FormatOptions {
     @Option(names = "--date-order", paramLabel = "dmy|mdy", description = "How to read a date such as 01/02/2024.")
     private @Nullable DateOrder dateOrder;
 
+    /** Reads a whole recording, and tells standard error what it skipped. */
+    public Timeline timeline(Path file) throws IOException {
+        return Timeline.of(recording(file), System.err::println);
+    }
+
     /** The file {@code -} is standard input. */
-    public Recording recording(Path file) {
+    Recording recording(Path file) {
         return new Recording(file.toString().equals("-") ? Path.of("/dev/stdin") : file, format, options());
     }
 

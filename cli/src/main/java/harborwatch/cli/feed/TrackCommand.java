@@ -31,7 +31,7 @@ final class TrackCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        try (Timeline timeline = Timeline.of(options.recording(file), System.err::println)) {
+        try (Timeline timeline = options.timeline(file)) {
             OfflineTracking.run(timeline, step -> {
                 UpdateJson.writeLines(lines, step.changes(), step.lineage(), SHARD, EPOCH, timeline::nameOf);
                 if (lines.size() >= PRINT_FROM_BYTES) {

@@ -25,7 +25,6 @@ public final class AisDecoder extends LineDecoder {
     private final Fragments fragments = new Fragments(this::skip);
     private final AisMessages messages = new AisMessages(out, place);
     private final Bits bits = new Bits();
-    private long lastReceivedMs;
 
     public AisDecoder(Decoding out) {
         super(out);
@@ -94,7 +93,6 @@ public final class AisDecoder extends LineDecoder {
         int total = bytes[at] - '0';
         int number = bytes[at + 2] - '0';
         long receivedMs = envelope.timeMs() == NO_TIME ? out.arrivalMs() : envelope.timeMs();
-        lastReceivedMs = receivedMs == NO_TIME ? lastReceivedMs : receivedMs;
         if (number < 1 || number > total || total > 9) {
             skip(MALFORMED);
         } else if (total == 1) {
@@ -104,7 +102,7 @@ public final class AisDecoder extends LineDecoder {
                     + new String(bytes, start, FIELDS_OFFSET + 1, ISO_8859_1)
                     + new String(bytes, idStart, payloadStart - idStart, ISO_8859_1);
             byte[] part = Arrays.copyOfRange(bytes, payloadStart, payloadEnd);
-            byte[] whole = fragments.add(key, number, total, part, lastReceivedMs);
+            byte[] whole = fragments.add(key, number, total, part, receivedMs);
             if (whole != null) {
                 onPayload(whole, 0, whole.length, receivedMs);
             }

@@ -24,6 +24,7 @@ final class Envelope {
     private long timeMs = NO_TIME;
     private long lastSoundTagMs = NO_TIME;
     private String source = "";
+    private String suffixSource = "";
     private String group = "";
 
     Envelope(Decoding context, Supplier<String> place) {
@@ -36,10 +37,10 @@ final class Envelope {
 
     /** The receiving station, or empty. */
     String source() {
-        return source;
+        return suffixSource.isEmpty() ? source : suffixSource;
     }
 
-    /** What the fragments of one message share, besides what their sentences say. */
+    /** What the fragments of one message share, besides their sentences' fields. A suffix may be on the last alone. */
     String fragmentKey() {
         return group.isEmpty() ? source : group;
     }
@@ -47,6 +48,7 @@ final class Envelope {
     void clear() {
         timeMs = NO_TIME;
         source = "";
+        suffixSource = "";
         group = "";
     }
 
@@ -69,7 +71,7 @@ final class Envelope {
         for (int field = 0; field < fields.count(); field++) {
             int first = fields.isEmpty(field) ? ',' : bytes[fields.start(field)];
             if (first == 'r' || first == 'b') {
-                source = fields.text(field).substring(1);
+                suffixSource = fields.text(field).substring(1);
             } else if (first != ',' && first < 'A' && fields.end(field) - fields.start(field) >= 10) {
                 setTime(timestamps.parse(bytes, fields.start(field), fields.end(field)));
             }

@@ -1,5 +1,7 @@
 package harborwatch.feeds.ais;
 
+import static harborwatch.feeds.decode.Decoding.NO_TIME;
+
 import harborwatch.feeds.decode.Skip;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -28,7 +30,7 @@ final class Fragments {
     /** Adds part {@code number} of {@code total}, and returns the whole payload if that completes it. */
     byte @Nullable [] add(String key, int number, int total, byte[] part, long nowMs) {
         Partial earlier = waiting.remove(key);
-        if (earlier != null && (earlier.parts != number - 1 || Math.abs(nowMs - earlier.startedMs) > MAX_WAIT_MS)) {
+        if (earlier != null && (earlier.parts != number - 1 || hasExpired(earlier, nowMs))) {
             skips.accept(UNFINISHED);
             earlier = null;
         }
@@ -51,6 +53,10 @@ final class Fragments {
     void finish() {
         waiting.forEach((_, _) -> skips.accept(UNFINISHED));
         waiting.clear();
+    }
+
+    private static boolean hasExpired(Partial partial, long nowMs) {
+        return nowMs != NO_TIME && partial.startedMs != NO_TIME && Math.abs(nowMs - partial.startedMs) > MAX_WAIT_MS;
     }
 
     private static byte[] join(byte[] first, byte[] second) {
