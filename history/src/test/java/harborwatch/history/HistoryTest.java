@@ -1,0 +1,275 @@
+package harborwatch.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import harborwatch.model.Bbox;
+import harborwatch.model.Degrees;
+import harborwatch.model.Kind;
+import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class HistoryTest {
+    /** The start of an era. */
+    private static final long START = 1_799_100_000_000L;
+
+    private final Map<Long, Long> versions = new HashMap<>();
+    private OneNode node = new OneNode(Retention.DEFAULT);
+    private int second;
+
+    @AfterEach
+    void stop() {
+        node.close();
+    }
+
+    @Test
+    void aTrailCrossesShardsAndRunsFromTheStoreToTheNewestUpdate() {
+        run(600, now -> {
+            sail(now < 250 ? 0 : 1, 7, now);
+            node.shards.get(0).released = now == 249 ? new long[] {7} : new long[0];
+        });
+        Chunk track = trail(7).orElseThrow().track();
+        assertThat(track.version()).isEqualTo(600);
+        assertThat(track.shard()).isEqualTo(1);
+        assertThat(seconds(track)).startsWith(0, 3, 6).endsWith(599).isSorted().doesNotHaveDuplicates();
+        assertThat(longestGap(track)).isEqualTo(3);
+        assertThat(track.points()).allSatisfy(point -> {
+            assertThat(point.lonE6()).isEqualTo(23_000_000 + (point.time() - START) / 10);
+            assertThat(point.speedMps()).isEqualTo(8.6);
+            assertThat(point.altM()).isEqualTo(Point.NO_ALTITUDE);
+        });
+        assertThat(node.shards.get(1).store.entries).isNotEmpty();
+    }
+
+    @Test
+    void aMinuteIsStoredOnlyAfterTheWatermarkAndTakesLateUpdatesUntilThen() {
+        run(89, now -> {});
+        run(1, now -> sail(0, 7, 59));
+        assertThat(points(playback(Bbox.WORLD, 0, 60, 1_000))).isEqualTo(1);
+        assertThat(node.shards.get(0).store.entries.keySet())
+                .noneMatch(key -> Keys.era(key) == Keys.eraOfMinute(Minute.of(START)));
+        run(30, now -> {});
+        assertThat(node.shards.get(0).store.entries.keySet())
+                .anyMatch(key -> Keys.era(key) == Keys.eraOfMinute(Minute.of(START)));
+        assertThat(seconds(trail(7).orElseThrow().track())).containsExactly(59);
+    }
+
+    @Test
+    void aShipAtAnchorIsThinnedAndPredictionsAreLeftOut() {
+        run(60, now -> update(0, 7, Status.LIVE, now, 23, 0));
+        run(60, now -> update(0, 7, Status.LIVE, now, 24, TrackRows.FLAG_COASTING));
+        assertThat(seconds(trail(7).orElseThrow().track())).containsExactly(0, 20, 40, 59);
+    }
+
+    @Test
+    void aSurvivorInheritsTheTrailsOfAChainOfMergesWithoutZigzag() {
+        run(900, now -> {
+            live(0, 1, now, 0, 200, 2);
+            live(1, 2, now, 190, 500, 3);
+            live(0, 3, now, 495, 900, 0);
+        });
+        Trail trail = trail(3).orElseThrow();
+        assertThat(trail.mergedFrom()).containsExactly(2L, 1L);
+        assertThat(seconds(trail.track())).startsWith(0).endsWith(899).doesNotContain(499);
+        assertThat(longestGap(trail.track())).isLessThanOrEqualTo(3);
+        TrackRows first = trail(1).orElseThrow().track().last();
+        assertThat(first.status(0)).isEqualTo(Status.MERGED);
+        assertThat(first.mergedInto(0)).isEqualTo(2);
+    }
+
+    @Test
+    void aTrackThatEndedLongAfterItsLastReportIsFoundHoursLaterButClutterIsNot() {
+        run(30, now -> sail(0, 7, now));
+        run(1, now -> update(0, 8, Status.TENTATIVE, now, 23, 0));
+        run(600, now -> {});
+        run(1, now -> List.of(7, 8).forEach(id -> update(0, id, Status.ENDED, 29, 23, 0)));
+        run(3 * 3600, now -> {});
+        Chunk track = trail(7).orElseThrow().track();
+        assertThat(track.last().status(0)).isEqualTo(Status.ENDED);
+        assertThat(seconds(track)).startsWith(0).endsWith(29);
+        assertThat(trail(8)).isEmpty();
+    }
+
+    @Test
+    void countsTheSensorsOfLate() {
+        run(10, now -> {
+            int row = sail(0, 7, now);
+            node.shards.get(0).lineage.add(row, now < 3 ? "ais" : "radar", now);
+        });
+        assertThat(trail(7).orElseThrow().sensors())
+                .containsExactly(
+                        new Contribution("radar", 7, START + 9_000), new Contribution("ais", 3, START + 2_000));
+    }
+
+    @Test
+    void playbackKeepsToTheBoxTheSpanAndTheStep() {
+        run(
+                400,
+                now -> IntStream.range(0, 600)
+                        .forEach(id -> update(id % 2, id, Status.LIVE, now, 179.9 - id * 0.5, 0)));
+        Playback playback = playback(Bbox.ofDegrees(178.5, 30, -119, 40), 100, 380, 60_000);
+        assertThat(playback.tracks()).extracting(Chunk::id).containsExactlyInAnyOrder(0L, 1L, 2L, 598L, 599L);
+        assertThat(playback.tracks())
+                .allSatisfy(track -> assertThat(seconds(track)).containsExactly(100, 120, 180, 240, 300, 360));
+        assertThat(playback.newest()).isEqualTo(START + 399_000);
+    }
+
+    @Test
+    void aLargePlaybackComesInPagesThatLoseAndRepeatNothing() {
+        run(420, now -> IntStream.range(0, 2_000).forEach(id -> sail(id % 20 == 0 ? 1 : 0, id, now)));
+        var pages = new ArrayList<Playback>();
+        for (long from = START; from <= START + 420_000; from = pages.getLast().coveredTo() + 1) {
+            pages.add(node.history
+                    .playback(Bbox.WORLD, from, START + 420_000, 1_000)
+                    .join());
+        }
+        assertThat(pages).hasSizeGreaterThan(1);
+        assertThat(pages.stream().mapToInt(HistoryTest::points).sum())
+                .isEqualTo(2_000 * trail(0).orElseThrow().track().points().size());
+    }
+
+    @Test
+    void aRestartFromAnyCheckpointWritesTheSameStore() {
+        OneNode.Shard shard = node.shards.get(0);
+        var checkpoints = new HashMap<byte[], Map<byte[], byte[]>>();
+        run(300, now -> {
+            IntStream.range(0, 500).forEach(id -> live(0, id, now, id % 100, 150 + id / 4, id + 1));
+            if (now % 33 == 0) {
+                checkpoints.put(shard.machine.checkpoint(), Map.copyOf(shard.store.entries));
+            }
+        });
+        List<String> expected = dump(shard.store);
+        long expectedBytes = node.history.bytes();
+        checkpoints.forEach((checkpoint, entriesThen) -> {
+            for (boolean laterWritesSurvive : List.of(true, false)) {
+                if (!laterWritesSurvive) {
+                    shard.store.entries.clear();
+                    shard.store.entries.putAll(entriesThen);
+                }
+                shard.restartFrom(checkpoint);
+                shard.replay();
+                assertThat(dump(shard.store)).isEqualTo(expected);
+                assertThat(node.history.bytes()).isEqualTo(expectedBytes);
+            }
+        });
+    }
+
+    @Test
+    void aReplicaThatIsBehindDoesNotAnswer() {
+        byte[] early = node.shards.get(0).machine.checkpoint();
+        run(5, now -> sail(0, 7, now));
+        node.shards.get(0).restartFrom(early);
+        assertThatThrownBy(() -> trail(7)).cause().isInstanceOf(IOException.class);
+    }
+
+    @Test
+    void dropsWhatIsPastItsAge() {
+        replaceNode(new Retention(Duration.ofHours(1), Long.MAX_VALUE));
+        run(3 * 3600 + 1, now -> sail(0, 7, now));
+        Playback all = playback(Bbox.WORLD, 0, second, 1_000);
+        assertThat(all.oldest()).isEqualTo(START + Duration.ofHours(2).toMillis());
+        assertThat(seconds(all.tracks().getFirst())).startsWith(2 * 3600);
+    }
+
+    @Test
+    void theBudgetIsSharedSoThatAllShardsReachEquallyFarBack() {
+        replaceNode(new Retention(Duration.ofDays(1), 300_000));
+        run(4 * 3600 + 300, now -> IntStream.range(0, 10).forEach(id -> sail(id == 0 ? 1 : 0, id, now)));
+        assertThat(node.shards.stream()
+                        .mapToLong(shard -> shard.store.bytesOnDisk())
+                        .sum())
+                .isBetween(200_000L, 310_000L);
+        Playback all = playback(Bbox.WORLD, 0, second, 1_000);
+        assertThat(all.tracks())
+                .hasSize(10)
+                .allSatisfy(
+                        track -> assertThat(track.points().getFirst().time()).isEqualTo(all.oldest()));
+    }
+
+    private void replaceNode(Retention retention) {
+        node.close();
+        node = new OneNode(retention);
+    }
+
+    /** Commits once a second. */
+    private void run(int seconds, IntConsumer eachSecond) {
+        for (int end = second + seconds; second < end; second++) {
+            eachSecond.accept(second);
+            node.commit(START + second * 1000L);
+        }
+    }
+
+    private void live(int shard, long id, int now, int born, int mergedAt, long into) {
+        if (now >= born && now < mergedAt) {
+            sail(shard, id, now);
+        } else if (now == mergedAt) {
+            node.shards.get(shard).updates.setMergedInto(update(shard, id, Status.MERGED, now, 23, 0), into);
+        }
+    }
+
+    /** East at a ten-thousandth of a degree a second. */
+    private int sail(int shard, long id, int at) {
+        return update(shard, id, Status.LIVE, at, 23 + at * 1e-4, 0);
+    }
+
+    private int update(int shard, long id, Status status, int at, double lon, int flags) {
+        TrackRows rows = node.shards.get(shard).updates;
+        int row = rows.add(id);
+        rows.setHead(row, versions.merge(id, 1L, Long::sum), status, Kind.VESSEL, flags);
+        rows.setPosition(row, START + at * 1000L, Degrees.toE7(39), Degrees.toE7(lon), 5, Float.NaN);
+        rows.setVelocity(row, 8.6f, 0);
+        return row;
+    }
+
+    private Optional<Trail> trail(long id) {
+        return node.history
+                .trail(id, OptionalLong.empty(), OptionalLong.empty())
+                .join();
+    }
+
+    private Playback playback(Bbox box, int fromSecond, int toSecond, long stepMs) {
+        return node.history
+                .playback(box, START + fromSecond * 1000L, START + toSecond * 1000L, stepMs)
+                .join();
+    }
+
+    private static int points(Playback playback) {
+        return playback.tracks().stream()
+                .mapToInt(track -> track.points().size())
+                .sum();
+    }
+
+    private static int[] seconds(Chunk track) {
+        return track.points().stream()
+                .mapToInt(point -> (int) (point.time() - START) / 1000)
+                .toArray();
+    }
+
+    private static int longestGap(Chunk track) {
+        int[] times = seconds(track);
+        return IntStream.range(1, times.length)
+                .map(i -> times[i] - times[i - 1])
+                .max()
+                .orElseThrow();
+    }
+
+    private static List<String> dump(MemoryStore store) {
+        return store.entries.entrySet().stream()
+                .map(entry -> HexFormat.of().formatHex(entry.getKey()) + "=" + Arrays.hashCode(entry.getValue()))
+                .toList();
+    }
+}

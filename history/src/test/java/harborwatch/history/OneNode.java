@@ -1,0 +1,167 @@
+package harborwatch.history;
+
+import static java.util.Objects.requireNonNull;
+
+import harborwatch.model.ByteWriter;
+import harborwatch.model.CellMap;
+import harborwatch.model.Lineage;
+import harborwatch.model.TrackRows;
+import harborwatch.stream.cluster.Directory;
+import harborwatch.stream.cluster.Peers;
+import harborwatch.stream.commit.Commit;
+import harborwatch.stream.commit.Position;
+import harborwatch.stream.commit.ShardCounters;
+import harborwatch.stream.log.LogMachine;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A node that leads two shards, whose commits the test composes. */
+final class OneNode implements Peers, Directory, AutoCloseable {
+    /** Stands for the rest of a replica, whose checkpoint is only its last sequence. */
+    final class Shard implements LogMachine {
+        final MemoryStore store = new MemoryStore();
+        final List<Commit> log = new ArrayList<>();
+        final TrackRows updates = new TrackRows();
+        final Lineage lineage = new Lineage();
+        long[] released = {};
+        long sequence;
+        ShardHistory recorder;
+        LogMachine machine;
+
+        private final int id;
+
+        Shard(int id) {
+            this.id = id;
+            recorder = history.open(id, store);
+            machine = recorder.around(this);
+            machine.onLeader(1);
+        }
+
+        /** Loses all but the store. */
+        void restartFrom(byte[] checkpoint) {
+            recorder = history.open(id, store);
+            machine = recorder.around(this);
+            machine.restore(checkpoint);
+        }
+
+        void replay() {
+            log.subList((int) sequence, log.size()).forEach(recorder::onCommit);
+            sequence = log.size();
+        }
+
+        private void commit(long logTime) {
+            var encoded = new ByteWriter();
+            lineage.write(encoded);
+            var position = new Position(log.size() + 1, log.size() + 1);
+            ByteBuffer none = ByteBuffer.allocate(0);
+            log.add(new Commit(
+                    id,
+                    position,
+                    1,
+                    logTime,
+                    ShardCounters.ZERO,
+                    updates.copy(),
+                    released,
+                    encoded.view(),
+                    none,
+                    none));
+            replay();
+            updates.clear();
+            lineage.clear();
+            released = new long[0];
+        }
+
+        @Override
+        public byte[] checkpoint() {
+            return ByteBuffer.allocate(Long.BYTES).putLong(sequence).array();
+        }
+
+        @Override
+        public void restore(byte[] checkpoint) {
+            sequence = ByteBuffer.wrap(checkpoint).getLong();
+        }
+
+        @Override
+        public void onCommitted(long index, long term, ByteBuffer entry) {}
+
+        @Override
+        public void onLeader(long term) {}
+
+        @Override
+        public void onFollower() {}
+
+        @Override
+        public long poll() {
+            return 0;
+        }
+    }
+
+    final History history;
+    final List<Shard> shards = new ArrayList<>();
+
+    private @Nullable Responder responder;
+
+    OneNode(Retention retention) {
+        history = new History(
+                this,
+                this,
+                shard -> CompletableFuture.completedFuture(
+                        (long) shards.get(shard).log.size()),
+                retention);
+        IntStream.range(0, 2).forEach(id -> shards.add(new Shard(id)));
+    }
+
+    void commit(long logTime) {
+        shards.forEach(shard -> shard.commit(logTime));
+    }
+
+    @Override
+    public CompletableFuture<ByteBuffer> request(int node, String channel, ByteBuffer request, long timeoutMs) {
+        return requireNonNull(responder).onRequest(1, request);
+    }
+
+    @Override
+    public void respond(String channel, Responder answerer) {
+        responder = answerer;
+    }
+
+    @Override
+    public int self() {
+        return 1;
+    }
+
+    @Override
+    public void send(int node, String channel, ByteBuffer message) {}
+
+    @Override
+    public void listen(String channel, Listener listener) {}
+
+    @Override
+    public CellMap cells() {
+        return new CellMap(9, shards.size());
+    }
+
+    @Override
+    public int shardCount() {
+        return shards.size();
+    }
+
+    @Override
+    public List<Integer> replicas(int shard) {
+        return List.of(1);
+    }
+
+    @Override
+    public Leader leader(int shard) {
+        return new Leader(1, 1);
+    }
+
+    @Override
+    public void close() {
+        history.close();
+    }
+}
