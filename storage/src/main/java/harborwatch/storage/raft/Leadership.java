@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
@@ -123,19 +124,23 @@ public final class Leadership {
     private CompletableFuture<Void> transfer(long term, @Nullable RaftPeerId successor) {
         TransferLeadershipRequest request = new TransferLeadershipRequest(
                 client, division.getId(), Ids.group(group), 0, successor, TRANSFER_TIMEOUT_MS);
-        return CompletableFuture.completedFuture(null)
-                .thenComposeAsync(
-                        _ -> division.getInfo().isLeader() && division.getInfo().getCurrentTerm() == term
-                                ? call(() -> division.getRaftServer().transferLeadershipAsync(request))
-                                : CompletableFuture.completedFuture(null),
-                        executor);
+        return onWorker(
+                () -> division.getInfo().isLeader() && division.getInfo().getCurrentTerm() == term
+                        ? call(() -> CompletableFuture.completedFuture(
+                                division.getRaftServer().transferLeadership(request)))
+                        : CompletableFuture.completedFuture(null));
     }
 
     public CompletableFuture<Void> setMembers(List<Integer> nodes) {
         SetConfigurationRequest request =
                 new SetConfigurationRequest(client, division.getId(), Ids.group(group), 0, Ids.peers(nodes));
-        return CompletableFuture.completedFuture(null)
-                .thenComposeAsync(_ -> call(() -> division.getRaftServer().setConfigurationAsync(request)), executor);
+        return onWorker(() -> call(
+                () -> CompletableFuture.completedFuture(division.getRaftServer().setConfiguration(request))));
+    }
+
+    /** Ratis's own asynchronous forms use a pool that it waits for, holding its lock, when it closes itself. */
+    private CompletableFuture<Void> onWorker(Supplier<CompletableFuture<Void>> blocking) {
+        return CompletableFuture.supplyAsync(blocking, executor).thenCompose(result -> result);
     }
 
     public List<Integer> caughtUp() {

@@ -1,0 +1,146 @@
+package harborwatch.storage;
+
+import com.sun.management.OperatingSystemMXBean;
+import harborwatch.storage.disk.DurableFiles;
+import harborwatch.stream.log.LogMachine;
+import harborwatch.stream.log.ReplicatedLog;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.LongAdder;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
+
+/**
+ * The log's own cost: six logs on three servers in one process, with machines that do nothing. Arguments: appends a
+ * second for each log, their mean size in bytes, the seconds of warm-up, and the seconds measured.
+ */
+final class LogBenchmark {
+    private static final int LOGS = 6;
+    private static final int HEADER_BYTES = 2 * Long.BYTES;
+
+    private final Recorder onLeader = new Recorder(2);
+    private final Recorder onFollower = new Recorder(2);
+    private final LongAdder bytes = new LongAdder();
+    private final LongAdder elections = new LongAdder();
+    private final long gapNs;
+    private final byte[] noise;
+
+    private LogBenchmark(int appendsPerSecond, int meanBytes) {
+        gapNs = 1_000_000_000L / appendsPerSecond;
+        noise = new byte[meanBytes];
+        new SplittableRandom().nextBytes(noise);
+    }
+
+    static void main(String[] args) throws Exception {
+        Path root = Files.createTempDirectory("log-benchmark");
+        try (TestNodes nodes = new TestNodes(root, Retention.DEFAULT)) {
+            new LogBenchmark(Integer.parseInt(args[0]), Integer.parseInt(args[1]))
+                    .run(nodes, Integer.parseInt(args[2]), Integer.parseInt(args[3]));
+        } finally {
+            DurableFiles.delete(root);
+        }
+    }
+
+    private void run(TestNodes nodes, int warmUpSeconds, int seconds) throws Exception {
+        for (int node = 1; node <= 3; node++) {
+            LogServer server = nodes.start(node, TestCredentials.CLUSTER);
+            for (int group = 0; group < LOGS; group++) {
+                List<Integer> members = List.of(group % 3 + 1, (group + 1) % 3 + 1, (group + 2) % 3 + 1);
+                server.host(group, members, (log, _) -> new Writer(log));
+            }
+        }
+        Thread.sleep(warmUpSeconds * 1000L);
+        OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+        long cpuNs = system.getProcessCpuTime();
+        onLeader.reset();
+        onFollower.reset();
+        bytes.reset();
+        elections.reset();
+        Thread.sleep(seconds * 1000L);
+        if (!nodes.fatal.isEmpty()) {
+            throw new IllegalStateException(nodes.fatal.getFirst());
+        }
+        System.out.printf(
+                "%.3f cores, %.1f MB/s, commit on the leader %s, on a follower %s, %d elections, %d threads%n",
+                (system.getProcessCpuTime() - cpuNs) / 1e9 / seconds,
+                bytes.sum() / 1e6 / seconds,
+                percentiles(onLeader.getIntervalHistogram()),
+                percentiles(onFollower.getIntervalHistogram()),
+                elections.sum(),
+                ManagementFactory.getThreadMXBean().getThreadCount());
+    }
+
+    private static String percentiles(Histogram nanos) {
+        return "p50 %.1f p99 %.1f ms"
+                .formatted(nanos.getValueAtPercentile(50) / 1e6, nanos.getValueAtPercentile(99) / 1e6);
+    }
+
+    /** Appends on a fixed schedule, and checks that each term's entries come once and in order. */
+    private final class Writer implements LogMachine {
+        private final ReplicatedLog log;
+        private final SplittableRandom random = new SplittableRandom();
+        private long term;
+        private long dueNs;
+        private long sent;
+        private long lastTerm;
+        private long lastNumber;
+
+        Writer(ReplicatedLog log) {
+            this.log = log;
+        }
+
+        @Override
+        public long poll() {
+            if (term == 0) {
+                return 1000;
+            }
+            for (; dueNs <= System.nanoTime(); dueNs += gapNs) {
+                int size = HEADER_BYTES + (int) (noise.length * random.nextDouble(0.4, 1.6));
+                log.append(
+                        term,
+                        ByteBuffer.wrap(Arrays.copyOf(noise, size))
+                                .putLong(0, dueNs)
+                                .putLong(8, ++sent));
+            }
+            return Math.ceilDiv(dueNs - System.nanoTime(), 1_000_000);
+        }
+
+        @Override
+        public void onCommitted(long index, long entryTerm, ByteBuffer entry) {
+            if (entryTerm == lastTerm && entry.getLong(8) != lastNumber + 1) {
+                throw new IllegalStateException("entry " + index + " is out of order");
+            }
+            lastTerm = entryTerm;
+            lastNumber = entry.getLong(8);
+            (term != 0 ? onLeader : onFollower).recordValue(System.nanoTime() - entry.getLong(0));
+            bytes.add(term != 0 ? entry.remaining() : 0);
+        }
+
+        @Override
+        public void onLeader(long newTerm) {
+            elections.increment();
+            term = newTerm;
+            dueNs = System.nanoTime() + random.nextLong(gapNs);
+        }
+
+        @Override
+        public void onFollower() {
+            term = 0;
+        }
+
+        @Override
+        public byte[] checkpoint() {
+            return new byte[1 << 20];
+        }
+
+        @Override
+        public void restore(byte[] checkpoint) {
+            lastTerm = 0;
+        }
+    }
+}
