@@ -19,8 +19,6 @@ import java.util.function.LongPredicate;
 
 /** One shard's final minutes, in its store. The shard's thread changes it, and any thread reads. */
 final class Archive {
-    static final long NO_MINUTE = Long.MAX_VALUE;
-
     private final KeyValueStore store;
     private final NavigableMap<Long, Long> bytesByMinute = new ConcurrentSkipListMap<>();
     private final AtomicLong bytes = new AtomicLong();
@@ -57,10 +55,14 @@ final class Archive {
         return bytes.get();
     }
 
-    /** Or {@link #NO_MINUTE}. */
+    void addSizesTo(Map<Integer, Long> bytesByEra) {
+        bytesByMinute.forEach((minute, size) -> bytesByEra.merge(Keys.eraOfMinute(minute), size, Long::sum));
+    }
+
+    /** Or {@link Long#MAX_VALUE}. */
     long oldestMinute() {
         Map.Entry<Long, Long> first = bytesByMinute.firstEntry();
-        return first == null ? NO_MINUTE : first.getKey();
+        return first == null ? Long.MAX_VALUE : first.getKey();
     }
 
     void dropErasBefore(int era) {

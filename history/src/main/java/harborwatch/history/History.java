@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,6 +18,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 
@@ -34,6 +36,7 @@ public final class History implements AutoCloseable {
     private final IntFunction<CompletableFuture<Long>> barrier;
     private final Retention retention;
     private final Map<Integer, ShardHistory> hosted = new ConcurrentHashMap<>();
+    private final AtomicInteger budgetHorizon = new AtomicInteger();
     // Apart, so that a long playback never holds up an officer's click on a track.
     private final ExecutorService trackReaders = readers("history-tracks-");
     private final ExecutorService areaReaders = readers("history-areas-");
@@ -122,17 +125,27 @@ public final class History implements AutoCloseable {
         return new ShardReader(history, history.viewFrom(request.sequence())).answer(request.question());
     }
 
-    /** Over the budget, the node's oldest era goes, on every shard that has it. The current one always stays. */
+    /** One horizon serves all of the node's shards, so that they reach equally far back. The current era stays. */
     private int oldestEraToKeep(long logTime) {
-        int era = Keys.eraOfMinute(Minute.of(logTime - retention.maxAge().toMillis()));
+        int current = Keys.eraOfMinute(Minute.of(logTime) - 2);
         if (bytes() > retention.maxBytes()) {
-            long oldest = hosted.values().stream()
-                    .mapToLong(history -> history.archive.oldestMinute())
-                    .min()
-                    .orElse(Archive.NO_MINUTE);
-            era = Math.max(era, Keys.eraOfMinute(oldest) + 1);
+            budgetHorizon.accumulateAndGet(Math.min(current, oldestEraInBudget()), Math::max);
         }
-        return Math.min(era, Keys.eraOfMinute(Minute.of(logTime) - 2));
+        int byAge = Keys.eraOfMinute(Minute.of(logTime - retention.maxAge().toMillis()));
+        return Math.min(current, Math.max(byAge, budgetHorizon.get()));
+    }
+
+    private int oldestEraInBudget() {
+        var bytesByEra = new TreeMap<Integer, Long>();
+        hosted.values().forEach(history -> history.archive.addSizesTo(bytesByEra));
+        long room = retention.maxBytes();
+        for (Map.Entry<Integer, Long> era : bytesByEra.reversed().entrySet()) {
+            room -= era.getValue();
+            if (room < 0) {
+                return era.getKey() + 1;
+            }
+        }
+        return 0;
     }
 
     private static ExecutorService readers(String name) {

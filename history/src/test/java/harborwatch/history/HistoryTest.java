@@ -14,10 +14,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -145,11 +147,11 @@ class HistoryTest {
     @Test
     void aRestartFromAnyCheckpointWritesTheSameStore() {
         OneNode.Shard shard = node.shards.get(0);
-        var checkpoints = new HashMap<byte[], Map<byte[], byte[]>>();
+        var checkpoints = new IdentityHashMap<byte[], Map<byte[], byte[]>>();
         run(300, now -> {
             IntStream.range(0, 500).forEach(id -> live(0, id, now, id % 100, 150 + id / 4, id + 1));
             if (now % 33 == 0) {
-                checkpoints.put(shard.machine.checkpoint(), Map.copyOf(shard.store.entries));
+                checkpoints.put(shard.machine.checkpoint(), new TreeMap<>(shard.store.entries));
             }
         });
         List<String> expected = dump(shard.store);
