@@ -43,3 +43,5 @@ export function durationText(ms: number): string {
 export const clockText = (timeMs: number) => `${new Date(timeMs).toISOString().slice(11, 19)} UTC`;
 
 export const dateText = (timeMs: number) => `${new Date(timeMs).toISOString().slice(0, 10)} ${clockText(timeMs)}`;
+
+export const countOf = (count: number, noun: string) => `${countText(count)} ${noun}${count === 1 ? '' : 's'}`;

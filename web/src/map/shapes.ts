@@ -36,12 +36,10 @@ export const staleShapes = (rings: LonLat[][]) => collection(rings.map((ring) =>
 export function cellShapes(cells: Cell[]): FeatureCollection {
   const busiest = cells.reduce((most, cell) => Math.max(most, cell.load), 1);
   return collection(
-    cells.map(({ ring, worker, ...cell }) =>
+    cells.map(({ ring, worker, load }) =>
       area([ring], {
-        ...cell,
-        worker,
-        colour: nodeColour(worker ?? 0),
-        opacity: 0.08 + 0.72 * Math.sqrt(cell.load / busiest),
+        colour: nodeColour(worker),
+        opacity: 0.08 + 0.72 * Math.sqrt(load / busiest),
       }),
     ),
   );

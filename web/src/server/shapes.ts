@@ -10,10 +10,11 @@ export interface MapSetting {
 }
 
 export interface Cluster {
-  nodes: { id: number; up: boolean; url: string }[];
+  nodes: { id: number; up: boolean; url: string; waiting?: string }[];
   shards: {
     id: number;
-    worker?: number;
+    /** 0 if there is none. */
+    worker: number;
     epoch: number;
     cells: number;
     tracks: number;
@@ -26,7 +27,7 @@ export interface Cluster {
 export interface Cell {
   cell: string;
   shard: number;
-  worker?: number;
+  worker: number;
   /** Observations a second. */
   load: number;
   ring: LonLat[];

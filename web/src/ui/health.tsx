@@ -1,4 +1,4 @@
-import { countText } from '../geo/units';
+import { countOf, countText } from '../geo/units';
 import { nodeColour } from '../map/palette';
 import type { Cluster } from '../server/shapes';
 import { cells, cluster } from '../state/remote';
@@ -19,14 +19,16 @@ function Nodes({ nodes, shards }: Cluster) {
     <table aria-label="Nodes">
       <Headings names={['Node', 'State', 'Address', 'Works on shards', 'Tracks', 'Reports/s']} />
       <tbody>
-        {nodes.map(({ id, up, url }) => {
+        {nodes.map(({ id, up, url, waiting }) => {
           const own = shards.filter(({ worker }) => worker === id);
           return (
             <tr>
               <td>
                 <NodeName id={id} />
               </td>
-              <Figure bad={!up}>{up ? 'up' : 'down'}</Figure>
+              <Figure bad={!up || waiting !== undefined} title={waiting}>
+                {up ? (waiting === undefined ? 'up' : 'catching up') : 'down'}
+              </Figure>
               <td>{url}</td>
               <td>{own.map((shard) => shard.id).join(', ') || '–'}</td>
               <td>{countText(own.reduce((sum, { tracks }) => sum + tracks, 0))}</td>
@@ -80,7 +82,7 @@ export function CellLegend() {
   const busiest = all.reduce((most, { load }) => Math.max(most, load), 0);
   return (
     <footer class="legend">
-      <strong class="count">{countText(all.length)} cells</strong>
+      <strong class="count">{countOf(all.length, 'cell')}</strong>
       {cluster.value.reply?.nodes.map(({ id }) => (
         <span>
           <NodeName id={id} />

@@ -1,12 +1,12 @@
 import { computed } from '@preact/signals';
-import { countText, positionText } from '../geo/units';
+import { countOf, countText, positionText } from '../geo/units';
 import { AIR_VECTOR_SHARE } from '../picture/scene';
 import { camera, pointer, scene } from '../state/store';
 import { SymbolIcon } from './symbol';
 
 const counts = computed(() => {
   const { shown = 0, hiddenByFilter = 0 } = scene.value ?? {};
-  return `${countText(shown)} tracks${hiddenByFilter > 0 ? `, ${countText(hiddenByFilter)} more filtered out` : ''}`;
+  return `${countOf(shown, 'track')}${hiddenByFilter > 0 ? `, ${countText(hiddenByFilter)} more filtered out` : ''}`;
 });
 
 const vectors = computed(() => {

@@ -1,6 +1,6 @@
 import { computed, useSignal, useSignalEffect } from '@preact/signals';
 import { useEffect } from 'preact/hooks';
-import { clockText, countText, dateText, durationText } from '../geo/units';
+import { clockText, countOf, dateText, durationText } from '../geo/units';
 import type { Period, Summary } from '../playback/recording';
 import { download, load, loaded, play } from '../state/playback';
 import { camera, playheadMs, playRate, settings, status } from '../state/store';
@@ -95,7 +95,7 @@ function Contents({ tracks, stepMs, retained, rest }: Summary) {
   return (
     <div>
       <p role="status">
-        {countText(tracks)} tracks, one position in {durationText(stepMs)} at most.{' '}
+        {countOf(tracks, 'track')}, one position in {durationText(stepMs)} at most.{' '}
         <span class="quiet">History is kept from {dateText(retained.fromMs)}.</span>
       </p>
       {rest && (
