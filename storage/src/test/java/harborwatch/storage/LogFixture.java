@@ -23,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** One log on several nodes, and a writer that remembers what it saw committed. */
 abstract class LogFixture {
-    static final int GROUP = 7;
+    static final int GROUP = 0;
     static final List<Integer> THREE = List.of(1, 2, 3);
     private static final Retention SHORT = new Retention(Duration.ofSeconds(90), 12 << 20, Duration.ofMillis(500));
 

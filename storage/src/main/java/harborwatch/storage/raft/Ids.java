@@ -16,9 +16,9 @@ import org.apache.ratis.protocol.RaftPeerId;
 public final class Ids {
     private Ids() {}
 
-    /** Also the name of the log's folder. */
+    /** Also the name of the log's folder. Ratis reserves the id that is all zeros. */
     public static UUID uuid(int group) {
-        return new UUID(0, Integer.toUnsignedLong(group));
+        return new UUID(1, Integer.toUnsignedLong(group));
     }
 
     static RaftGroupId group(int group) {

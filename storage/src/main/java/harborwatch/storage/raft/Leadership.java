@@ -140,7 +140,7 @@ public final class Leadership {
 
     /** Ratis's own asynchronous forms use a pool that it waits for, holding its lock, when it closes itself. */
     private CompletableFuture<Void> onWorker(Supplier<CompletableFuture<Void>> blocking) {
-        return CompletableFuture.supplyAsync(blocking, executor).thenCompose(result -> result);
+        return CompletableFuture.completedFuture(null).thenComposeAsync(_ -> blocking.get(), executor);
     }
 
     public List<Integer> caughtUp() {
