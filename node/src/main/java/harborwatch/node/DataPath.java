@@ -1,8 +1,8 @@
 package harborwatch.node;
 
+import harborwatch.api.standards.NameDirectory;
 import harborwatch.history.History;
 import harborwatch.history.Retention;
-import harborwatch.model.Names;
 import harborwatch.node.config.NodeConfig;
 import harborwatch.node.hosting.HostedShards;
 import harborwatch.node.hosting.StreamNetwork;
@@ -16,9 +16,9 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 
 /** The parts that an observation passes on one node: router, network, shards, then picture and history. */
-record DataPath(StreamNetwork network, HostedShards shards, Picture picture, History history, Names names) {
+record DataPath(StreamNetwork network, HostedShards shards, Picture picture, History history, NameDirectory names) {
     static DataPath create(
-            NodeConfig.Tuning tuning, Peers peers, Directory directory, HostedShards shards, Names names) {
+            NodeConfig.Tuning tuning, Peers peers, Directory directory, HostedShards shards, NameDirectory names) {
         long firstRequestId = new SecureRandom().nextLong(1L << 60);
         var network = new StreamNetwork(peers, shards, directory, System::nanoTime, firstRequestId);
         Router router = network.router();

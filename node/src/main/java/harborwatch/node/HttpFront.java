@@ -16,6 +16,9 @@ import harborwatch.api.monitoring.MonitoringEndpoints;
 import harborwatch.api.picture.PictureEndpoints;
 import harborwatch.api.sensors.SensorEndpoints;
 import harborwatch.api.sensors.SensorLedger;
+import harborwatch.api.standards.CotEndpoints;
+import harborwatch.api.standards.NameEndpoints;
+import harborwatch.api.standards.OgcEndpoints;
 import harborwatch.api.tokens.TokenEndpoints;
 import harborwatch.control.topology.Member;
 import harborwatch.node.config.NodeConfig;
@@ -59,6 +62,9 @@ final class HttpFront implements AutoCloseable {
                         cluster.peers(),
                         () -> List.copyOf(cluster.topology().members().keySet()),
                         data.shards()::sensorEstimates),
+                new NameEndpoints(data.names()),
+                new OgcEndpoints(data.picture()::tracks),
+                new CotEndpoints(data.picture()::tracks, InstantSource.system()),
                 new ClusterEndpoints(cluster),
                 new AdminEndpoints(cluster),
                 new MapEndpoints(chart.geojson(), chart.tiles(), chart.attribution()),

@@ -1,11 +1,11 @@
 package harborwatch.node;
 
+import harborwatch.api.standards.NameDirectory;
 import harborwatch.control.Controller;
 import harborwatch.control.ControllerClient;
 import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.StateCopy;
 import harborwatch.control.topology.Topology;
-import harborwatch.model.Names;
 import harborwatch.node.config.NodeConfig;
 import harborwatch.node.gossip.Gossip;
 import harborwatch.node.hosting.HostedShards;
@@ -22,6 +22,7 @@ import harborwatch.stream.gateway.Router;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.InstantSource;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
@@ -78,7 +79,8 @@ public final class Node implements Closeable {
         var shards = new HostedShards(Executors.newFixedThreadPool(
                 DISK_READ_THREADS,
                 Thread.ofPlatform().name("log-read-", 1).daemon().factory()));
-        data = DataPath.create(config.tuning(), links, gossip.directory(), shards, Names.NONE);
+        var names = new NameDirectory(controller, InstantSource.system());
+        data = DataPath.create(config.tuning(), links, gossip.directory(), shards, names);
         var workers = new RemoteWorkers(links, gossip.directory(), shards);
         logs = startLogs(onFatal);
         long rebuildAfterMs = config.tuning().rebuildAfter().toMillis();

@@ -2,10 +2,12 @@ package harborwatch.cli.cluster;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import harborwatch.cli.Main;
 import harborwatch.cli.UserError;
+import harborwatch.cli.feed.FeedRun;
+import harborwatch.cli.feed.FormatOptions;
 import harborwatch.client.Format;
 import harborwatch.client.HarborClient;
+import harborwatch.feeds.recording.Timeline;
 import harborwatch.node.config.ClusterFolder;
 import harborwatch.simulator.Broadcast;
 import harborwatch.simulator.scenario.Scenario;
@@ -16,11 +18,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.InstantSource;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -47,10 +49,11 @@ final class DemoCommand implements Callable<Integer> {
             description = "Default: what suits this machine, here ${DEFAULT-VALUE}.")
     private int objects = objectsFor(Runtime.getRuntime().availableProcessors());
 
-    @Parameters(
-            paramLabel = "FILE",
-            description = "A recording to replay in place of the simulator. Options for 'feed' may follow '--'.")
-    private List<String> feed = new ArrayList<>();
+    @Parameters(paramLabel = "FILE", arity = "0..1", description = "A recording to replay in place of the simulator.")
+    private @Nullable Path file;
+
+    @Mixin
+    private FormatOptions format = new FormatOptions();
 
     @Mixin
     private FoundingOptions founding = new FoundingOptions();
@@ -60,13 +63,10 @@ final class DemoCommand implements Callable<Integer> {
         if (objects < FEWEST_OBJECTS) {
             throw new UserError("--objects must be " + FEWEST_OBJECTS + " or more");
         }
-        if (!feed.isEmpty() && !Files.isRegularFile(Path.of(feed.getFirst()))) {
-            throw new UserError(feed.getFirst() + " is not a file");
-        }
         Path path = Files.createTempDirectory("harbor-watch-demo-");
         var cluster = new LocalCluster(new ClusterFolder(path), System.err::println);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> discard(cluster, path)));
-        return feed.isEmpty() ? simulate(cluster, path) : replay(cluster, path);
+        return file == null ? simulate(cluster, path) : replay(file, cluster, path);
     }
 
     private int simulate(LocalCluster cluster, Path path) throws IOException, InterruptedException {
@@ -82,19 +82,19 @@ final class DemoCommand implements Callable<Integer> {
         }
     }
 
-    private int replay(LocalCluster cluster, Path path) throws IOException, InterruptedException {
-        start(cluster, path, Map.of("history_gib", HISTORY_GIB));
-        var arguments = new ArrayList<>(List.of("feed", "--data", path.toString()));
-        arguments.addAll(List.of("--spool", path.resolve("spool").toString()));
-        arguments.addAll(
-                List.of("--token-file", new ClusterFolder(path).adminToken().toString()));
-        arguments.addAll(feed);
-        int status = Main.commandLine().execute(arguments.toArray(String[]::new));
-        if (status == 0) {
-            System.err.println("The recording has ended; the map can still play it back. Stop with Ctrl-C.");
-            Thread.currentThread().join();
+    private int replay(Path recording, LocalCluster cluster, Path path) throws IOException, InterruptedException {
+        try (Timeline timeline = format.timeline(recording)) {
+            if (!timeline.hasNext()) {
+                throw new UserError(recording + " holds no position reports");
+            }
+            start(cluster, path, Map.of("history_gib", HISTORY_GIB));
+            try (HarborClient client = cluster.connect()) {
+                FeedRun.replay(client, path.resolve("feed"), "demo", timeline);
+            }
         }
-        return status;
+        System.err.println("The recording has ended; the map can still play it back. Stop with Ctrl-C.");
+        Thread.currentThread().join();
+        return 0;
     }
 
     private void start(LocalCluster cluster, Path path, Map<String, String> settings)

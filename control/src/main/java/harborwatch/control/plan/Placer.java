@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Decides which nodes hold each replicated log: enough copies first, then spread over zones, then even over nodes.
@@ -86,15 +87,17 @@ public final class Placer {
     /** A new group's first replica is its first leader, so the newest nodes lead the newest shards. */
     private void addGroups() {
         List<Integer> active = topology.nodesThatAre(Standing.ACTIVE);
-        int first = Topology.CONTROLLER + topology.groups().size();
-        for (int group = first; group < SHARDS_PER_NODE * active.size(); group++) {
-            int founder = active.get(Math.max(group, 0) / SHARDS_PER_NODE);
-            List<Integer> nodes = filled(List.of(founder), group);
-            if (nodes.size() < wanted() || !health.isUp(founder)) {
-                return;
-            }
-            set(group, Placement.on(nodes));
+        var firsts = new TreeMap<Integer, Integer>();
+        int end = SHARDS_PER_NODE * active.size();
+        for (int group = Topology.CONTROLLER + topology.groups().size(); group < end; group++) {
+            firsts.put(group, active.get(Math.max(group, 0) / SHARDS_PER_NODE));
         }
+        if (!firsts.values().stream().allMatch(health::isUp)
+                || active.stream().filter(health::isUp).count() < wanted()) {
+            return;
+        }
+        firsts.forEach((group, node) -> set(group, Placement.on(List.of(node))));
+        firsts.forEach((group, node) -> set(group, Placement.on(filled(List.of(node), group))));
     }
 
     /** Moves off nodes that are draining or lost, and keeps the number of copies in step with the cluster's size. */

@@ -1,0 +1,166 @@
+package harborwatch.control.plan;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import harborwatch.control.Refusal;
+import harborwatch.control.Request;
+import harborwatch.control.state.Change;
+import harborwatch.control.state.ClusterState;
+import harborwatch.control.topology.Placement;
+import harborwatch.control.topology.Standing;
+import harborwatch.control.topology.Topology;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class PlacementTest {
+    @ParameterizedTest
+    @CsvSource({"1,1", "2,1", "3,1", "3,3", "4,2", "5,1", "6,3", "12,3", "48,3", "48,1", "300,3"})
+    void aNewClusterIsEvenAndNeedsNoMove(int nodes, int zones) {
+        var cluster = new FakeCluster(nodes, zones);
+        cluster.settle();
+
+        assertThat(cluster.topology.shardCount()).isEqualTo(2 * nodes);
+        assertWellPlaced(cluster);
+        assertThat(cluster.copiesMade).isZero();
+        assertThat(cluster.handovers).isZero();
+    }
+
+    @Test
+    void threeNodesGrowToSixAndShrinkBack() {
+        var cluster = new FakeCluster(3, 3);
+        IntStream.rangeClosed(4, 6).forEach(node -> ask(cluster, new Request.Join(cluster.member(node), 0)));
+        cluster.settle();
+        assertThat(cluster.topology.shardCount()).isEqualTo(12);
+        assertWellPlaced(cluster);
+
+        IntStream.rangeClosed(1, 3).forEach(node -> ask(cluster, new Request.SetStanding(node, Standing.LEAVING)));
+        cluster.settle();
+        assertThat(cluster.topology.members()).containsOnlyKeys(4, 5, 6);
+        assertWellPlaced(cluster);
+    }
+
+    @Test
+    void aDeadNodesCopiesAreRebuiltOnlyOnceItStaysDown() {
+        var cluster = new FakeCluster(12, 3);
+        cluster.down.add(5);
+        cluster.settle();
+        assertThat(cluster.copiesMade).isZero();
+
+        cluster.downForMs = FakeCluster.REBUILD_AFTER_MS;
+        cluster.settle();
+        assertThat(cluster.topology.groupsOn(5)).isEmpty();
+        assertThat(cluster.topology.groups().values())
+                .allSatisfy(placement -> assertThat(placement.replicas()).hasSize(5));
+
+        cluster.down.clear();
+        cluster.settle();
+        assertWellPlaced(cluster);
+    }
+
+    @Test
+    void withNoSpareADeadNodeKeepsItsPlaceAndTheOthersShareItsWork() {
+        var cluster = new FakeCluster(3, 1);
+        cluster.down.add(2);
+        cluster.downForMs = FakeCluster.REBUILD_AFTER_MS;
+        cluster.settle();
+
+        assertThat(cluster.topology.groupsOn(2)).hasSize(7);
+        assertThat(List.of(cluster.workersOn(1), cluster.workersOn(3))).containsOnly(3L);
+    }
+
+    @Test
+    void aReplacementTakesADeadNodesPlaceWithoutNewShards() {
+        var cluster = new FakeCluster(3, 3);
+        cluster.down.add(2);
+        ask(cluster, new Request.Join(cluster.member(5), 2));
+        cluster.settle();
+
+        assertThat(cluster.topology.members()).containsOnlyKeys(1, 3, 5);
+        assertThat(cluster.topology.shardCount()).isEqualTo(6);
+        assertWellPlaced(cluster);
+        assertThatThrownBy(() -> ask(cluster, new Request.Join(cluster.member(2), 0)))
+                .isInstanceOf(Refusal.class)
+                .hasMessageContaining("was removed");
+    }
+
+    @Test
+    void aMoveToANodeThatDiesIsCalledOff() {
+        var cluster = new FakeCluster(3, 1);
+        ask(cluster, new Request.Join(cluster.member(4), 1));
+        cluster.topology = Placer.next(cluster.topology, cluster.health(), FakeCluster.REBUILD_AFTER_MS);
+        assertThat(cluster.topology.groupsOn(4)).isNotEmpty();
+
+        cluster.down.add(4);
+        cluster.settle();
+
+        assertThat(cluster.topology.groupsOn(4)).isEmpty();
+        assertThat(cluster.topology.groupsOn(1)).hasSize(7);
+    }
+
+    @Test
+    void theThirdNodeCannotBeDrained() {
+        var cluster = new FakeCluster(3, 1);
+        assertThatThrownBy(() -> ask(cluster, new Request.SetStanding(3, Standing.DRAINING)))
+                .isInstanceOf(Refusal.class)
+                .hasMessageContaining("too few");
+    }
+
+    @Test
+    void anyHistoryOfJoinsLossesAndRemovalsEndsWellPlaced() {
+        for (int seed = 0; seed < 40; seed++) {
+            var random = new Random(seed);
+            var cluster = new FakeCluster(3 + random.nextInt(10), 1);
+            for (int step = 0; step < 8; step++) {
+                List<Integer> active = cluster.topology.nodesThatAre(Standing.ACTIVE);
+                int some = active.get(random.nextInt(active.size()));
+                int fresh = cluster.topology.standings().lastKey() + 1;
+                switch (random.nextInt(active.size() > 3 ? 4 : 3)) {
+                    case 0 -> ask(cluster, new Request.Join(cluster.member(fresh), 0));
+                    case 1 -> ask(cluster, new Request.Join(cluster.member(fresh), some));
+                    case 2 -> cluster.down.add(some);
+                    default -> ask(cluster, new Request.SetStanding(some, Standing.LEAVING));
+                }
+                cluster.downForMs = random.nextInt(2) * FakeCluster.REBUILD_AFTER_MS;
+                cluster.settle();
+                cluster.down.clear();
+            }
+            cluster.settle();
+            assertWellPlaced(cluster);
+        }
+    }
+
+    private static void ask(FakeCluster cluster, Request request) {
+        Change change = request.decide(ClusterState.initial(cluster.topology));
+        cluster.topology = ((Change.NewTopology) change).topology();
+    }
+
+    private static void assertWellPlaced(FakeCluster cluster) {
+        Topology topology = cluster.topology;
+        var nodes = topology.members().keySet();
+        int copies = nodes.size() >= 5 ? 5 : Math.min(3, nodes.size());
+        for (Placement placement : topology.groups().values()) {
+            assertThat(placement.settled()).isTrue();
+            assertThat(placement.replicas()).hasSize(copies).doesNotHaveDuplicates();
+            var byZone = placement.replicas().stream()
+                    .collect(groupingBy(node -> topology.member(node).zone(), counting()));
+            assertThat(byZone.values()).allMatch(count -> count <= Math.ceilDiv(copies, cluster.zones));
+        }
+        var held =
+                nodes.stream().mapToInt(node -> topology.groupsOn(node).size()).summaryStatistics();
+        assertThat(held.getMax() - held.getMin()).as("spread of copies").isLessThanOrEqualTo(2);
+        var health = cluster.health();
+        var workers = nodes.stream()
+                .mapToLong(node -> health.reports().values().stream()
+                        .filter(report -> report.group() >= 0 && report.leader() == node)
+                        .count())
+                .summaryStatistics();
+        assertThat(workers.getMax() - workers.getMin()).as("spread of workers").isLessThanOrEqualTo(1);
+    }
+}
