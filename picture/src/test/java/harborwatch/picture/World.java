@@ -168,7 +168,7 @@ final class World {
         List<ShardSnapshot.InTransit> inTransit = shards.stream()
                 .flatMap(receiver -> receiver.inbox.stream())
                 .filter(parcel -> parcel.from() == commit.shard())
-                .map(parcel -> new ShardSnapshot.InTransit(0, 0, parcel.track()))
+                .map(parcel -> new ShardSnapshot.InTransit(0, 1, parcel.track()))
                 .toList();
         return new ShardSnapshot(
                 commit.shard(),

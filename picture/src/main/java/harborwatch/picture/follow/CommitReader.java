@@ -18,6 +18,7 @@ public final class CommitReader {
     private final int shard;
     private final Tail tail;
     private final Deque<Commit> fetched = new ArrayDeque<>();
+    private final Position start;
     private Position position;
     /** Entries up to here are delivered, fetched or fenced out. */
     private long scannedIndex;
@@ -30,12 +31,17 @@ public final class CommitReader {
         this.feeds = feeds;
         this.shard = shard;
         tail = feeds.tail(shard);
+        start = after;
         position = after;
         scannedIndex = after.index();
     }
 
     public int shard() {
         return shard;
+    }
+
+    public Position start() {
+        return start;
     }
 
     /** Of the last commit taken. */

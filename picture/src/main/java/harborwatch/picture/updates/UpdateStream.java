@@ -95,7 +95,7 @@ final class UpdateStream {
     private boolean goesOn(CommitReader reader) {
         long sequence = reader.position().sequence();
         long known = feeds.tail(reader.shard()).sequence();
-        if (sequence > known && sequence > barriers.sequence(reader.shard())) {
+        if (sequence > known && reader.start().sequence() > barriers.sequence(reader.shard())) {
             throw new PictureException(
                     Reason.GONE, "the cursor lies beyond the end of the log, so it is another cluster's");
         }

@@ -6,8 +6,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What the {@link TileTable} knows of a track besides its row, which is {@code tile.rows} at {@code slot}. */
 final class Entry {
-    static final long OWNED = Long.MAX_VALUE;
-
     final long id;
     Tile tile;
     int slot;
@@ -16,8 +14,9 @@ final class Entry {
     long changedAt;
     /** The stamp of the last change that a short record cannot carry. */
     long introducedAt;
-    /** The log time at which its shard sent it to another, or {@link #OWNED}. */
-    long releasedAt = OWNED;
+    /** Set from when its shard sends it to another, until that one publishes it. */
+    @Nullable
+    Transit transit;
 
     @Nullable
     Name name;

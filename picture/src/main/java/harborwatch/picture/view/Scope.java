@@ -65,7 +65,7 @@ final class Scope {
 
     /** A released track may have a newer version in any shard. */
     boolean withholds(Entry entry) {
-        return !unconfirmed.isEmpty() && (entry.releasedAt != Entry.OWNED || unconfirmed.contains(entry.shard));
+        return !unconfirmed.isEmpty() && (entry.transit != null || unconfirmed.contains(entry.shard));
     }
 
     List<Integer> staleShards() {

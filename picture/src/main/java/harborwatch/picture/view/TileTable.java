@@ -8,13 +8,16 @@ import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.picture.view.Tombstones.Tombstone;
 import harborwatch.stream.commit.Commit;
+import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.shard.ShardSnapshot;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +39,8 @@ final class TileTable {
     private final Long2ObjectOpenHashMap<Tile> tiles = new Long2ObjectOpenHashMap<>();
     private final Tombstones tombstones = new Tombstones();
     private final LongArrayFIFOQueue sweepStamps = new LongArrayFIFOQueue();
+    private final Map<Integer, ShardCounters> receivedBySnapshot = new HashMap<>();
+    private ShardCounters snapshotsDependOn = ShardCounters.ZERO;
     private long stamp = 1;
     private long forgottenStamp;
 
@@ -95,8 +100,12 @@ final class TileTable {
         for (int row = 0; row < rows.size(); row++) {
             put(rows, row, commit.shard(), commit.epoch(), commit.logTime());
         }
+        Transit transit = Transit.of(commit);
         for (long id : commit.released()) {
-            release(id, commit.shard(), commit.logTime());
+            release(id, transit);
+        }
+        if (commit.position().sequence() <= snapshotsDependOn.get(commit.shard())) {
+            dropArrived(transit);
         }
     }
 
@@ -104,18 +113,29 @@ final class TileTable {
     void load(ShardSnapshot snapshot) {
         int shard = snapshot.shard();
         var present = new LongOpenHashSet();
+        Transit transit = Transit.of(snapshot);
         putAll(snapshot.tracks(), snapshot, present);
+        var owned = new LongOpenHashSet(present);
         for (ShardSnapshot.InTransit letter : snapshot.inTransit()) {
             TrackRows sent = letter.tracks();
             for (int row = 0; row < sent.size(); row++) {
                 // It may have come back before the letter was known to have arrived.
-                if (present.add(sent.id(row))) {
+                if (!owned.contains(sent.id(row))) {
+                    present.add(sent.id(row));
                     put(sent, row, shard, snapshot.epoch(), snapshot.logTime());
-                    release(sent.id(row), shard, snapshot.logTime());
+                    release(sent.id(row), transit);
                 }
             }
         }
         matching(entry -> entry.shard == shard && !present.contains(entry.id)).forEach(this::lose);
+        receivedBySnapshot.put(shard, snapshot.received());
+        snapshotsDependOn = snapshotsDependOn.raise(snapshot.dependencies());
+        entries.values().stream()
+                .map(entry -> entry.transit)
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList()
+                .forEach(this::dropArrived);
     }
 
     /** Drops a shard's tracks, so that a later {@link #load} brings them back. */
@@ -125,7 +145,8 @@ final class TileTable {
 
     /** Due about once a second. */
     void sweep(long logTime) {
-        matching(entry -> entry.releasedAt < logTime - TRANSIT_LIMIT_MS).forEach(this::lose);
+        matching(entry -> entry.transit != null && entry.transit.logTime() < logTime - TRANSIT_LIMIT_MS)
+                .forEach(this::lose);
         tombstones.expire(logTime);
         sweepStamps.enqueue(cut());
         if (sweepStamps.size() > SWEEPS_OF_DEPARTURES) {
@@ -173,7 +194,7 @@ final class TileTable {
         entry.tile.rows.set(entry.slot, rows, row);
         entry.shard = shard;
         entry.epoch = epoch;
-        entry.releasedAt = Entry.OWNED;
+        entry.transit = null;
         entry.changedAt = stamp;
         entry.tile.changedAt = stamp;
     }
@@ -207,10 +228,26 @@ final class TileTable {
         return entry;
     }
 
-    private void release(long id, int shard, long logTime) {
+    private void release(long id, Transit transit) {
         Entry entry = entries.get(id);
-        if (entry != null && entry.shard == shard) {
-            entry.releasedAt = logTime;
+        if (entry != null && entry.shard == transit.fromShard()) {
+            entry.transit = transit;
+        }
+    }
+
+    /** A track that reached its new shard before that one's snapshot, and is not in it, has ended or moved on. */
+    private void dropArrived(Transit transit) {
+        for (ShardSnapshot.InTransit letter : transit.letters().get()) {
+            ShardCounters received = receivedBySnapshot.getOrDefault(letter.toShard(), ShardCounters.ZERO);
+            if (received.get(transit.fromShard()) >= letter.letterNumber()) {
+                TrackRows sent = letter.tracks();
+                for (int row = 0; row < sent.size(); row++) {
+                    Entry entry = entries.get(sent.id(row));
+                    if (entry != null && entry.version() <= sent.version(row)) {
+                        lose(entry);
+                    }
+                }
+            }
         }
     }
 
