@@ -171,6 +171,11 @@ public final class PictureScorer {
 
     private SeenTrack update(TrackRows rows, int row, long nowMs) {
         SeenTrack track = tracks.computeIfAbsent(rows.id(row), (long id) -> new SeenTrack(id));
+        // Relayed streams can overtake each other when a track changes shard.
+        if (rows.version(row) < track.version) {
+            return track;
+        }
+        track.version = rows.version(row);
         Status status = rows.status(row);
         if (track.status != Status.LIVE && status == Status.LIVE) {
             track.liveSinceMs = nowMs;

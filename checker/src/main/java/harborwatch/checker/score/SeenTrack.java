@@ -14,6 +14,7 @@ final class SeenTrack {
 
     final long id;
     Status status = Status.TENTATIVE;
+    long version;
     long liveSinceMs;
     /** The object that it matched at the last sample. */
     int object = Truth.NOBODY;

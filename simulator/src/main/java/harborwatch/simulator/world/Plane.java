@@ -1,5 +1,6 @@
 package harborwatch.simulator.world;
 
+import harborwatch.model.Bbox;
 import harborwatch.model.Degrees;
 import harborwatch.simulator.scenario.Site;
 
@@ -64,6 +65,19 @@ public final class Plane {
         }
         Vector offset = ray.times(origin.dot(up) / ray.dot(up)).plus(origin.times(-1));
         return new Point(offset.dot(alongShore), offset.dot(outToSea));
+    }
+
+    /** A box of latitude and longitude that reaches about {@code reachM} each way from a place. */
+    public Bbox boxAround(double x, double y, double reachM) {
+        double lat = Degrees.fromE7(latE7(x, y));
+        double lon = Degrees.fromE7(lonE7(x, y));
+        double halfHeight = Math.toDegrees(reachM / RADIUS_M);
+        double halfWidth = Math.min(179, halfHeight / Math.cos(Math.toRadians(lat)));
+        return Bbox.ofDegrees(
+                Math.IEEEremainder(lon - halfWidth, 360),
+                Math.max(-90, lat - halfHeight),
+                Math.IEEEremainder(lon + halfWidth, 360),
+                Math.min(90, lat + halfHeight));
     }
 
     /** The unit vector that points to true north at a place. */

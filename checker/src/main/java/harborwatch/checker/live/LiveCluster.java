@@ -1,0 +1,132 @@
+package harborwatch.checker.live;
+
+import harborwatch.checker.promise.Breach;
+import harborwatch.checker.promise.Witness;
+import harborwatch.checker.run.Clerk;
+import harborwatch.checker.run.Subject;
+import harborwatch.client.Format;
+import harborwatch.client.HarborClient;
+import harborwatch.client.Sender;
+import harborwatch.client.UpdateQuery;
+import harborwatch.client.UpdateReader;
+import harborwatch.model.Bbox;
+import harborwatch.model.Observations;
+import harborwatch.model.UpdateFrame.Updates;
+import harborwatch.model.Verdict;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A running Harbor Watch cluster, met only through its public interface. */
+public final class LiveCluster implements Subject {
+    private final Access access;
+    private final Audience audience;
+    private final HarborClient client;
+    private final Sender sender;
+    private final Watchers watchers = new Watchers();
+    private final Deque<Runnable> closers = new ArrayDeque<>();
+
+    /** How closely a cluster is watched. Each level includes those before it, and costs the nodes more. */
+    public enum Scrutiny {
+        /** One update stream, which moves to another node if its own fails. */
+        STREAM,
+        /** A stream that stays with each of the first four nodes. */
+        NODES,
+        /** A stream that keeps changing node and format, and views and snapshots from each of those nodes. */
+        FULL
+    }
+
+    /**
+     * Who reads.
+     *
+     * @param format of what is sent, and of the first stream
+     * @param checkedView the box of the views that are checked
+     * @param officers the boxes of further views, which only add load
+     */
+    public record Audience(Format format, Scrutiny scrutiny, Bbox checkedView, List<Bbox> officers) {}
+
+    public LiveCluster(Access access, Audience audience) {
+        this.access = access;
+        this.audience = audience;
+        client = access.clientFrom(0);
+        sender = client.sender(audience.format());
+        closers.push(client::close);
+    }
+
+    @Override
+    public void watch(Clerk clerk) throws IOException {
+        follow(List.of(), clerk, clerk.swearIn("any node", Clerk.Role.FREE)::heard);
+        int watched = audience.scrutiny() == Scrutiny.STREAM ? 0 : Math.min(access.nodes().size(), Witness.MOST - 2);
+        for (int index = 0; index < watched; index++) {
+            String name = "node " + (index + 1);
+            watchers.start(name, clerk, new TiedStream(name, lineTo(index), clerk));
+            if (audience.scrutiny() == Scrutiny.FULL) {
+                watchers.start("reader", clerk, new Reader(name, lineTo(index), audience.checkedView(), clerk));
+            }
+        }
+        if (audience.scrutiny() == Scrutiny.FULL) {
+            watchers.start("roving", clerk, new RovingStream(access, clerk));
+        }
+        seatOfficers(clerk);
+    }
+
+    @Override
+    public CompletableFuture<IntFunction<@Nullable Verdict>> send(Observations rows) {
+        return sender.send(rows).thenApply(receipt -> receipt::verdict);
+    }
+
+    /** Does not wait for what is unanswered. */
+    @Override
+    public void close() {
+        watchers.close();
+        while (!closers.isEmpty()) {
+            closers.pop().run();
+        }
+    }
+
+    /** Reads some shards' updates, or all if none is named, through whichever node answers. */
+    void follow(List<Integer> shards, Clerk clerk, Consumer<List<Updates>> batches) throws IOException {
+        HarborClient own = access.clientFrom(shards.isEmpty() ? 0 : shards.getFirst());
+        closers.push(own::close);
+        var query = new UpdateQuery(audience.format(), true, shards, null);
+        UpdateReader reader = own.updates(query, batch -> batches.accept(batch.updates()));
+        closers.push(reader::close);
+        var _ = reader.done().exceptionally(failure -> {
+            clerk.breach(Breach.NO_SERVICE, "the update stream ended: " + failure);
+            return null;
+        });
+    }
+
+    void seatOfficers(Clerk clerk) {
+        List<Line> lines = IntStream.range(0, Math.min(audience.officers().size(), access.nodes().size()))
+                .mapToObj(this::lineTo)
+                .toList();
+        for (int officer = 0; officer < audience.officers().size(); officer++) {
+            Line line = lines.get(officer % lines.size());
+            String path = Reader.viewPath(audience.officers().get(officer));
+            watchers.start("officer", clerk, () -> {
+                try (InputStream view = line.open(path)) {
+                    view.transferTo(OutputStream.nullOutputStream());
+                }
+            });
+        }
+    }
+
+    HarborClient client() {
+        return client;
+    }
+
+    private Line lineTo(int index) {
+        var line = new Line(access, index);
+        closers.push(line::close);
+        return line;
+    }
+}

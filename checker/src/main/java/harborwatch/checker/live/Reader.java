@@ -1,0 +1,133 @@
+package harborwatch.checker.live;
+
+import harborwatch.checker.promise.Breach;
+import harborwatch.checker.run.Clerk;
+import harborwatch.model.Bbox;
+import harborwatch.model.Degrees;
+import harborwatch.model.TrackRows;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Locale;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.exc.JacksonIOException;
+import tools.jackson.core.exc.UnexpectedEndOfInputException;
+import tools.jackson.databind.json.JsonMapper;
+
+/** An officer at one node, who takes a snapshot of all tracks and then watches a view for a while. */
+final class Reader implements Watchers.Round {
+    private static final long VIEW_MS = 8_000;
+
+    private final String name;
+    private final Line line;
+    private final Bbox box;
+    private final Clerk clerk;
+
+    /** The fields of one JSON object that matter here; -1 where absent. */
+    private static final class Fields {
+        long track;
+        long version = -1;
+        long frame = -1;
+    }
+
+    Reader(String name, Line line, Bbox box, Clerk clerk) {
+        this.name = name;
+        this.line = line;
+        this.box = box;
+        this.clerk = clerk;
+    }
+
+    static String viewPath(Bbox box) {
+        return String.format(
+                Locale.ROOT,
+                "/v1/view?bbox=%.7f,%.7f,%.7f,%.7f",
+                Degrees.fromE7(box.westE7()),
+                Degrees.fromE7(box.southE7()),
+                Degrees.fromE7(box.eastE7()),
+                Degrees.fromE7(box.northE7()));
+    }
+
+    @Override
+    public void run() throws IOException, InterruptedException {
+        try {
+            view();
+            snapshot();
+        } catch (JacksonIOException | UnexpectedEndOfInputException cutShort) {
+            throw new IOException(cutShort);
+        }
+    }
+
+    private void snapshot() throws IOException, InterruptedException {
+        Long2LongMap seenBefore = clerk.seenSoFar();
+        var shown = new Long2LongOpenHashMap();
+        try (InputStream body = line.open("/v1/tracks");
+                JsonParser json = JsonMapper.shared().createParser(body)) {
+            while (json.nextToken() != null) {
+                if (json.hasToken(JsonToken.START_OBJECT) && "properties".equals(json.currentName())) {
+                    Fields fields = readFields(json);
+                    if (shown.put(fields.track, fields.version) != 0) {
+                        clerk.breach(Breach.SHOWN_TWICE, name + " listed track " + TrackRows.idText(fields.track) + " twice");
+                    }
+                }
+            }
+        }
+        clerk.read("a snapshot from " + name, seenBefore, shown, true);
+    }
+
+    /** The first frame must be no older than what was seen before, and so must any frame dated after that. */
+    private void view() throws IOException, InterruptedException {
+        Long2LongMap seenBefore = clerk.seenSoFar();
+        long dueByFrame = 0;
+        long endMs = clerk.nowMs() + VIEW_MS;
+        var shown = new Long2LongOpenHashMap();
+        var highest = new Long2LongOpenHashMap();
+        try (InputStream body = line.open(viewPath(box));
+                JsonParser json = JsonMapper.shared().createParser(body)) {
+            while (json.nextToken() != null) {
+                Fields fields = readFields(json);
+                if (fields.frame < 0) {
+                    apply(fields, shown, highest);
+                } else if (fields.frame >= dueByFrame) {
+                    clerk.read("a view on " + name, seenBefore, shown.clone(), false);
+                    if (clerk.nowMs() > endMs) {
+                        return;
+                    }
+                    seenBefore = clerk.seenSoFar();
+                    dueByFrame = clerk.nowMs() + VIEW_MS / 3;
+                }
+            }
+        }
+    }
+
+    private void apply(Fields update, Long2LongMap shown, Long2LongMap highest) {
+        if (update.version < 0) {
+            shown.remove(update.track);
+            return;
+        }
+        long before = highest.getOrDefault(update.track, -1);
+        if (update.version <= before) {
+            clerk.breach(
+                    Breach.VERSION_NOT_HIGHER,
+                    "a view on %s gave track %s version %d after %d"
+                            .formatted(name, TrackRows.idText(update.track), update.version, before));
+        }
+        highest.put(update.track, update.version);
+        shown.put(update.track, update.version);
+    }
+
+    private static Fields readFields(JsonParser json) {
+        var fields = new Fields();
+        for (String field = json.nextName(); field != null; field = json.nextName()) {
+            json.nextToken();
+            switch (field) {
+                case "track" -> fields.track = TrackRows.parseId(json.getString());
+                case "version" -> fields.version = json.getLongValue();
+                case "frame" -> fields.frame = json.getLongValue();
+                default -> json.skipChildren();
+            }
+        }
+        return fields;
+    }
+}

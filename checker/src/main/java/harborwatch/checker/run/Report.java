@@ -1,0 +1,95 @@
+package harborwatch.checker.run;
+
+import com.google.errorprone.annotations.FormatMethod;
+import harborwatch.checker.promise.Findings;
+import harborwatch.checker.promise.Latency;
+import harborwatch.checker.promise.Tally;
+import harborwatch.checker.promise.Witness;
+import harborwatch.checker.score.Score;
+import harborwatch.model.Verdict;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.IntPredicate;
+import org.HdrHistogram.Histogram;
+
+/**
+ * The outcome of a trial.
+ *
+ * @param reads the snapshots and view frames that were checked
+ * @param scores one for each coast, if the picture was scored
+ * @param senderLagMs the longest that the checker itself was late in sending; it counts towards the latency
+ */
+public record Report(
+        long lengthMs,
+        Findings findings,
+        Tally tally,
+        List<Witness> witnesses,
+        long reads,
+        List<Score> scores,
+        long senderLagMs) {
+
+    public boolean passed() {
+        return findings.breaches().isEmpty();
+    }
+
+    /** As the first stream saw it. */
+    public Latency latency() {
+        return witnesses.getFirst().latency();
+    }
+
+    public double savedPerSecond() {
+        return tally.count(Verdict.SAVED) * 1000.0 / lengthMs;
+    }
+
+    /** The latency figures leave out what was sent before {@code fromSecond}. */
+    public String text(int fromSecond) {
+        var text = new StringBuilder(tally + "\n");
+        text.append(format(
+                "%,.0f saved a second for %d s; %,d reads checked; the sender ran %,d ms late at worst\n\n",
+                savedPerSecond(), lengthMs / 1000, reads, senderLagMs));
+        text.append(format("First send to seen, in ms, from second %d on\n", fromSecond));
+        text.append(format(
+                "%-16s %8s %8s %8s %8s %14s %14s\n",
+                "stream", "p50", "p99", "p99.9", "max", "worst 10 s p99", "longest stall"));
+        witnesses.forEach(witness -> text.append(latencyLine(witness, second -> second >= fromSecond)));
+        text.append(format(
+                "Over the whole run, p99 is %,d ms: %,d in the harbor mouth and %,d elsewhere.\n\n",
+                latency().during(_ -> true).getValueAtPercentile(99),
+                latency().harborP99(),
+                latency().seaP99()));
+        scores.forEach(score -> text.append(score.table()).append('\n'));
+        return text.append(findings).toString();
+    }
+
+    /** Each second's count and p99 on each stream, as CSV. */
+    public String timeline() {
+        var text = new StringBuilder("second,seen");
+        witnesses.forEach(witness -> text.append(",p99 ms on ").append(witness.name()));
+        for (int second = 0; second < latency().seconds(); second++) {
+            IntPredicate only = Integer.valueOf(second)::equals;
+            text.append('\n').append(second).append(',').append(latency().during(only).getTotalCount());
+            witnesses.forEach(witness -> text.append(',').append(witness.latency().during(only).getValueAtPercentile(99)));
+        }
+        return text.append('\n').toString();
+    }
+
+    private static String latencyLine(Witness witness, IntPredicate seconds) {
+        Histogram all = witness.latency().during(seconds);
+        return all.getTotalCount() == 0
+                ? ""
+                : format(
+                        "%-16s %,8d %,8d %,8d %,8d %,14d %,14d\n",
+                        witness.name(),
+                        all.getValueAtPercentile(50),
+                        all.getValueAtPercentile(99),
+                        all.getValueAtPercentile(99.9),
+                        all.getMaxValue(),
+                        witness.latency().worstWindowP99(seconds),
+                        witness.latency().longestStallMs(seconds));
+    }
+
+    @FormatMethod
+    private static String format(String pattern, Object... values) {
+        return String.format(Locale.ROOT, pattern, values);
+    }
+}

@@ -1,0 +1,178 @@
+package harborwatch.checker.run;
+
+import harborwatch.checker.promise.Breach;
+import harborwatch.checker.promise.Judge;
+import harborwatch.checker.promise.Tally;
+import harborwatch.checker.score.Score;
+import harborwatch.model.Bbox;
+import harborwatch.model.Observations;
+import harborwatch.model.Verdict;
+import harborwatch.simulator.LiveSimulation;
+import harborwatch.simulator.Simulation;
+import harborwatch.simulator.scenario.Scenario;
+import java.io.IOException;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
+
+/** Puts simulated coasts through a subject, in real time, while a judge listens. */
+public final class Trial implements AutoCloseable {
+    private static final long TIDY_EVERY_S = 5;
+    private static final long CURSOR_HELD_MS = 55_000;
+    private static final long ANSWERS_DUE_MS = 75_000;
+    private static final long UPDATES_DUE_MS = 30_000;
+    private static final double HARBOR_HALF_SIDE_M = 3_500;
+
+    private final Subject subject;
+    private final InstantSource clock;
+    private final long startMs;
+    private final Desk<Judge> judge;
+    private final Clerk clerk;
+    private final Tally tally = new Tally();
+    private final List<Scoring> scorings = new ArrayList<>();
+    private final List<LiveSimulation> coasts = new ArrayList<>();
+    private final AtomicLong unanswered = new AtomicLong();
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+
+    /** Sending starts at {@code startMs}, which should leave a few seconds for the subject's readers to connect. */
+    public Trial(List<Scenario> scenarios, Subject subject, boolean scored, long startMs, InstantSource clock)
+            throws IOException {
+        this.subject = subject;
+        this.clock = clock;
+        this.startMs = startMs;
+        judge = new Desk<>("judge", new Judge(startMs, harborOf(scenarios.getFirst())));
+        if (scored) {
+            scenarios.forEach(scenario -> scorings.add(new Scoring(scenario, startMs)));
+        }
+        clerk = new Clerk(judge, clock, List.copyOf(scorings));
+        subject.watch(clerk);
+        for (int coast = 0; coast < scenarios.size(); coast++) {
+            coasts.add(play(scenarios.get(coast), startMs, tally, scored ? List.of(scorings.get(coast)) : List.of()));
+        }
+        var _ = timer.scheduleWithFixedDelay(
+                () -> tidy(scenarios.getFirst()), TIDY_EVERY_S * 2, TIDY_EVERY_S, TimeUnit.SECONDS);
+    }
+
+    /** A box of 7 km, on whose edges the harbor's anchorages lie. */
+    public static Bbox harborOf(Scenario scenario) {
+return Simulation.planeOf(scenario).boxAround(0, 0, HARBOR_HALF_SIDE_M);
+    }
+
+    /** Adds a coast that is judged but not scored, until the result is closed. Read its tally after the report. */
+    public LiveSimulation addCoast(Scenario scenario, Tally itsTally) {
+        return play(scenario, clock.millis() + LiveSimulation.SET_UP_MS, itsTally, List.of());
+    }
+
+    public long elapsedMs() {
+        return clock.millis() - startMs;
+    }
+
+    public Clerk clerk() {
+        return clerk;
+    }
+
+    /**
+     * Stops sending, waits for what is under way, and gives the verdict.
+     *
+     * @param healthy the seconds of the run in which a majority of nodes was healthy
+     */
+    public Report finish(IntPredicate healthy) throws InterruptedException {
+        timer.shutdownNow();
+        coasts.forEach(LiveSimulation::close);
+        long lengthMs = elapsedMs();
+        if (!await(() -> unanswered.get() == 0, ANSWERS_DUE_MS)) {
+            clerk.breach(Breach.NO_SERVICE, unanswered + " packets were never answered");
+        }
+        await(() -> judge.ask(Judge::allSavedAreSeen), UPDATES_DUE_MS);
+        // An observation that is applied twice, or despite its refusal, needs time to show.
+        Thread.sleep(1_500);
+        clerk.excuseTiedStreamsSilentFor(UPDATES_DUE_MS / 2);
+        subject.leave();
+        subject.close();
+        List<Score> scores = scorings.stream().map(Scoring::score).toList();
+        scores.forEach(this::reportLongDoubles);
+        if (judge.ask(_ -> tally.count(Verdict.SAVED)) == 0) {
+            clerk.breach(Breach.NO_SERVICE, "nothing was saved");
+        }
+        long lagMs = coasts.stream().mapToLong(LiveSimulation::worstLagMs).max().orElse(0);
+        return judge.ask(judged ->
+                new Report(lengthMs, judged.finish(healthy), tally, judged.witnesses(), clerk.reads(), scores, lagMs));
+    }
+
+    @Override
+    public void close() {
+        timer.shutdownNow();
+        coasts.forEach(LiveSimulation::close);
+        scorings.forEach(Scoring::close);
+        judge.close();
+    }
+
+    private LiveSimulation play(Scenario scenario, long fromMs, Tally itsTally, List<Scoring> scored) {
+        return new LiveSimulation(
+                scenario,
+                fromMs,
+                clock,
+                packet -> {
+                    scored.forEach(scoring -> scoring.sent(packet));
+                    send(packet.rows(), packet.sendMs(), itsTally);
+                },
+                truth -> scored.forEach(scoring -> scoring.sample(truth)));
+    }
+
+    /** Latency counts from when the packet was due, so a sender that is held up cannot hide the wait. */
+    private void send(Observations rows, long dueMs, Tally itsTally) {
+        judge.post(judged -> judged.sent(rows, dueMs, itsTally));
+        unanswered.incrementAndGet();
+        var _ = subject.send(rows).whenComplete((verdicts, failure) -> {
+            long nowMs = clock.millis();
+            if (failure != null) {
+                clerk.breach(Breach.NO_SERVICE, "sending failed: " + failure.getMessage());
+            }
+            judge.post(judged -> judged.answered(rows, failure == null ? verdicts : _ -> null, dueMs, nowMs, itsTally));
+            unanswered.decrementAndGet();
+        });
+    }
+
+    private void tidy(Scenario scenario) {
+        long nowMs = clock.millis();
+        clerk.excuseTiedStreamsSilentFor(CURSOR_HELD_MS);
+        judge.post(judged -> judged.tidy(nowMs));
+        if (nowMs > startMs) {
+            sendStrays(scenario, nowMs);
+        }
+    }
+
+    /** One report that is too old and one from the future, so that every run tests those refusals. */
+    private void sendStrays(Scenario scenario, long nowMs) {
+        var plane = Simulation.planeOf(scenario);
+        var rows = new Observations(2);
+        String sensor = "stray-" + scenario.coast();
+        rows.add(sensor, 2 * nowMs, nowMs - 35_000, plane.latE7(0, 0), plane.lonE7(0, 0));
+        rows.add(sensor, 2 * nowMs + 1, nowMs + 600_000, plane.latE7(0, 0), plane.lonE7(0, 0));
+        send(rows, nowMs, tally);
+    }
+
+    private void reportLongDoubles(Score score) {
+        score.spells().stream()
+                .limit(score.spellsOverPromise())
+                .forEach(spell -> judge.post(judged ->
+                        judged.breach(Breach.SHOWN_TWICE, spell.toString(), startMs + spell.startMs())));
+    }
+
+    private boolean await(BooleanSupplier condition, long patienceMs) throws InterruptedException {
+        long deadlineMs = clock.millis() + patienceMs;
+        while (!condition.getAsBoolean()) {
+            if (clock.millis() > deadlineMs) {
+                return false;
+            }
+            Thread.sleep(100);
+        }
+        return true;
+    }
+}
