@@ -33,7 +33,8 @@ public final class CoastSplitter {
     void split(Updates updates, ObjIntConsumer<Updates> toChecker) {
         TrackRows rows = updates.tracks();
         List<Updates> shares = IntStream.range(0, checkers)
-                .mapToObj(_ -> new Updates(updates.shard(), updates.epoch(), updates.logTime(), new TrackRows(), new Lineage()))
+                .mapToObj(_ -> new Updates(
+                        updates.shard(), updates.epoch(),  new TrackRows(), new Lineage()))
                 .toList();
         int[] checkerOf = new int[rows.size()];
         int[] rowInShare = new int[rows.size()];
@@ -59,7 +60,8 @@ public final class CoastSplitter {
             S2Point at = S2LatLng.fromE7(latE7, lonE7).toPoint();
             return IntStream.range(0, coasts.size())
                             .boxed()
-                            .min(Comparator.comparingDouble(coast -> coasts.get(coast).getDistance2(at)))
+                            .min(Comparator.comparingDouble(
+                                    coast -> coasts.get(coast).getDistance2(at)))
                             .orElseThrow()
                     % checkers;
         });

@@ -61,12 +61,16 @@ public final class LiveCluster implements Subject {
         closers.push(client::close);
     }
 
-    @Override
-    public void watch(Clerk clerk) throws IOException {
+    /** The name of the stream that stays with a node. */
+public static String nameOf(int node) {return "node " + node;}
+
+@Override public void watch(Clerk clerk) throws IOException {
         follow(List.of(), clerk, clerk.swearIn("any node", Clerk.Role.FREE)::heard);
-        int watched = audience.scrutiny() == Scrutiny.STREAM ? 0 : Math.min(access.nodes().size(), Witness.MOST - 2);
+        int watched = audience.scrutiny() == Scrutiny.STREAM
+                ? 0
+                : Math.min(access.nodes().size(), Witness.MOST - 2);
         for (int index = 0; index < watched; index++) {
-            String name = "node " + (index + 1);
+            String name = nameOf(index + 1);
             watchers.start(name, clerk, new TiedStream(name, lineTo(index), clerk));
             if (audience.scrutiny() == Scrutiny.FULL) {
                 watchers.start("reader", clerk, new Reader(name, lineTo(index), audience.checkedView(), clerk));
@@ -106,7 +110,8 @@ public final class LiveCluster implements Subject {
     }
 
     void seatOfficers(Clerk clerk) {
-        List<Line> lines = IntStream.range(0, Math.min(audience.officers().size(), access.nodes().size()))
+        List<Line> lines = IntStream.range(
+                        0, Math.min(audience.officers().size(), access.nodes().size()))
                 .mapToObj(this::lineTo)
                 .toList();
         for (int officer = 0; officer < audience.officers().size(); officer++) {

@@ -68,7 +68,9 @@ final class Reader implements Watchers.Round {
                 if (json.hasToken(JsonToken.START_OBJECT) && "properties".equals(json.currentName())) {
                     Fields fields = readFields(json);
                     if (shown.put(fields.track, fields.version) != 0) {
-                        clerk.breach(Breach.SHOWN_TWICE, name + " listed track " + TrackRows.idText(fields.track) + " twice");
+                        clerk.breach(
+                                Breach.SHOWN_TWICE,
+                                name + " listed track " + TrackRows.idText(fields.track) + " twice");
                     }
                 }
             }

@@ -1,6 +1,8 @@
 package harborwatch.checker.live;
 
-import harborwatch.checker.promise.Breach;
+import java.util.concurrent.TimeUnit;
+
+import com.google.common.util.concurrent.Uninterruptibles;
 import harborwatch.checker.run.Clerk;
 import harborwatch.checker.run.Subject;
 import harborwatch.model.Observations;
@@ -24,7 +26,6 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
-import com.google.common.util.concurrent.Uninterruptibles;
 
 /**
  * A cluster too large for one checker. Each checker sends its own coasts and reads its own shards, and relays each
@@ -72,7 +73,10 @@ public final class SharedCluster implements Subject {
             InputStream stream = new BufferedInputStream(socket.getInputStream(), 1 << 16);
             watchers.start("relay", clerk, () -> receive(stream, relayed));
         }
-        int shards = JsonMapper.shared().readTree(cluster.client().get("/v1/cluster")).path("shards").size();
+        int shards = JsonMapper.shared()
+                .readTree(cluster.client().get("/v1/cluster"))
+                .path("shards")
+                .size();
         List<Integer> own = IntStream.range(0, shards)
                 .filter(shard -> shard % outbound.size() == part)
                 .boxed()
@@ -96,7 +100,7 @@ public final class SharedCluster implements Subject {
         for (int checker = 0; checker < outbound.size(); checker++) {
             relay(DONE, checker);
         }
-        Uninterruptibles.awaitUninterruptibly(othersDone, PATIENCE);
+        Uninterruptibles.awaitUninterruptibly(othersDone, PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     @Override
@@ -139,7 +143,7 @@ public final class SharedCluster implements Subject {
                 if (attempts == 0) {
                     throw new IOException("the checker at " + checker + " did not answer", notYetThere);
                 }
-                Uninterruptibles.sleepUninterruptibly(RETRY);
+                Uninterruptibles.sleepUninterruptibly(RETRY.toMillis(), TimeUnit.MILLISECONDS);
             }
         }
     }

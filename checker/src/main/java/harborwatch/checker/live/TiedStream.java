@@ -17,12 +17,15 @@ final class TiedStream implements Watchers.Round {
     static final int CURSOR_GONE = 410;
     static final long CURSOR_HELD_MS = 60_000;
 
-    private final String name;
+    private static final long SENSOR_CLOCK_ERROR_MS = 1_000;
+
+private final String name;
     private final Line line;
     private final Clerk clerk;
     private final Clerk.Testimony testimony;
     private @Nullable String cursor;
-    private long cursorLogTimeMs;
+    /** A waking node may hand out an old cursor, so its age is taken from the updates that it covers. */
+private long newestUpdateMs;
 
     TiedStream(String name, Line line, Clerk clerk) {
         this.name = name;
@@ -42,8 +45,8 @@ final class TiedStream implements Watchers.Round {
             if (declined.status != CURSOR_GONE) {
                 throw declined;
             }
-            long ageMs = clerk.nowMs() - cursorLogTimeMs;
-            if (ageMs < CURSOR_HELD_MS) {
+            long ageMs = clerk.nowMs() - newestUpdateMs;
+            if (ageMs < CURSOR_HELD_MS - SENSOR_CLOCK_ERROR_MS) {
                 clerk.breach(Breach.CURSOR_NOT_HELD, name + " turned down a cursor " + ageMs + " ms old");
             }
             cursor = null;
@@ -55,8 +58,8 @@ final class TiedStream implements Watchers.Round {
         UpdateFrame frame = UpdateFrame.read(stream);
         for (; frame instanceof UpdateFrame.Updates updates; frame = UpdateFrame.read(stream)) {
             batch.add(updates);
-            // A waking node may hand out an old cursor, so its age is taken from the updates that it covers.
-            cursorLogTimeMs = updates.logTime();
+            for (int row = 0; row < updates.tracks().size(); row++) {
+newestUpdateMs = Math.max(newestUpdateMs, updates.tracks().time(row));}
         }
         if (cursor == null) {
             testimony.lostPlace();

@@ -1,5 +1,7 @@
 package harborwatch.checker.live;
 
+import java.util.concurrent.TimeUnit;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import harborwatch.checker.promise.Breach;
 import harborwatch.checker.run.Clerk;
@@ -39,7 +41,7 @@ final class Watchers implements AutoCloseable {
     public void close() {
         closed = true;
         threads.forEach(Thread::interrupt);
-        threads.forEach(thread -> Uninterruptibles.joinUninterruptibly(thread, Duration.ofSeconds(5)));
+        threads.forEach(thread -> Uninterruptibles.joinUninterruptibly(thread, 5, TimeUnit.SECONDS));
     }
 
     private static void attempt(Round round) throws InterruptedException {

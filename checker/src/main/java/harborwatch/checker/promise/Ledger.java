@@ -216,6 +216,7 @@ final class Ledger {
             return sensor + " seq " + seq;
         }
         String state = (word & SAVED) != 0 ? "saved" : "not known to be saved";
-        return String.format(Locale.ROOT, "%s seq %d, sent at %s, %s", sensor, seq, Judge.moment(word & SENT_MS), state);
+        return String.format(
+                Locale.ROOT, "%s seq %d, sent at %s, %s", sensor, seq, Judge.moment(word & SENT_MS), state);
     }
 }

@@ -150,7 +150,9 @@ final class Versions {
     /** A hash of the fields that the JSON and the binary stream give exactly alike. */
     private static long contentOf(Updates updates, int row) {
         TrackRows rows = updates.tracks();
-        long hash = HashCommon.mix(updates.epoch() << 32 ^ (long) updates.shard() << 8 ^ rows.status(row).ordinal());
+        long hash = HashCommon.mix(updates.epoch() << 32
+                ^ (long) updates.shard() << 8
+                ^ rows.status(row).ordinal());
         hash = HashCommon.mix(hash ^ rows.time(row));
         return HashCommon.mix(hash ^ (long) rows.latE7(row) << 32 ^ rows.lonE7(row));
     }

@@ -45,7 +45,11 @@ public final class NodeUsage implements AutoCloseable {
 
     /** The most memory that any one node held between two times. */
     public synchronized double peakGib(long fromMs, long toMs) {
-        return between(fromMs, toMs).stream().mapToLong(Sample::largestResidentKib).max().orElse(0) / KIB_PER_GIB;
+        return between(fromMs, toMs).stream()
+                        .mapToLong(Sample::largestResidentKib)
+                        .max()
+                        .orElse(0)
+                / KIB_PER_GIB;
     }
 
     public String text(Report report, int fromSecond) {

@@ -67,8 +67,12 @@ public record Report(
         witnesses.forEach(witness -> text.append(",p99 ms on ").append(witness.name()));
         for (int second = 0; second < latency().seconds(); second++) {
             IntPredicate only = Integer.valueOf(second)::equals;
-            text.append('\n').append(second).append(',').append(latency().during(only).getTotalCount());
-            witnesses.forEach(witness -> text.append(',').append(witness.latency().during(only).getValueAtPercentile(99)));
+            text.append('\n')
+                    .append(second)
+                    .append(',')
+                    .append(latency().during(only).getTotalCount());
+            witnesses.forEach(witness ->
+                    text.append(',').append(witness.latency().during(only).getValueAtPercentile(99)));
         }
         return text.append('\n').toString();
     }

@@ -61,7 +61,7 @@ public final class Trial implements AutoCloseable {
 
     /** A box of 7 km, on whose edges the harbor's anchorages lie. */
     public static Bbox harborOf(Scenario scenario) {
-return Simulation.planeOf(scenario).boxAround(0, 0, HARBOR_HALF_SIDE_M);
+        return Simulation.planeOf(scenario).boxAround(0, 0, HARBOR_HALF_SIDE_M);
     }
 
     /** Adds a coast that is judged but not scored, until the result is closed. Read its tally after the report. */
@@ -161,8 +161,8 @@ return Simulation.planeOf(scenario).boxAround(0, 0, HARBOR_HALF_SIDE_M);
     private void reportLongDoubles(Score score) {
         score.spells().stream()
                 .limit(score.spellsOverPromise())
-                .forEach(spell -> judge.post(judged ->
-                        judged.breach(Breach.SHOWN_TWICE, spell.toString(), startMs + spell.startMs())));
+                .forEach(spell -> judge.post(
+                        judged -> judged.breach(Breach.SHOWN_TWICE, spell.toString(), startMs + spell.startMs())));
     }
 
     private boolean await(BooleanSupplier condition, long patienceMs) throws InterruptedException {

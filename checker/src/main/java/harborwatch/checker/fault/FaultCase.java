@@ -1,0 +1,95 @@
+package harborwatch.checker.fault;
+
+import harborwatch.checker.fault.Rig.Gear;
+import harborwatch.simulator.scenario.HotSpot;
+import harborwatch.simulator.scenario.Scenario;
+import harborwatch.simulator.scenario.Storms;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+
+/** The cases of the fault suite. */
+public enum FaultCase {
+    CALM((stage, _) -> stage.hold()),
+    KILL(Faults::kill),
+    KILL_ALL((stage, _) -> Faults.killAll(stage)),
+    PAUSE_1S((stage, node) -> Faults.pause(stage, node, 1_000)),
+    PAUSE_10S((stage, node) -> Faults.pause(stage, node, 10_000)),
+    PAUSE_2MIN((stage, node) -> Faults.pause(stage, node, 120_000)),
+    PARTITION(Faults::partition, Gear.NETWORK),
+    ONE_WAY_IN(Faults::deafen, Gear.NETWORK),
+    ONE_WAY_OUT(Faults::mute, Gear.NETWORK),
+    ONE_LINK(Faults::cutOneLink, Gear.NETWORK),
+    SLOW_DISK(Faults::slowDisk, Gear.DISKS),
+    FULL_DISK(Faults::fullDisk, Gear.DISKS),
+    TORN_TAIL((stage, node) -> Faults.damage(stage, node, Faults::tearTails)),
+    FLIPPED_LOG_BYTE((stage, node) -> Faults.damage(stage, node, Faults::flipInLog)),
+    FLIPPED_STORE_BYTE((stage, node) -> Faults.damage(stage, node, Faults::flipInStore)),
+    EMPTY_DISK((stage, node) -> Faults.damage(stage, node, Faults::wipe)),
+    OLD_DISK(Faults::oldDisk),
+    EMPTY_DISK_PEER_DOWN((stage, node) -> Faults.forgetBesideStalePeer(stage, node, Faults::wipe)),
+    OLD_DISK_PEER_DOWN((stage, node) -> Faults.forgetBesideStalePeer(stage, node, Faults::restoreCopy)),
+    CLOCK_AHEAD((stage, node) -> Faults.wrongClock(stage, node, "+1h")),
+    CLOCK_BEHIND((stage, node) -> Faults.wrongClock(stage, node, "-1h")),
+    TWO_OF_FIVE(Faults::killTwo),
+    AMID_MOVES((stage, _) -> Faults.killAmidMoves(stage)),
+    AMID_CHECKPOINTS((stage, _) -> Faults.killAmidCheckpoints(stage)),
+    AMID_STORM((stage, _) -> Faults.killAmidFlush(stage)),
+    OVERLOAD((stage, _) -> Faults.overload(stage), Gear.ONE_CORE),
+    RANDOM((stage, _) -> drawFaults(stage), Gear.NETWORK, Gear.DISKS);
+
+    @SuppressWarnings("ImmutableEnumChecker") // Lambdas without state.
+    private final Script script;
+
+    @SuppressWarnings("ImmutableEnumChecker") // An unmodifiable set.
+    private final Set<Gear> gear;
+
+    private interface Script {
+        void run(Stage stage, int victim) throws IOException, InterruptedException;
+    }
+
+    FaultCase(Script script, Gear... gear) {
+        this.script = script;
+        this.gear = Set.of(gear);
+    }
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+
+    int nodes() {
+        return this == TWO_OF_FIVE ? 5 : 3;
+    }
+
+    Set<Gear> gear() {
+        return gear;
+    }
+
+    /** The load that this case needs. */
+    Scenario adapt(Scenario scenario) {
+        return switch (this) {
+            case AMID_MOVES -> scenario.with(new HotSpot(0, scenario.traffic().lengthM() * 0.6, 12_000));
+            case AMID_STORM, RANDOM -> scenario.with(Storms.USUAL.firstEndingAt(50_000));
+            default -> scenario;
+        };
+    }
+
+    void play(Stage stage) throws IOException, InterruptedException {
+        script.run(stage, stage.busiest());
+    }
+
+    private static void drawFaults(Stage stage) throws IOException, InterruptedException {
+        List<FaultCase> choice = List.of(
+                KILL, KILL, KILL_ALL, PAUSE_1S, PAUSE_10S, PARTITION, ONE_WAY_IN, ONE_WAY_OUT, ONE_LINK, SLOW_DISK,
+                FULL_DISK, TORN_TAIL, FLIPPED_LOG_BYTE, FLIPPED_STORE_BYTE, EMPTY_DISK, OLD_DISK);
+        while (stage.trial.elapsedMs() < stage.plan.randomS() * 1000L) {
+            FaultCase drawn = choice.get(stage.random.nextInt(choice.size()));
+            drawn.script.run(stage, 1 + stage.random.nextInt(stage.rig.nodes().size()));
+            Thread.sleep(stage.random.nextLong(stage.plan.holdS() * 1000L, stage.plan.holdS() * 3000L));
+            stage.noteFootprint();
+        }
+    }
+}
