@@ -18,9 +18,12 @@ record DataFolder(Path path) {
 
     private static final int TORN_BYTES = 300;
 
-    void discard() throws IOException {delete(path); delete(copy());}
+    void discard() throws IOException {
+        delete(path);
+        delete(copy());
+    }
 
-private static void delete(Path folder) throws IOException {
+    private static void delete(Path folder) throws IOException {
         Shell.run("rm", "-rf", "--one-file-system", folder.toString());
     }
 
@@ -76,7 +79,9 @@ private static void delete(Path folder) throws IOException {
         if (children == null) {
             return file.getName().matches(namePattern) ? file.length() : 0;
         }
-        return Arrays.stream(children).mapToLong(child -> matchingBytes(child, namePattern)).sum();
+        return Arrays.stream(children)
+                .mapToLong(child -> matchingBytes(child, namePattern))
+                .sum();
     }
 
     private Path copy() {
@@ -94,7 +99,8 @@ private static void delete(Path folder) throws IOException {
 
     private List<Path> files(String namePattern) throws IOException {
         try (Stream<Path> all = Files.walk(path)) {
-            List<Path> found = all.filter(file -> file.getFileName().toString().matches(namePattern) && file.toFile().length() > 0)
+            List<Path> found = all.filter(file -> file.getFileName().toString().matches(namePattern)
+                            && file.toFile().length() > 0)
                     .toList();
             if (found.isEmpty()) {
                 throw new IOException(path + " has no file like " + namePattern + " to damage");

@@ -5,7 +5,6 @@ import harborwatch.simulator.scenario.HotSpot;
 import harborwatch.simulator.scenario.Scenario;
 import harborwatch.simulator.scenario.Storms;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -83,8 +82,22 @@ public enum FaultCase {
 
     private static void drawFaults(Stage stage) throws IOException, InterruptedException {
         List<FaultCase> choice = List.of(
-                KILL, KILL, KILL_ALL, PAUSE_1S, PAUSE_10S, PARTITION, ONE_WAY_IN, ONE_WAY_OUT, ONE_LINK, SLOW_DISK,
-                FULL_DISK, TORN_TAIL, FLIPPED_LOG_BYTE, FLIPPED_STORE_BYTE, EMPTY_DISK, OLD_DISK);
+                KILL,
+                KILL,
+                KILL_ALL,
+                PAUSE_1S,
+                PAUSE_10S,
+                PARTITION,
+                ONE_WAY_IN,
+                ONE_WAY_OUT,
+                ONE_LINK,
+                SLOW_DISK,
+                FULL_DISK,
+                TORN_TAIL,
+                FLIPPED_LOG_BYTE,
+                FLIPPED_STORE_BYTE,
+                EMPTY_DISK,
+                OLD_DISK);
         while (stage.trial.elapsedMs() < stage.plan.randomS() * 1000L) {
             FaultCase drawn = choice.get(stage.random.nextInt(choice.size()));
             drawn.script.run(stage, 1 + stage.random.nextInt(stage.rig.nodes().size()));

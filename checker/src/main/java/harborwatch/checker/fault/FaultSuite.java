@@ -35,7 +35,8 @@ public final class FaultSuite {
         public static final String HEADING = "case                  longest stall, ms  worst 10 s p99, ms  verdict";
 
         public String summary() {
-            String verdict = report.passed() ? "passed" : "FAILED " + report.findings().breaches();
+            String verdict =
+                    report.passed() ? "passed" : "FAILED " + report.findings().breaches();
             return String.format(Locale.ROOT, "%-21s %,17d %,19d  %s", faultCase, stallMs, worstP99Ms, verdict);
         }
     }
@@ -106,7 +107,8 @@ public final class FaultSuite {
     /** Over the streams tied to unhurt nodes, or of the first stream if there is none. */
     private static long worst(Report report, Stage stage, ToLongFunction<Witness> figure) {
         return report.witnesses().stream()
-                .filter(witness -> stage.unhurtNodes().anyMatch(node -> witness.name().equals(LiveCluster.nameOf(node))))
+                .filter(witness ->
+                        stage.unhurtNodes().anyMatch(node -> witness.name().equals(LiveCluster.nameOf(node))))
                 .mapToLong(figure)
                 .max()
                 .orElseGet(() -> figure.applyAsLong(report.witnesses().getFirst()));

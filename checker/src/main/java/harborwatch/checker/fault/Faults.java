@@ -176,7 +176,15 @@ final class Faults {
     static void wrongClock(Stage stage, int node, String offset) throws IOException, InterruptedException {
         stage.kill(List.of(node));
         stage.note("its clock is set to " + offset);
-        stage.start(node, "env", "FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_FORCE_MONOTONIC_FIX=0", "faketime", "-m", "-f", offset);
+        stage.start(
+                node,
+                "env",
+                "FAKETIME_DONT_FAKE_MONOTONIC=1",
+                "FAKETIME_FORCE_MONOTONIC_FIX=0",
+                "faketime",
+                "-m",
+                "-f",
+                offset);
         stage.awaitServing(List.of(node));
         stage.hold();
         for (int other : stage.rig.nodesBut(node)) {
@@ -221,7 +229,8 @@ final class Faults {
     /** Another coast's sensors flood the cluster. The first coast's must not suffer for it. */
     static void overload(Stage stage) throws IOException, InterruptedException {
         Scenario first = stage.plan.coasts().getFirst();
-        Scenario flood = first.withCoast(stage.plan.coasts().size()).with(Storms.NONE).withRate(stage.plan.floodRate());
+        Scenario flood =
+                first.withCoast(stage.plan.coasts().size()).with(Storms.NONE).withRate(stage.plan.floodRate());
         var tally = new Tally();
         long epochsBefore = stage.epochs();
         stage.note("the flood begins");

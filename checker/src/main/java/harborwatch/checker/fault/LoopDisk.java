@@ -33,9 +33,15 @@ final class LoopDisk implements AutoCloseable {
 
     /** Takes all the free space. The node may free some, so call it again and again. */
     void fill() throws IOException {
-        long size = (Files.exists(ballast) ? Files.size(ballast) : 0) + Files.getFileStore(mountPoint).getUsableSpace();
+        long size = (Files.exists(ballast) ? Files.size(ballast) : 0)
+                + Files.getFileStore(mountPoint).getUsableSpace();
         // This takes what it can, and then fails if the node got some of the space first.
-        Shell.run("sh", "-c", "fallocate --length \"$0\" \"$1\" || test -e \"$1\"", Long.toString(size), ballast.toString());
+        Shell.run(
+                "sh",
+                "-c",
+                "fallocate --length \"$0\" \"$1\" || test -e \"$1\"",
+                Long.toString(size),
+                ballast.toString());
     }
 
     void free() throws IOException {

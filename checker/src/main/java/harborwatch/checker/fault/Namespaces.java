@@ -47,8 +47,11 @@ final class Namespaces implements AutoCloseable {
     }
 
     /** Drops only the packets for some ports. */
-void cutPorts(int from, int to, int lowestPort, int highestPort) throws IOException {
-        filter(to, "add rule ip cuts in ip saddr %s%d tcp dport %d-%d drop".formatted(subnet, from, lowestPort, highestPort));
+    void cutPorts(int from, int to, int lowestPort, int highestPort) throws IOException {
+        filter(
+                to,
+                "add rule ip cuts in ip saddr %s%d tcp dport %d-%d drop"
+                        .formatted(subnet, from, lowestPort, highestPort));
     }
 
     void heal() throws IOException {

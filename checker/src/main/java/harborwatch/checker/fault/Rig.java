@@ -37,7 +37,7 @@ final class Rig implements AutoCloseable {
     private @Nullable Namespaces network;
     private @Nullable Access access;
     private boolean oneCoreEach;
-private boolean dismantled;
+    private boolean dismantled;
 
     /** What a case needs beyond plain processes. */
     enum Gear {
@@ -58,7 +58,7 @@ private boolean dismantled;
     void install(Set<Gear> gear) throws IOException {
         network = gear.contains(Gear.NETWORK) ? new Namespaces(basePort) : null;
         oneCoreEach = gear.contains(Gear.ONE_CORE);
-var hosts = new ArrayList<String>();
+        var hosts = new ArrayList<String>();
         for (int node : nodes()) {
             hosts.add(network == null ? "127.0.0.1" : network.add(node));
             if (gear.contains(Gear.DISKS)) {
@@ -106,13 +106,15 @@ var hosts = new ArrayList<String>();
         }
         var command = new ArrayList<>(network == null ? List.<String>of() : network.enter(node));
         if (oneCoreEach) {
-int core = Math.floorMod(-node, Runtime.getRuntime().availableProcessors());
-command.addAll(List.of("taskset", "--cpu-list", Integer.toString(core)));
-}
-command.addAll(wrapper);
+            int core = Math.floorMod(-node, Runtime.getRuntime().availableProcessors());
+            command.addAll(List.of("taskset", "--cpu-list", Integer.toString(core)));
+        }
+        command.addAll(wrapper);
         command.addAll(installer.nodeCommand(folder.resolve("node-" + node + ".yaml")));
         var builder = new ProcessBuilder(command).redirectErrorStream(true);
-        processes.put(node, builder.redirectOutput(Redirect.appendTo(log(node).toFile())).start());
+        processes.put(
+                node,
+                builder.redirectOutput(Redirect.appendTo(log(node).toFile())).start());
     }
 
     /** Kills them all before it waits for any. */
@@ -135,8 +137,8 @@ command.addAll(wrapper);
     }
 
     /** Cuts the connections that one node opens to another, and spares those opened the other way. */
-void refuseCalls(int from, int to) throws IOException {
-network().cutPorts(from, to, basePort, basePort + PORTS);
+    void refuseCalls(int from, int to) throws IOException {
+        network().cutPorts(from, to, basePort, basePort + PORTS);
     }
 
     boolean isRunning(int node) {

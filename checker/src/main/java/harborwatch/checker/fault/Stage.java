@@ -1,15 +1,14 @@
 package harborwatch.checker.fault;
 
-import harborwatch.checker.run.NodeUsage;
-import java.util.Locale;
-
 import harborwatch.checker.promise.Breach;
 import harborwatch.checker.promise.Judge;
+import harborwatch.checker.run.NodeUsage;
 import harborwatch.checker.run.Trial;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
@@ -41,9 +40,11 @@ final class Stage {
         void run() throws IOException, InterruptedException;
     }
 
-    interface Reading {Object take() throws IOException, InterruptedException;}
+    interface Reading {
+        Object take() throws IOException, InterruptedException;
+    }
 
-/** The cluster did not recover, so the case cannot go on. */
+    /** The cluster did not recover, so the case cannot go on. */
     static final class Stuck extends IOException {
         private static final long serialVersionUID = 1;
 
@@ -101,7 +102,11 @@ final class Stage {
 
     /** The sum of the shards' epochs, which rises with every election. */
     long epochs() throws IOException, InterruptedException {
-        return rig.cluster(1).path("shards").valueStream().mapToLong(shard -> shard.path("epoch").asLong(0)).sum();
+        return rig.cluster(1)
+                .path("shards")
+                .valueStream()
+                .mapToLong(shard -> shard.path("epoch").asLong(0))
+                .sum();
     }
 
     /** Notes a fault on a node, whose own clients' latency then does not count. */
@@ -144,25 +149,34 @@ final class Stage {
     }
 
     /** The largest node's memory in the last half minute, and the largest data folder now. */
-void noteFootprint() {
-long diskBytes = rig.nodes().stream().mapToLong(node -> rig.data(node).bytes()).max().orElseThrow();
-double memoryGib = usage.peakGib(trial.elapsedMs() - 30_000, Long.MAX_VALUE);
-note(String.format(Locale.ROOT, "memory %.2f GiB, disk %,d MiB", memoryGib, diskBytes >> 20));
-}
+    void noteFootprint() {
+        long diskBytes = rig.nodes().stream()
+                .mapToLong(node -> rig.data(node).bytes())
+                .max()
+                .orElseThrow();
+        double memoryGib = usage.peakGib(trial.elapsedMs() - 30_000, Long.MAX_VALUE);
+        note(String.format(Locale.ROOT, "memory %.2f GiB, disk %,d MiB", memoryGib, diskBytes >> 20));
+    }
 
-/** Returns as soon as a reading changes, or false if it has not by the time given. */
-boolean awaitChange(Reading reading, long patienceMs) throws IOException, InterruptedException {
-Object first = reading.take();
-for (long endMs = trial.elapsedMs() + patienceMs; trial.elapsedMs() < endMs; Thread.sleep(5)) {
-if (!reading.take().equals(first)) {return true;}
-}
-return false;
-}
+    /** Returns as soon as a reading changes, or false if it has not by the time given. */
+    boolean awaitChange(Reading reading, long patienceMs) throws IOException, InterruptedException {
+        Object first = reading.take();
+        for (long endMs = trial.elapsedMs() + patienceMs; trial.elapsedMs() < endMs; Thread.sleep(5)) {
+            if (!reading.take().equals(first)) {
+                return true;
+            }
+        }
+        return false;
+    }
 
-/** How many cells each shard has. */
-List<Long> cellCounts() throws IOException, InterruptedException {
-return rig.cluster(1).path("shards").valueStream().map(shard -> shard.path("cells").asLong(0)).toList();
-}
+    /** How many cells each shard has. */
+    List<Long> cellCounts() throws IOException, InterruptedException {
+        return rig.cluster(1)
+                .path("shards")
+                .valueStream()
+                .map(shard -> shard.path("cells").asLong(0))
+                .toList();
+    }
 
     /** Registers what can be said only once every answer is in. */
     void afterReport(Runnable action) {
@@ -181,7 +195,8 @@ return rig.cluster(1).path("shards").valueStream().map(shard -> shard.path("cell
         return refusalsExpected;
     }
 
-    Stream<Integer> unhurtNodes() {return rig.nodes().stream().filter(node -> !victims.contains(node));
+    Stream<Integer> unhurtNodes() {
+        return rig.nodes().stream().filter(node -> !victims.contains(node));
     }
 
     void conclude() {

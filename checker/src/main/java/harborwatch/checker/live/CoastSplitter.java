@@ -33,8 +33,7 @@ public final class CoastSplitter {
     void split(Updates updates, ObjIntConsumer<Updates> toChecker) {
         TrackRows rows = updates.tracks();
         List<Updates> shares = IntStream.range(0, checkers)
-                .mapToObj(_ -> new Updates(
-                        updates.shard(), updates.epoch(),  new TrackRows(), new Lineage()))
+                .mapToObj(_ -> new Updates(updates.shard(), updates.epoch(), new TrackRows(), new Lineage()))
                 .toList();
         int[] checkerOf = new int[rows.size()];
         int[] rowInShare = new int[rows.size()];

@@ -62,9 +62,12 @@ public final class LiveCluster implements Subject {
     }
 
     /** The name of the stream that stays with a node. */
-public static String nameOf(int node) {return "node " + node;}
+    public static String nameOf(int node) {
+        return "node " + node;
+    }
 
-@Override public void watch(Clerk clerk) throws IOException {
+    @Override
+    public void watch(Clerk clerk) throws IOException {
         follow(List.of(), clerk, clerk.swearIn("any node", Clerk.Role.FREE)::heard);
         int watched = audience.scrutiny() == Scrutiny.STREAM
                 ? 0

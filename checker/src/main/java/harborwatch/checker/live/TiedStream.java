@@ -19,13 +19,13 @@ final class TiedStream implements Watchers.Round {
 
     private static final long SENSOR_CLOCK_ERROR_MS = 1_000;
 
-private final String name;
+    private final String name;
     private final Line line;
     private final Clerk clerk;
     private final Clerk.Testimony testimony;
     private @Nullable String cursor;
     /** A waking node may hand out an old cursor, so its age is taken from the updates that it covers. */
-private long newestUpdateMs;
+    private long newestUpdateMs;
 
     TiedStream(String name, Line line, Clerk clerk) {
         this.name = name;
@@ -59,7 +59,8 @@ private long newestUpdateMs;
         for (; frame instanceof UpdateFrame.Updates updates; frame = UpdateFrame.read(stream)) {
             batch.add(updates);
             for (int row = 0; row < updates.tracks().size(); row++) {
-newestUpdateMs = Math.max(newestUpdateMs, updates.tracks().time(row));}
+                newestUpdateMs = Math.max(newestUpdateMs, updates.tracks().time(row));
+            }
         }
         if (cursor == null) {
             testimony.lostPlace();

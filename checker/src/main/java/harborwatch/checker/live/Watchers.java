@@ -1,14 +1,12 @@
 package harborwatch.checker.live;
 
-import java.util.concurrent.TimeUnit;
-
 import com.google.common.util.concurrent.Uninterruptibles;
 import harborwatch.checker.promise.Breach;
 import harborwatch.checker.run.Clerk;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** Threads that each do one round of watching after another, whatever becomes of their connections. */
 final class Watchers implements AutoCloseable {

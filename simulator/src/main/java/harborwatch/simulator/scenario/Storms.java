@@ -26,9 +26,11 @@ public record Storms(
         return new Storms(70_000, 90_000, 0.8, 30_000, 30_000, order);
     }
 
-    public Storms firstEndingAt(long elapsedMs) {return new Storms(elapsedMs, everyMs, silencedShare, shortestMs, longestMs, order);}
+    public Storms firstEndingAt(long elapsedMs) {
+        return new Storms(elapsedMs, everyMs, silencedShare, shortestMs, longestMs, order);
+    }
 
-/** How long a flush lasts, so that it turns 150,000 reports a second into 400,000. */
+    /** How long a flush lasts, so that it turns 150,000 reports a second into 400,000. */
     public double flushMs() {
         return silencedShare * (shortestMs + longestMs) / 2 / (PEAK_OVER_USUAL_RATE - 1);
     }
