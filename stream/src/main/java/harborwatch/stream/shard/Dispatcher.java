@@ -6,6 +6,7 @@ import harborwatch.stream.commit.Letter;
 import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.message.Message.Mail;
 import harborwatch.stream.message.Message.Receipt;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -28,6 +29,7 @@ final class Dispatcher {
     private final Outbox outbox;
     private final ShardContext context;
     private final Map<Integer, Line> lines = new TreeMap<>();
+    private final BitSet unreachable = new BitSet();
     private ShardCounters delivered;
 
     Dispatcher(int shard, Outbox outbox, ShardContext context) {
@@ -58,17 +60,16 @@ final class Dispatcher {
         return delivered;
     }
 
+    /** As of the last {@link #send}. */
     boolean isReachable(int receiver) {
-        Line line = lines.get(receiver);
-        return line == null
-                || line.numbered == delivered.get(receiver)
-                || context.monotonicMs() - line.progressAtMs < UNREACHABLE_AFTER_MS;
+        return !unreachable.get(receiver);
     }
 
     /** Sends what is new. After a silence, or to a new worker, it starts again from the last receipt. */
     void send(long nowMs) {
         lines.forEach((receiver, line) -> {
             long confirmed = delivered.get(receiver);
+            unreachable.set(receiver, line.numbered > confirmed && nowMs - line.progressAtMs >= UNREACHABLE_AFTER_MS);
             if (line.numbered == confirmed) {
                 return;
             }
