@@ -21,5 +21,10 @@
       <artifactId>harbor-watch-client</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>org.harborwatch</groupId>
+      <artifactId>harbor-watch-feeds</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

@@ -15,7 +15,7 @@ import java.util.Iterator;
 /** The picture as a Cursor-on-Target stream. A round begins only when the last is sent, so a slow client gets fewer. */
 public final class CotEndpoints implements Endpoints {
     private static final int DEFAULT_INTERVAL_S = 5;
-    private static final int MAX_INTERVAL_S = 20;
+    private static final int MAX_INTERVAL_S = 10;
     private static final int SLICE_CHARS = 128 << 10;
 
     private final TrackSource picture;

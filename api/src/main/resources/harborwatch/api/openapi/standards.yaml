@@ -38,7 +38,7 @@ paths:
         - name: interval_s
           in: query
           description: The pause between rounds.
-          schema: {type: integer, minimum: 1, maximum: 20, default: 5}
+          schema: {type: integer, minimum: 1, maximum: 10, default: 5}
       responses:
         '200':
           description: One XML event a line.

@@ -2,11 +2,12 @@ package harborwatch.cli.feed;
 
 import java.util.List;
 
-/** The commands that read sensors' own formats. */
+/** The commands that speak the formats of sensors and of other tools. */
 public final class FeedCommands {
     private FeedCommands() {}
 
     public static List<Class<?>> all() {
-        return List.of(FeedCommand.class, DecodeCommand.class, TrackCommand.class);
+        return List.of(
+                FeedCommand.class, DecodeCommand.class, TrackCommand.class, TransmitCommand.class, CotCommand.class);
     }
 }

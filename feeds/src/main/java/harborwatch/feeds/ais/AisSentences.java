@@ -26,7 +26,7 @@ public final class AisSentences {
                 .append(Math.round(lat * AisMessages.UNITS_PER_DEGREE), 27)
                 .append(course, 12)
                 .append(511, 9) // No heading.
-                .append(Math.floorMod(Math.round(timeMs / 1000.0), 60), 6)
+                .append(Math.floorMod(timeMs / 1000, 60), 6)
                 .append(0, 25);
     }
 

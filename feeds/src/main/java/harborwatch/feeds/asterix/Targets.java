@@ -20,7 +20,8 @@ final class Targets {
     private static final double SPEED_UNIT_MPS = Units.NAUTICAL_MILE / (1 << 14);
     private static final double HEIGHT_UNIT_M = 6.25 * Units.FOOT;
     // Plots state no accuracy. These are usual for surveillance radars, with their alignment errors.
-    private static final double RANGE_ERROR_M = 50;
+    private static final double RANGE_ERROR_SHARE = 0.001;
+    private static final double MAX_RANGE_ERROR_M = 60;
     private static final double AZIMUTH_ERROR_RAD = Math.toRadians(0.12);
     private static final float SURFACE_ERROR_M = 15;
     private static final float ADSB_ERROR_M = 30;
@@ -62,10 +63,10 @@ final class Targets {
         if (row < 0) {
             return;
         }
-        double crossRangeError = range * AZIMUTH_ERROR_RAD;
-        double axis = azimuth + frame.convergenceDeg(position.lon()) + (crossRangeError > RANGE_ERROR_M ? 90 : 0);
-        batch.errM[row] = (float) Math.rint(Math.max(crossRangeError, RANGE_ERROR_M));
-        batch.errMinorM[row] = (float) Math.rint(Math.clamp(crossRangeError, SURFACE_ERROR_M, RANGE_ERROR_M));
+        double axis = azimuth + frame.convergenceDeg(position.lon()) + 90;
+        batch.errM[row] = (float) Math.rint(Math.max(range * AZIMUTH_ERROR_RAD, SURFACE_ERROR_M));
+        batch.errMinorM[row] =
+                (float) Math.rint(Math.clamp(range * RANGE_ERROR_SHARE, SURFACE_ERROR_M, MAX_RANGE_ERROR_M));
         batch.errAxisDeg[row] = Math.floorMod(Math.round(axis), 180);
         batch.altM[row] = height;
         // A scan reports an object at most once, so a repeated reception cannot be part of it.

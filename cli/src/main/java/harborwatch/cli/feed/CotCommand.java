@@ -1,0 +1,46 @@
+package harborwatch.cli.feed;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import harborwatch.cli.access.ClientOptions;
+import harborwatch.client.HarborClient;
+import harborwatch.feeds.live.CotRelay;
+import harborwatch.feeds.live.Endpoint;
+import harborwatch.feeds.live.Outlet;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "cot",
+        description = "Send the live picture to TAK as Cursor-on-Target events.",
+        footer = "They leave unencrypted, and tcp-listen asks its clients for no token.")
+final class CotCommand implements Callable<Integer> {
+    @Parameters(
+            paramLabel = "SOCKET",
+            description = "tcp://HOST:PORT of a TAK server's input, udp://239.2.3.1:6969 for a TAK mesh, or"
+                    + " tcp-listen://HOST:PORT for TAK clients to connect to.")
+    private String socket = "";
+
+    @Option(names = "--bbox", paramLabel = "W,S,E,N", description = "Only the tracks in this box.")
+    private String bbox = "-180,-90,180,90";
+
+    @Option(names = "--interval", paramLabel = "SECONDS", description = "Between rounds, 1 to 10. Default: 5.")
+    private int interval = 5;
+
+    @Mixin
+    private ClientOptions cluster = new ClientOptions();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        try (HarborClient client = cluster.connect();
+                var outlet = new Outlet(Endpoint.parse(socket))) {
+            CotRelay.run(client, "/v1/cot?interval_s=" + interval + "&bbox=" + URLEncoder.encode(bbox, UTF_8), outlet);
+        }
+        return 0;
+    }
+}
