@@ -25,7 +25,9 @@ record Agreement(int same, List<String> onlyOurs, List<String> onlyTheirs) {
     private static List<String> without(List<String> all, List<String> taken) {
         Map<String, Integer> left = new HashMap<>();
         taken.forEach(fact -> left.merge(fact, 1, Integer::sum));
-        return all.stream().filter(fact -> left.merge(fact, -1, Integer::sum) < 0).toList();
+        return all.stream()
+                .filter(fact -> left.merge(fact, -1, Integer::sum) < 0)
+                .toList();
     }
 
     private static String describe(String whose, List<String> facts) {

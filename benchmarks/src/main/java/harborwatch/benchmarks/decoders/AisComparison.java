@@ -54,7 +54,8 @@ final class AisComparison {
     static List<String> gpsdecode(byte[] recording) throws IOException {
         String sentences = SENTENCE.matcher(new String(recording, ISO_8859_1))
                 .results()
-                .filter(match -> match.group().equalsIgnoreCase("!" + AisSentences.withChecksum(match.group(1) + match.group(2))))
+                .filter(match -> match.group()
+                        .equalsIgnoreCase("!" + AisSentences.withChecksum(match.group(1) + match.group(2))))
                 .map(match -> "!" + AisSentences.withChecksum("AI" + match.group(2)) + "\r\n")
                 .collect(Collectors.joining());
         List<String> lines = new ArrayList<>();
@@ -92,7 +93,13 @@ final class AisComparison {
 
     private static String position(long mmsi, double lat, double lon, double knots, double course) {
         return String.format(
-                Locale.ROOT, "%d %d %d %.1f %.1f", mmsi, Math.round(lat * 600_000), Math.round(lon * 600_000), knots, course);
+                Locale.ROOT,
+                "%d %d %d %.1f %.1f",
+                mmsi,
+                Math.round(lat * 600_000),
+                Math.round(lon * 600_000),
+                knots,
+                course);
     }
 
     private static void addName(Set<String> names, long mmsi, String part, String text) {

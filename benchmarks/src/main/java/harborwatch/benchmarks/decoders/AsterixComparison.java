@@ -37,7 +37,13 @@ final class AsterixComparison {
         Tool.run(
                 format == Format.PCAP ? recording : asCapture(recording, format == Format.ASTERIX_FRAMED),
                 tshark::readLine,
-                "tshark", "-r", "-", "-d", "udp.port==1-65535,asterix", "-T", "pdml");
+                "tshark",
+                "-r",
+                "-",
+                "-d",
+                "udp.port==1-65535,asterix",
+                "-T",
+                "pdml");
         Map<String, Site> sites = new HashMap<>();
         tshark.records.forEach(record -> sites.put(source(record).replace('-', '/'), SITE));
         Observations rows = Decoded.of(recording, format, new DecodeOptions(null, null, null, null, sites)).rows;
@@ -109,21 +115,34 @@ final class AsterixComparison {
                 position,
                 // tshark reads CAT048's 14 bits as unsigned, so that 100 feet below sea level is level 4095.
                 flightLevel >= 2048 ? flightLevel - 4096 : flightLevel,
-                (long) switch (category) {
-                    case "021" -> number(record, "080_VALUE");
-                    case "062" -> number(record, "380_ADR_VALUE");
-                    default -> number(record, "220_VALUE");
-                },
+                (long)
+                        switch (category) {
+                            case "021" -> number(record, "080_VALUE");
+                            case "062" -> number(record, "380_ADR_VALUE");
+                            default -> number(record, "220_VALUE");
+                        },
                 number(record, "185_VX"),
                 number(record, "185_VY")));
     }
 
     private static String fact(
-            String source, double seconds, String position, double flightLevel, long address, double east, double north) {
+            String source,
+            double seconds,
+            String position,
+            double flightLevel,
+            long address,
+            double east,
+            double north) {
         return String.format(
                 Locale.ROOT,
                 "%s t=%s %s level=%s %06x v=%s,%s",
-                source, whole(seconds * 128), position, whole(flightLevel * 4), address, whole(east * 4), whole(north * 4));
+                source,
+                whole(seconds * 128),
+                position,
+                whole(flightLevel * 4),
+                address,
+                whole(east * 4),
+                whole(north * 4));
     }
 
     private static String polar(double rangeUnits, double azimuthDeg) {

@@ -31,7 +31,8 @@ final class Encodings {
     static byte[] ais(Fix fix) {
         int mmsi = FIRST_MMSI + fix.craft();
         String tags = AisSentences.tagBlock("s:r" + fix.craft() % 7 + ",c:" + fix.timeMs() / 1000);
-        Bits position = AisSentences.position(mmsi, fix.timeMs(), fix.lat(), fix.lon(), fix.speedMps(), fix.courseDeg());
+        Bits position =
+                AisSentences.position(mmsi, fix.timeMs(), fix.lat(), fix.lon(), fix.speedMps(), fix.courseDeg());
         String name = (int) fix.courseDeg() % 8 == 0
                 ? tags + AisSentences.sentences(AisSentences.staticData(mmsi, "SHIP " + fix.craft(), "VH7"), 'B', 3)
                 : "";
@@ -61,7 +62,8 @@ final class Encodings {
         // Items 010, 070, 105, 185, 060, 380, 040, 080, 290 and 136.
         frame.put(HexFormat.of().parseHex("9b5f20" + "0702"));
         putThreeBytes(frame, (int) (fix.timeMs() % Units.DAY / 1000 * 128));
-        frame.putInt((int) Math.round(fix.lat() / 180 * (1 << 25))).putInt((int) Math.round(fix.lon() / 180 * (1 << 25)));
+        frame.putInt((int) Math.round(fix.lat() / 180 * (1 << 25)))
+                .putInt((int) Math.round(fix.lon() / 180 * (1 << 25)));
         frame.putShort((short) (4 * fix.speedMps() * Math.sin(Math.toRadians(fix.courseDeg()))));
         frame.putShort((short) (4 * fix.speedMps() * Math.cos(Math.toRadians(fix.courseDeg()))));
         frame.putShort((short) 0x0b0c).put((byte) 0xc0);
@@ -73,7 +75,11 @@ final class Encodings {
     }
 
     static byte[] sbs(Fix fix) {
-        String time = Instant.ofEpochMilli(fix.timeMs()).toString().replace('-', '/').replace('T', ',').replace("Z", ".000");
+        String time = Instant.ofEpochMilli(fix.timeMs())
+                .toString()
+                .replace('-', '/')
+                .replace('T', ',')
+                .replace("Z", ".000");
         return text(
                 "MSG,3,1,1,%06X,1,%s,%s,,%.0f,,,%.5f,%.5f,,,0,0,0,0\r\n",
                 FIRST_ADDRESS + fix.craft(), time, time, fix.altM() / Units.FOOT, fix.lat(), fix.lon());
@@ -92,7 +98,13 @@ final class Encodings {
                 <point lat="%.7f" lon="%.7f" hae="%.1f" ce="4.0" le="9999999.0"/><detail><contact callsign="UAS %1$d"/>\
                 <track course="%.1f" speed="%.2f"/><remarks>survey &amp; patrol</remarks></detail></event>
                 """,
-                fix.craft(), Instant.ofEpochMilli(fix.timeMs()), fix.lat(), fix.lon(), fix.altM(), fix.courseDeg(), fix.speedMps());
+                fix.craft(),
+                Instant.ofEpochMilli(fix.timeMs()),
+                fix.lat(),
+                fix.lon(),
+                fix.altM(),
+                fix.courseDeg(),
+                fix.speedMps());
     }
 
     static byte[] mavlink(Fix fix) {
@@ -101,7 +113,8 @@ final class Encodings {
         entry.putInt(0).putInt((int) (fix.lat() * 1e7)).putInt((int) (fix.lon() * 1e7));
         entry.putInt((int) (fix.altM() * 1000)).putInt(0).putShort((short) (fix.speedMps() * 100));
         entry.putInt(0).putShort((short) -1);
-        return entry.putShort((short) MavlinkDecoder.checksum(entry.array(), 9, 46)).array();
+        return entry.putShort((short) MavlinkDecoder.checksum(entry.array(), 9, 46))
+                .array();
     }
 
     static byte[] observation(Fix fix) {
@@ -135,13 +148,17 @@ final class Encodings {
         double cosLat = Math.cos(Math.toRadians(fix.lat()));
         int zones = (int) (2 * Math.PI / Math.acos(1 - (1 - Math.cos(Math.PI / 30)) / (cosLat * cosLat)));
         long altitude = Math.round((fix.altM() / Units.FOOT + 1000) / 25);
-        Bits frame = new Bits().append(0x8d, 8).append(FIRST_ADDRESS + fix.craft(), 24).append(11 << 3, 8);
+        Bits frame = new Bits()
+                .append(0x8d, 8)
+                .append(FIRST_ADDRESS + fix.craft(), 24)
+                .append(11 << 3, 8);
         frame.append(altitude >> 4, 7).append(1, 1).append(altitude, 4).append(parity, 2);
         frame.append(Math.round(fix.lat() / 360 * (60 - parity) * (1 << 17)), 17);
         frame.append(Math.round(fix.lon() / 360 * (zones - parity) * (1 << 17)), 17);
         frame.append(ModeSDecoder.parity(frame), 24);
         return "%07X%07X%07X%07X"
-                .formatted(frame.unsigned(0, 28), frame.unsigned(28, 28), frame.unsigned(56, 28), frame.unsigned(84, 28));
+                .formatted(
+                        frame.unsigned(0, 28), frame.unsigned(28, 28), frame.unsigned(56, 28), frame.unsigned(84, 28));
     }
 
     private static void putThreeBytes(ByteBuffer buffer, int value) {

@@ -1,5 +1,6 @@
 package harborwatch.benchmarks.decoders;
 
+import harborwatch.feeds.Format;
 import harborwatch.feeds.decode.DecodeOptions;
 import harborwatch.feeds.decode.Site;
 import harborwatch.model.FormatException;
@@ -9,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import harborwatch.feeds.Format;
 
 /**
  * A target for the Jazzer fuzzer. The property {@code format} names one decoder; without it, detection is fuzzed too.
