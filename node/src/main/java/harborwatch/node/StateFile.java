@@ -35,7 +35,7 @@ final class StateFile {
         }
         byte[] bytes = Files.readAllBytes(file);
         int length = bytes.length - Integer.BYTES;
-        if (length < 0
+        if (length <= 0
                 || checksum(ByteBuffer.wrap(bytes, 0, length))
                         != new ByteReader(ByteBuffer.wrap(bytes, length, Integer.BYTES)).getInt()) {
             log.warn("state-damaged file={}", file);

@@ -10,6 +10,13 @@ import java.util.Map;
  * @param reports by group, for those groups whose newest leader is up and still leads
  */
 public record Health(Map<Integer, Long> upForMs, Map<Integer, Long> downForMs, Map<Integer, GroupReport> reports) {
+    /** A node that has just come up is still catching up and compiling, and others may be about to follow it. */
+    public static final long WARM_UP_MS = 5000;
+
+    public boolean isWarm(int node) {
+        return upForMs.getOrDefault(node, 0L) >= WARM_UP_MS;
+    }
+
     public boolean isUp(int node) {
         return upForMs.containsKey(node);
     }

@@ -49,7 +49,7 @@ public final class Placer {
         var up = new HashMap<Integer, Long>();
         for (Member founder : founders) {
             topology = topology.with(founder);
-            up.put(founder.id(), 0L);
+            up.put(founder.id(), Health.WARM_UP_MS);
         }
         return next(topology, new Health(up, Map.of(), Map.of()), Long.MAX_VALUE);
     }
@@ -62,9 +62,12 @@ public final class Placer {
     public static Topology next(Topology topology, Health health, long rebuildAfterMs) {
         var placer = new Placer(topology, health, rebuildAfterMs);
         topology.groups().keySet().forEach(placer::settle);
-        placer.addGroups();
         topology.groups().keySet().forEach(placer::repair);
-        topology.groups().keySet().forEach(placer::improve);
+        // Nodes are often added together, and placing for the first of them alone would be work to undo.
+        if (health.upForMs().keySet().stream().allMatch(health::isWarm)) {
+            placer.addGroups();
+            topology.groups().keySet().forEach(placer::improve);
+        }
         placer.removeEmptyLeavers();
         return placer.topology;
     }

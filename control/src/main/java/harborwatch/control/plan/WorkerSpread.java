@@ -15,9 +15,6 @@ import java.util.TreeMap;
 
 /** Decides which workers to hand over, until no node runs two more than another that could relieve it. */
 public final class WorkerSpread {
-    /** A node that has just come up is still catching up and compiling, and may go down again. */
-    static final long WARM_UP_MS = 5000;
-
     public record Handover(int group, int from, int to) {}
 
     private final Topology topology;
@@ -83,7 +80,7 @@ public final class WorkerSpread {
                 && topology.is(node, Standing.ACTIVE)
                 && placement != null
                 && placement.target().contains(node)
-                && health.upForMs().getOrDefault(node, 0L) >= WARM_UP_MS;
+                && health.isWarm(node);
     }
 
     private int workersOn(int node) {

@@ -56,7 +56,7 @@ final class FakeCluster {
         var upForMs = new HashMap<Integer, Long>();
         var silentForMs = new HashMap<Integer, Long>();
         for (int node : topology.members().keySet()) {
-            var _ = down.contains(node) ? silentForMs.put(node, downForMs) : upForMs.put(node, WorkerSpread.WARM_UP_MS);
+            var _ = down.contains(node) ? silentForMs.put(node, downForMs) : upForMs.put(node, Health.WARM_UP_MS);
         }
         var reports = new HashMap<Integer, GroupReport>();
         topology.groups().forEach((group, placement) -> {

@@ -1,0 +1,198 @@
+package harborwatch.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import harborwatch.control.plan.Health;
+import harborwatch.control.plan.Placer;
+import harborwatch.control.plan.WorkerSpread.Handover;
+import harborwatch.control.registry.Registry;
+import harborwatch.control.state.Change.TableEdit;
+import harborwatch.control.state.ClusterState;
+import harborwatch.control.state.StateCopy;
+import harborwatch.control.topology.Member;
+import harborwatch.control.topology.Topology;
+import harborwatch.model.Cells;
+import harborwatch.stream.cluster.Peers;
+import harborwatch.stream.commit.Position;
+import harborwatch.stream.log.ReplicatedLog;
+import harborwatch.stream.shard.ShardReport;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Node 1 holds the controller's only replica, on a log that commits when the test says so. */
+final class ControllerTest implements ReplicatedLog, Workers {
+    private final Topology founding = Placer.found(
+            IntStream.rangeClosed(1, 2)
+                    .mapToObj(id -> new Member(id, "", "", "", ""))
+                    .toList(),
+            9);
+    private final Map<String, Peers.Responder> responders = new HashMap<>();
+    private final Map<Integer, ShardReport> reports = new HashMap<>();
+    private final Queue<ByteBuffer> appended = new ArrayDeque<>();
+    private final List<Long> resigned = new ArrayList<>();
+    private final StateCopy copy = copyOn(1);
+    private long nowMs;
+    private final Controller controller = new Controller(
+            this,
+            new Controller.Context(
+                    founding, 60_000, copy, () -> new Health(Map.of(), Map.of(), Map.of()), this, () -> nowMs));
+
+    ControllerTest() {
+        controller.onLeader(1);
+        run();
+    }
+
+    @Test
+    void aDeposedLeadersChangeCannotOverwriteANewerOne() {
+        var old = controller.submit(put("key", "old"));
+        controller.poll();
+        ByteBuffer delayed = appended.remove();
+        controller.onFollower();
+        controller.onLeader(3);
+        var recent = controller.submit(put("key", "new"));
+        run();
+        controller.onCommitted(0, 3, delayed);
+
+        assertThat(old).isCompletedExceptionally();
+        assertThat(recent).isCompletedWithValue(2L);
+        assertThat(copy.get().table("t")).containsExactly(Map.entry("key", "new"));
+    }
+
+    @Test
+    void aChangeThatLostItsPlaceIsNotReportedAsMade() {
+        var _ = controller.submit(put("first", ""));
+        controller.poll();
+        controller.onLeader(3);
+        var second = controller.submit(put("second", ""));
+        controller.poll();
+        run();
+
+        assertThat(second).isCompletedExceptionally();
+        assertThat(copy.get().table("t")).containsOnlyKeys("first");
+    }
+
+    @Test
+    void aLeaderWhoseLogStallsResigns() {
+        var change = controller.submit(put("key", ""));
+        controller.poll();
+        nowMs += 10_000;
+        controller.poll();
+
+        assertThat(resigned).containsExactly(1L);
+        assertThat(change).isCompletedExceptionally();
+    }
+
+    @Test
+    void aFullRegistryRefusesMore() {
+        var tooMuch = controller.submit(put("key", "x".repeat(Registry.MAX_CHARS)));
+        run();
+
+        assertThatThrownBy(tooMuch::join).hasCauseInstanceOf(Refusal.class);
+        assertThat(copy.get().table("t")).isEmpty();
+    }
+
+    @Test
+    void aCopyCatchesUpFromAPeerHoweverFarBehindItIs() {
+        StateCopy other = copyOn(2);
+        for (int changes : List.of(3, 500, 1)) {
+            for (int i = 0; i < changes; i++) {
+                var _ = controller.submit(put("key " + i, "of " + changes));
+                run();
+            }
+            other.onPeerAt(1, copy.get().version());
+
+            assertThat(other.get().version()).isEqualTo(copy.get().version());
+            assertThat(other.get().table("t")).containsEntry("key 0", "of " + changes);
+        }
+        assertThat(other.get().table("t")).hasSize(500);
+    }
+
+    @Test
+    void theMapFollowsAMoveThatTheControllerNeverOrdered() {
+        long cell = Cells.parent(Cells.leafAt(391_000_000, 232_000_000), 11);
+        int to = (founding.cells().ownerOfWhole(cell) + 1) % founding.shardCount();
+        reports.put(
+                to,
+                new ShardReport(to, 1, Position.START, 0, 0, 0, founding.cells().assign(cell, to), null));
+        for (int step = 0; step < 20; step++) {
+            nowMs += 100;
+            run();
+        }
+
+        assertThat(copy.get().topology().cells().ownerOfWhole(cell)).isEqualTo(to);
+        assertThat(copy.get().version()).as("the founding, and one change").isEqualTo(2);
+    }
+
+    @Override
+    public void append(long term, ByteBuffer entry) {
+        appended.add(entry);
+    }
+
+    @Override
+    public void resign(long term) {
+        resigned.add(term);
+    }
+
+    @Override
+    public CompletableFuture<ShardReport> report(int shard) {
+        ShardReport report = reports.get(shard);
+        return report == null ? new CompletableFuture<>() : CompletableFuture.completedFuture(report);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> moveCell(int shard, long cell, int toShard) {
+        throw new AssertionError("nothing is hot");
+    }
+
+    @Override
+    public void handOver(Handover handover) {
+        throw new AssertionError("no worker is known");
+    }
+
+    private void run() {
+        for (controller.poll(); !appended.isEmpty(); controller.poll()) {
+            controller.onCommitted(0, 0, appended.remove());
+        }
+    }
+
+    private static Request put(String key, String value) {
+        return new Request.EditTable(new TableEdit("t", Map.of(key, value), Set.of()));
+    }
+
+    private StateCopy copyOn(int self) {
+        var peers = new Peers() {
+            @Override
+            public int self() {
+                return self;
+            }
+
+            @Override
+            public void send(int node, String channel, ByteBuffer message) {}
+
+            @Override
+            public void listen(String channel, Listener listener) {}
+
+            @Override
+            public CompletableFuture<ByteBuffer> request(int node, String channel, ByteBuffer request, long timeoutMs) {
+                return Objects.requireNonNull(responders.get(node + channel)).onRequest(self, request);
+            }
+
+            @Override
+            public void respond(String channel, Responder responder) {
+                responders.put(self + channel, responder);
+            }
+        };
+        return new StateCopy(ClusterState.initial(founding), peers, Runnable::run);
+    }
+}

@@ -1,0 +1,157 @@
+package harborwatch.node.gossip;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.control.plan.GroupReport;
+import harborwatch.control.plan.Placer;
+import harborwatch.control.state.ClusterState;
+import harborwatch.control.state.StateCopy;
+import harborwatch.control.topology.Member;
+import harborwatch.node.gossip.Heartbeat.Condition;
+import harborwatch.stream.cluster.Directory.Leader;
+import harborwatch.stream.cluster.Peers;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class GossipTest {
+    private static final List<Integer> NODES = List.of(1, 2, 3);
+    private static final long HOUR_MS = 3_600_000;
+
+    private final Map<Integer, Gossip> running = new TreeMap<>();
+    private final Map<Integer, Peers.Listener> listeners = new HashMap<>();
+    private long trueTimeMs = 1_799_100_000_000L;
+
+    @ParameterizedTest
+    @ValueSource(longs = {HOUR_MS, -HOUR_MS})
+    void oneWrongClockIsOutvotedEvenByADeadNodeThatARestartedOneNeverHeard(long errorMs) {
+        start(1, errorMs);
+        start(2, 0);
+        start(3, 0);
+        pass(1000);
+        assertEveryNodeHasTheTrueTime();
+
+        running.remove(3);
+        pass(60_000);
+        assertEveryNodeHasTheTrueTime();
+
+        start(2, 0);
+        pass(1000);
+        assertEveryNodeHasTheTrueTime();
+    }
+
+    @Test
+    void aNodeAloneKnowsNoTime() {
+        start(1, 0);
+        pass(1000);
+        assertThat(node(1).clocks().majorityTimeMs(NODES)).isZero();
+    }
+
+    @Test
+    void aNewLeaderIsKnownAtOnceAndAWokenOldOneIsIgnored() {
+        NODES.forEach(node -> start(node, 0));
+        lead(1, 4);
+        pass(1000);
+        Gossip paused = Objects.requireNonNull(running.remove(1));
+        pass(3000);
+        assertThat(node(3).health().reports()).isEmpty();
+        assertThat(node(3).health().downForMs()).containsOnlyKeys(1);
+        assertThat(node(3).lastReport(0).orElseThrow().lagMs()).isGreaterThanOrEqualTo(3000);
+
+        lead(2, 5);
+        assertThat(node(3).directory().leader(0)).isEqualTo(new Leader(2, 5));
+
+        running.put(1, paused);
+        paused.beat();
+        pass(1000);
+        for (int node : NODES) {
+            assertThat(node(node).currentReport(0).orElseThrow().leader()).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void aStoppingNodeIsUpButTakesNoWork() {
+        NODES.forEach(node -> start(node, 0));
+        node(2).describe(new Condition(true, "", List.of()));
+        pass(1000);
+
+        assertThat(node(1).isUp(2)).isTrue();
+        assertThat(node(1).health().upForMs()).containsOnlyKeys(1, 3);
+        assertThat(node(1).health().downForMs()).isEmpty();
+    }
+
+    private void assertEveryNodeHasTheTrueTime() {
+        assertThat(running.values())
+                .allSatisfy(gossip ->
+                        assertThat(gossip.clocks().majorityTimeMs(NODES)).isEqualTo(trueTimeMs));
+    }
+
+    private void lead(int node, long epoch) {
+        var report = new GroupReport(0, node, epoch, NODES, List.of(), 0, 0, 0, 0);
+        node(node).describe(new Condition(false, "", List.of(report)));
+        node(node).onElected(0, node, epoch);
+    }
+
+    private Gossip node(int id) {
+        return Objects.requireNonNull(running.get(id));
+    }
+
+    private void pass(long ms) {
+        for (long passed = 0; passed < ms; passed += Gossip.BEAT_EVERY_MS) {
+            trueTimeMs += Gossip.BEAT_EVERY_MS;
+            running.values().forEach(Gossip::beat);
+        }
+    }
+
+    private void start(int id, long clockErrorMs) {
+        var peers = new Wire(id);
+        var members =
+                NODES.stream().map(node -> new Member(node, "", "", "", "")).toList();
+        var copy = new StateCopy(ClusterState.initial(Placer.found(members, 9)), peers, Runnable::run);
+        long bootMs = trueTimeMs - id * 1000L;
+        var others = NODES.stream().filter(node -> node != id).collect(Collectors.toSet());
+        running.put(
+                id, new Gossip(peers, () -> others, copy, () -> trueTimeMs + clockErrorMs, () -> trueTimeMs - bootMs));
+    }
+
+    private final class Wire implements Peers {
+        private final int self;
+
+        Wire(int self) {
+            this.self = self;
+        }
+
+        @Override
+        public int self() {
+            return self;
+        }
+
+        @Override
+        public void send(int node, String channel, ByteBuffer message) {
+            if (running.containsKey(node)) {
+                Objects.requireNonNull(listeners.get(node)).onMessage(self, message);
+            }
+        }
+
+        @Override
+        public void listen(String channel, Listener listener) {
+            listeners.put(self, listener);
+        }
+
+        @Override
+        public CompletableFuture<ByteBuffer> request(int node, String channel, ByteBuffer request, long timeoutMs) {
+            return new CompletableFuture<>();
+        }
+
+        @Override
+        public void respond(String channel, Responder responder) {}
+    }
+}

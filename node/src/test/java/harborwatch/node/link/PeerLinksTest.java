@@ -1,0 +1,160 @@
+package harborwatch.node.link;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import harborwatch.node.tls.Authority;
+import harborwatch.node.tls.Credentials;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+final class PeerLinksTest {
+    private static final String CHANNEL = Lane.HEARTBEAT.channel();
+    private static final long TIMEOUT_MS = 30_000;
+
+    private final Authority authority = Authority.create(Instant.now());
+    private final List<PeerLinks> started = new ArrayList<>();
+
+    @AfterEach
+    void stop() {
+        started.forEach(PeerLinks::close);
+    }
+
+    @Test
+    void aNewcomerIsDialledBackAndLargeRepliesArriveWhole() throws Exception {
+        Address first = freeAddress();
+        PeerLinks old = start(credentials(1), first);
+        PeerLinks newcomer = start(credentials(2), freeAddress());
+        byte[] large = new byte[40 << 20];
+        new Random(1).nextBytes(large);
+        newcomer.respond(CHANNEL, (_, _) -> CompletableFuture.completedFuture(ByteBuffer.wrap(large)));
+
+        newcomer.connect(1, first);
+        await(() -> old.isConnected(2));
+
+        ByteBuffer reply =
+                old.request(2, CHANNEL, text("all of it"), TIMEOUT_MS).get();
+        assertThat(reply.mismatch(ByteBuffer.wrap(large))).isEqualTo(-1);
+    }
+
+    @Test
+    void aRespondersFailureReachesTheAskerAndALinkOutlivesARestart() throws Exception {
+        Address address = freeAddress();
+        PeerLinks asker = start(credentials(1), freeAddress());
+        PeerLinks before = start(credentials(2), address);
+        before.respond(CHANNEL, (_, _) -> {
+            throw new IllegalStateException("not today");
+        });
+        asker.connect(2, address);
+        await(() -> asker.isConnected(2));
+        assertThatThrownBy(asker.request(2, CHANNEL, text(""), TIMEOUT_MS)::get).hasMessageContaining("not today");
+
+        before.close();
+        await(() -> !asker.isConnected(2) && isFree(address));
+        assertThatThrownBy(asker.request(2, CHANNEL, text(""), TIMEOUT_MS)::get).hasCauseInstanceOf(IOException.class);
+        BlockingQueue<String> heard = listen(start(credentials(2), address));
+        await(() -> asker.isConnected(2));
+        asker.send(2, CHANNEL, text("again"));
+
+        assertThat(heard.poll(30, SECONDS)).isEqualTo("1: again");
+    }
+
+    @Test
+    void strangersAndRemovedNodesAreNotHeard() throws Exception {
+        Address address = freeAddress();
+        PeerLinks node = start(credentials(1), address);
+        BlockingQueue<String> heard = listen(node);
+        node.shutOut(3);
+        // The stranger trusts our authority, so only our side can refuse the link.
+        Credentials forged = Authority.create(Instant.now()).issue(2, "localhost", Instant.now());
+        PeerLinks stranger =
+                start(new Credentials(forged.key(), forged.certificate(), authority.certificate()), freeAddress());
+        PeerLinks removed = start(credentials(3), freeAddress());
+        PeerLinks member = start(credentials(4), freeAddress());
+        List<PeerLinks> senders = List.of(stranger, removed, member);
+        senders.forEach(sender -> sender.connect(1, address));
+
+        await(() -> {
+            senders.forEach(sender -> sender.send(1, CHANNEL, text("hello")));
+            return heard.size() >= 50;
+        });
+
+        assertThat(List.copyOf(heard)).containsOnly("4: hello");
+        assertThat(node.nodes()).containsExactly(4);
+    }
+
+    @Test
+    void nothingIsSentToAnotherNodeAtAPeersAddress() throws Exception {
+        Address address = freeAddress();
+        BlockingQueue<String> heard = listen(start(credentials(3), address));
+        PeerLinks sender = start(credentials(1), freeAddress());
+        sender.connect(2, address);
+        sender.connect(3, address);
+
+        await(() -> {
+            sender.send(2, CHANNEL, text("for 2"));
+            sender.send(3, CHANNEL, text("for 3"));
+            return heard.size() >= 50;
+        });
+
+        assertThat(List.copyOf(heard)).containsOnly("1: for 3");
+    }
+
+    private Credentials credentials(int node) {
+        return authority.issue(node, "localhost", Instant.now());
+    }
+
+    private PeerLinks start(Credentials credentials, Address address) throws IOException {
+        var links = new PeerLinks(credentials, address, 1);
+        started.add(links);
+        links.bind(address);
+        return links;
+    }
+
+    private static BlockingQueue<String> listen(PeerLinks links) {
+        var heard = new LinkedBlockingQueue<String>();
+        links.listen(CHANNEL, (from, message) -> heard.add(from + ": " + UTF_8.decode(message)));
+        return heard;
+    }
+
+    private static ByteBuffer text(String text) {
+        return UTF_8.encode(text);
+    }
+
+    private static Address freeAddress() throws IOException {
+        try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            return new Address(socket.getInetAddress().getHostAddress(), socket.getLocalPort());
+        }
+    }
+
+    private static boolean isFree(Address address) {
+        try (var socket = new ServerSocket()) {
+            socket.bind(address.resolve());
+            return true;
+        } catch (IOException taken) {
+            return false;
+        }
+    }
+
+    private static void await(BooleanSupplier condition) throws InterruptedException {
+        while (!condition.getAsBoolean()) {
+            Thread.sleep(20);
+        }
+    }
+}
