@@ -2,6 +2,7 @@ package harborwatch.picture.view;
 
 import harborwatch.model.Bbox;
 import harborwatch.model.Name;
+import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.picture.port.PictureException;
 import java.util.ArrayList;
@@ -58,9 +59,14 @@ public final class Reads {
 
     private List<Entry> liveIn(Bbox box, Scope scope) {
         var found = new ArrayList<Entry>();
-        for (Tile tile : table.tilesIn(box, false)) {
+        List<Tile> tiles = table.tilesIn(box, false);
+        tiles.add(table.overdue());
+        for (Tile tile : tiles) {
             for (Entry entry : tile.entries) {
-                if (entry != null && entry.isIn(box) && !scope.withholds(entry)) {
+                if (entry != null
+                        && tile.rows.status(entry.slot) == Status.LIVE
+                        && entry.isIn(box)
+                        && !scope.withholds(entry)) {
                     found.add(entry);
                 }
             }

@@ -28,8 +28,10 @@ import org.jspecify.annotations.Nullable;
  * client that skipped frames alike.
  */
 final class TileTable {
-    /** A track whose new shard never shows it is dropped after this much log time. */
-    private static final long TRANSIT_LIMIT_MS = 5_000;
+    /** A track that is in transit for this much log time leaves the screens, as nobody keeps it up. */
+    private static final long TRANSIT_OVERDUE_MS = 5_000;
+    /** By now its new shard is one that this node does not follow. */
+    private static final long TRANSIT_LIMIT_MS = 120_000;
 
     private static final long NAME_REFRESH_MS = 2_000;
     private static final int SWEEPS_OF_DEPARTURES = 5;
@@ -37,6 +39,9 @@ final class TileTable {
     private final Names names;
     private final Long2ObjectOpenHashMap<Entry> entries = new Long2ObjectOpenHashMap<>(16, 0.5f);
     private final Long2ObjectOpenHashMap<Tile> tiles = new Long2ObjectOpenHashMap<>();
+    /** Holds the overdue tracks, wherever they are. They are still live, so reads list them. */
+    private final Tile overdue = new Tile(Long.MIN_VALUE);
+
     private final Tombstones tombstones = new Tombstones();
     private final LongArrayFIFOQueue sweepStamps = new LongArrayFIFOQueue();
     private final Map<Integer, ShardCounters> receivedBySnapshot = new HashMap<>();
@@ -70,6 +75,10 @@ final class TileTable {
 
     Collection<Entry> entries() {
         return entries.values();
+    }
+
+    Tile overdue() {
+        return overdue;
     }
 
     List<Tile> tilesIn(Bbox box, boolean plots) {
@@ -145,19 +154,34 @@ final class TileTable {
 
     /** Due about once a second. */
     void sweep(long logTime) {
-        matching(entry -> entry.transit != null && entry.transit.logTime() < logTime - TRANSIT_LIMIT_MS)
-                .forEach(this::lose);
+        sweepTransits(logTime);
         tombstones.expire(logTime);
         sweepStamps.enqueue(cut());
         if (sweepStamps.size() > SWEEPS_OF_DEPARTURES) {
             forgottenStamp = sweepStamps.dequeueLong();
             tiles.values().removeIf(tile -> tile.forgetDepartures(forgottenStamp));
+            overdue.forgetDepartures(forgottenStamp);
         }
     }
 
     @Nullable
     Name nameOf(TrackRows rows, int row) {
         return rows.identity(row) == Identity.NONE ? null : names.find(rows.identity(row));
+    }
+
+    private void sweepTransits(long logTime) {
+        var decoded = new HashMap<Transit, Transit>();
+        for (Entry entry : matching(entry -> entry.transit != null)) {
+            Transit transit = Objects.requireNonNull(entry.transit);
+            if (logTime - transit.logTime() > TRANSIT_LIMIT_MS) {
+                lose(entry);
+            } else if (logTime - transit.logTime() > TRANSIT_OVERDUE_MS && entry.tile != overdue) {
+                TrackRows rows = entry.tile.rows;
+                int row = entry.slot;
+                overdue.rows.set(place(entry, entry.id, overdue).slot, rows, row);
+                entry.transit = decoded.computeIfAbsent(transit, Transit::decoded);
+            }
+        }
     }
 
     private void putAll(TrackRows rows, ShardSnapshot snapshot, LongOpenHashSet ids) {

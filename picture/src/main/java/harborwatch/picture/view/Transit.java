@@ -24,6 +24,12 @@ record Transit(int fromShard, long logTime, Supplier<List<InTransit>> letters) {
         return new Transit(snapshot.shard(), snapshot.logTime(), () -> letters);
     }
 
+    /** The same, without holding on to a whole commit. */
+    Transit decoded() {
+        List<InTransit> decoded = letters.get();
+        return new Transit(fromShard, logTime, () -> decoded);
+    }
+
     private static List<InTransit> lettersOf(Commit commit) {
         var letters = new ArrayList<InTransit>();
         for (Letter letter : commit.ledger().letters()) {

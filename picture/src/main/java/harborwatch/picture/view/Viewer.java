@@ -153,7 +153,10 @@ final class Viewer {
 
     private void dropIfOutOfView(long id, List<byte[]> pieces) {
         Entry entry = table.find(id);
-        boolean isInView = entry != null && entry.isIn(query.box()) && (query.plots() || !entry.tile.holdsPlots());
+        boolean isInView = entry != null
+                && entry.tile != table.overdue()
+                && entry.isIn(query.box())
+                && (query.plots() || !entry.tile.holdsPlots());
         if (!isInView && shown.remove(id)) {
             pieces.add(format.gone(id, table.tombstone(id)));
         }
