@@ -1,0 +1,271 @@
+package harborwatch.checker.promise;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.model.Bbox;
+import harborwatch.model.Kind;
+import harborwatch.model.Lineage;
+import harborwatch.model.Observations;
+import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
+import harborwatch.model.UpdateFrame.Updates;
+import harborwatch.model.Verdict;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMaps;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Plants each kind of fault in a short record, and expects that fault and no other. */
+class JudgeTest {
+    private static final long START_MS = 1_800_000_000_000L;
+    private static final String SENSOR = "radar-01";
+    private static final long TRACK = 0x7f3a;
+
+    private final Judge judge = new Judge(START_MS, Bbox.WORLD);
+    private final Tally tally = new Tally();
+    private final Witness first = judge.addWitness("first");
+    private final Witness second = judge.addWitness("second");
+    private long nowMs = START_MS + 1_000;
+
+    @Test
+    void acceptsRepeatsTrueRefusalsAndEitherEndOfAnUnknownOutcome() {
+        Observations saved = send(1, 0, Verdict.SAVED);
+        send(2, 31_000, Verdict.LATE);
+        send(3, -6_000, Verdict.FUTURE);
+        send(4, 0, Verdict.OVERLOAD);
+        send(5, 0, null);
+        send(6, 0, null);
+        assertThat(judge.allSavedAreSeen()).isFalse();
+        toBoth(update(TRACK, 1, Status.LIVE, 1, 1, 5));
+        nowMs += 40_000;
+        resend(saved, Verdict.SAVED);
+        nowMs += 21_000;
+        resend(saved, Verdict.LATE);
+
+        assertThat(judge.allSavedAreSeen()).isTrue();
+        assertThat(verdict()).isEmpty();
+    }
+
+    @Test
+    void catchesALostObservationAlsoLongBeforeTheEnd() {
+        send(1, 0, Verdict.SAVED);
+        judge.tidy(nowMs + 200_000);
+
+        assertThat(verdict()).containsExactly(Breach.LOST);
+    }
+
+    @Test
+    void catchesAnObservationAppliedTwice() {
+        send(1, 0, Verdict.SAVED);
+        toBoth(update(TRACK, 1, Status.LIVE, 1, 1));
+        toBoth(update(TRACK + 1, 1, Status.LIVE, 1, 1));
+
+        assertThat(verdict()).containsExactly(Breach.APPLIED_TWICE);
+    }
+
+    @Test
+    void catchesAnObservationAppliedAgainAfterItsAccountIsClosed() {
+        send(1, 0, Verdict.SAVED);
+        toBoth(update(TRACK, 1, Status.LIVE, 1, 1));
+        nowMs += 200_000;
+        judge.tidy(nowMs);
+        toBoth(update(TRACK, 2, Status.LIVE, 1, 1));
+
+        assertThat(verdict()).containsExactly(Breach.INVENTED);
+    }
+
+    @Test
+    void catchesARefusedObservationThatIsApplied() {
+        send(1, 0, Verdict.OVERLOAD);
+        toBoth(update(TRACK, 1, Status.LIVE, 1, 1));
+
+        assertThat(verdict()).containsExactly(Breach.REFUSED_YET_APPLIED);
+    }
+
+    @Test
+    void catchesATimelyReportCalledLate() {
+        send(1, 20_000, Verdict.LATE);
+
+        assertThat(verdict()).containsExactly(Breach.FALSE_REFUSAL);
+    }
+
+    @Test
+    void catchesATimelyReportCalledFuture() {
+        send(1, 0, Verdict.FUTURE);
+
+        assertThat(verdict()).containsExactly(Breach.FALSE_REFUSAL);
+    }
+
+    @Test
+    void catchesARepeatCalledLateWithinItsMinute() {
+        Observations saved = send(1, 0, Verdict.SAVED);
+        toBoth(update(TRACK, 1, Status.LIVE, 1, 1));
+        nowMs += 45_000;
+        resend(saved, Verdict.LATE);
+
+        assertThat(verdict()).containsExactly(Breach.FALSE_REFUSAL);
+    }
+
+    @Test
+    void catchesALateReportThatIsSaved() {
+        send(1, 40_000, Verdict.SAVED);
+        toBoth(update(TRACK, 1, Status.LIVE, 1, 1));
+
+        assertThat(verdict()).containsExactly(Breach.WRONGLY_SAVED);
+    }
+
+    @Test
+    void catchesAnUpdateThatOnlyOneStreamHas() {
+        send(1, 0, null);
+        to(first, update(TRACK, 1, Status.LIVE, 1, 1));
+
+        assertThat(verdict()).containsExactly(Breach.STREAMS_DIFFER);
+    }
+
+    @Test
+    void excusesAStreamThatLostItsPlace() {
+        send(1, 0, Verdict.SAVED);
+        to(first, update(TRACK, 1, Status.LIVE, 1, 1));
+        judge.excuse(second, nowMs + 1);
+
+        assertThat(judge.allSavedAreSeen()).isTrue();
+        assertThat(verdict()).isEmpty();
+    }
+
+    @Test
+    void catchesOneObservationOnDifferentTracksInTwoStreams() {
+        send(1, 0, Verdict.SAVED);
+        to(first, update(TRACK, 1, Status.LIVE, 1, 1));
+        to(second, update(TRACK + 1, 1, Status.LIVE, 1, 1));
+
+        assertThat(verdict()).containsExactly(Breach.STREAMS_DIFFER);
+    }
+
+    @Test
+    void catchesOneVersionFromTwoWorkers() {
+        to(first, update(TRACK, 1, Status.LIVE, 1));
+        to(second, update(TRACK, 1, Status.LIVE, 2));
+
+        assertThat(verdict()).containsExactly(Breach.STREAMS_DIFFER);
+    }
+
+    @Test
+    void catchesARepeatedVersion() {
+        toBoth(update(TRACK, 5, Status.LIVE, 1));
+        toBoth(update(TRACK, 5, Status.LIVE, 1));
+
+        assertThat(verdict()).containsExactly(Breach.VERSION_NOT_HIGHER);
+    }
+
+    @Test
+    void catchesAnUpdateAfterTheEnd() {
+        toBoth(update(TRACK, 5, Status.ENDED, 1));
+        toBoth(update(TRACK, 6, Status.LIVE, 1));
+
+        assertThat(verdict()).containsExactly(Breach.UPDATE_AFTER_END);
+    }
+
+    @Test
+    void catchesADeposedWorker() {
+        toBoth(update(TRACK, 5, Status.LIVE, 7));
+        toBoth(update(TRACK, 6, Status.LIVE, 6));
+
+        assertThat(verdict()).containsExactly(Breach.EPOCH_WENT_DOWN);
+    }
+
+    @Test
+    void catchesAReadOlderThanAStream() {
+        toBoth(update(TRACK, 5, Status.LIVE, 1));
+        read(Long2LongMaps.singleton(TRACK, 4));
+
+        assertThat(verdict()).containsExactly(Breach.STALE_READ);
+    }
+
+    @Test
+    void catchesAReadOlderThanAnotherRead() {
+        read(Long2LongMaps.singleton(TRACK, 5));
+        read(Long2LongMaps.singleton(TRACK, 4));
+
+        assertThat(verdict()).containsExactly(Breach.STALE_READ);
+    }
+
+    @Test
+    void catchesAReadThatShowsAnEndedTrack() {
+        toBoth(update(TRACK, 5, Status.ENDED, 1));
+        read(Long2LongMaps.singleton(TRACK, 4));
+
+        assertThat(verdict()).containsExactly(Breach.STALE_READ);
+    }
+
+    @Test
+    void catchesASnapshotThatLacksALiveTrack() {
+        toBoth(update(TRACK, 5, Status.LIVE, 1));
+        read(Long2LongMaps.EMPTY_MAP);
+
+        assertThat(verdict()).containsExactly(Breach.STALE_READ);
+    }
+
+    @Test
+    void acceptsASnapshotThatIsAheadOfTheStreams() {
+        toBoth(update(TRACK, 5, Status.LIVE, 1));
+        read(Long2LongMaps.EMPTY_MAP);
+        toBoth(update(TRACK, 6, Status.TENTATIVE, 1));
+
+        assertThat(verdict()).isEmpty();
+    }
+
+    @Test
+    void catchesASlowPictureAndMeasuresItsStall() {
+        for (int seq = 1; seq <= 100; seq++) {
+            send(seq, 0, Verdict.SAVED);
+            nowMs += seq > 98 ? 4_000 : 100;
+            toBoth(update(TRACK, seq, Status.LIVE, 1, seq));
+        }
+
+        assertThat(first.latency().during(_ -> true).getValueAtPercentile(50)).isEqualTo(100);
+        assertThat(first.latency().longestStallMs(_ -> true)).isEqualTo(4_000);
+        assertThat(judge.finish(elapsedS -> elapsedS < 10).breaches()).isEmpty();
+        assertThat(verdict()).containsExactly(Breach.TOO_SLOW);
+    }
+
+    private Set<Breach> verdict() {
+        return judge.finish(_ -> true).breaches();
+    }
+
+    private Observations send(long seq, long ageMs, @Nullable Verdict verdict) {
+        var rows = new Observations();
+        rows.add(SENSOR, seq, nowMs - ageMs, 0, 0);
+        resend(rows, verdict);
+        return rows;
+    }
+
+    private void resend(Observations rows, @Nullable Verdict verdict) {
+        judge.sent(rows, nowMs, tally);
+        judge.answered(rows, _ -> verdict, nowMs, nowMs + 50, tally);
+    }
+
+    private void read(Long2LongMap shown) {
+        judge.read("a snapshot", judge.seenSoFar(), shown, true, nowMs);
+    }
+
+    private void toBoth(Updates updates) {
+        to(first, updates);
+        to(second, updates);
+    }
+
+    private void to(Witness witness, Updates updates) {
+        judge.checkOrder(witness, updates, nowMs);
+        judge.checkLineage(witness, updates, nowMs);
+    }
+
+    private static Updates update(long track, long version, Status status, long epoch, long... applied) {
+        var rows = new TrackRows();
+        rows.setHead(rows.add(track), version, status, Kind.VESSEL, 0);
+        var lineage = new Lineage();
+        for (long seq : applied) {
+            lineage.add(0, SENSOR, seq);
+        }
+        return new Updates(0, epoch, rows, lineage);
+    }
+}
