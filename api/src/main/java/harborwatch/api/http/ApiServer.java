@@ -54,6 +54,7 @@ public final class ApiServer implements AutoCloseable {
                 .failureHandler(Replies::error);
         var routes = new Routes(router, tokens, subscriptions);
         endpoints.forEach(group -> group.addTo(routes));
+        routes.describeAt("/v1/openapi.json");
         router.getWithRegex("/(?!v1/).*").handler(policy::applyToPage).handler(new Page()::serve);
         for (int status : new int[] {400, 404, 405}) {
             router.errorHandler(status, Replies::error);

@@ -1,5 +1,6 @@
 package harborwatch.api.http;
 
+import com.google.common.base.Suppliers;
 import harborwatch.api.access.Access;
 import harborwatch.api.access.Grant;
 import harborwatch.api.access.Tokens;
@@ -9,7 +10,10 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 
 /** Where endpoints are added. Each names the access that it needs, so none can be left open by omission. */
 public final class Routes {
@@ -21,6 +25,8 @@ public final class Routes {
     private final Router router;
     private final Tokens tokens;
     private final Subscriptions subscriptions;
+    private final List<OpenApi.Route> added = new ArrayList<>();
+    private final Supplier<byte[]> description = Suppliers.memoize(() -> OpenApi.describe(added));
 
     Routes(Router router, Tokens tokens, Subscriptions subscriptions) {
         this.router = router;
@@ -63,7 +69,18 @@ public final class Routes {
         });
     }
 
+    void describeAt(String path) {
+        get(
+                path,
+                Access.PUBLIC,
+                request -> Replies.when(
+                        request,
+                        request.vertx().executeBlocking(description::get).toCompletionStage(),
+                        json -> Replies.bytes(request, "application/json", json)));
+    }
+
     private void add(HttpMethod method, String path, Access access, Handler<RoutingContext> handler) {
+        added.add(new OpenApi.Route(method, path, access));
         router.route(method, path).handler(request -> {
             if (access != Access.PUBLIC) {
                 request.put(CALLER, authorise(request, access));

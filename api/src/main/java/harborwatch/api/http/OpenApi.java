@@ -1,0 +1,49 @@
+package harborwatch.api.http;
+
+import harborwatch.api.access.Access;
+import harborwatch.api.access.Role;
+import io.vertx.core.http.HttpMethod;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.dataformat.yaml.YAMLMapper;
+
+/**
+ * The interface's description: one written file for each group of endpoints, joined, with each operation's security
+ * taken from its route. A test fails for a route with no description, and for a description with no route.
+ */
+final class OpenApi {
+    private static final List<String> PARTS = List.of("core", "picture", "cluster", "standards");
+
+    record Route(HttpMethod method, String path, Access access) {}
+
+    private OpenApi() {}
+
+    static byte[] describe(List<Route> routes) {
+        ObjectNode document = Replies.JSON.createObjectNode();
+        for (String part : PARTS) {
+            try (InputStream in = OpenApi.class.getResourceAsStream("/harborwatch/api/openapi/" + part + ".yaml")) {
+                YAMLMapper.shared().readerForUpdating(document).readValue(in);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+        for (Route route : routes) {
+            ArrayNode security = document.withObjectProperty("paths")
+                    .withObjectProperty(route.path.replaceAll(":(\\w+)", "{$1}"))
+                    .withObjectProperty(route.method.name().toLowerCase(Locale.ROOT))
+                    .putArray("security");
+            if (route.access != Access.PUBLIC) {
+                Arrays.stream(Role.values())
+                        .filter(route.access::allows)
+                        .forEach(role -> security.addObject().putArray("token").add(role.label()));
+            }
+        }
+        return Replies.JSON.writeValueAsBytes(document);
+    }
+}

@@ -1,0 +1,271 @@
+openapi: 3.1.0
+info:
+  title: Harbor Watch
+  version: '1'
+  description: >-
+    Any node answers any request. Times are milliseconds since 1970 UTC, and positions are WGS 84 degrees. Clients
+    must ignore fields that they do not know.
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+paths:
+  /v1/observations:
+    post:
+      operationId: saveObservations
+      summary: Saves up to 10,000 observations
+      requestBody:
+        required: true
+        content:
+          application/x-ndjson:
+            schema: {$ref: '#/components/schemas/Observation'}
+          application/vnd.harborwatch.observations:
+            schema: {type: string, format: binary}
+      responses:
+        '200':
+          description: Every line that is not refused is durable on a majority of its replicas.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [saved, refused]
+                properties:
+                  saved: {type: integer}
+                  refused:
+                    type: array
+                    items:
+                      type: object
+                      required: [line, reason, detail]
+                      properties:
+                        line: {type: integer, minimum: 1}
+                        reason: {type: string, enum: [late, future, invalid, forbidden, overload]}
+                        detail: {type: string}
+        '413': {$ref: '#/components/responses/Error', description: Too large. Nothing was saved.}
+        '429': {$ref: '#/components/responses/Error', description: Overload. Nothing was saved.}
+        '503': {$ref: '#/components/responses/Error', description: 'The outcome is unknown: send it again.'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/tracks/{id}:
+    get:
+      operationId: getTrack
+      summary: A track's newest update, with its trail across cells and merges
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - {name: from, in: query, description: 'Default: an hour before `to`.', schema: {$ref: '#/components/schemas/Time'}}
+        - {name: to, in: query, description: "Default: the track's time.", schema: {$ref: '#/components/schemas/Time'}}
+      responses:
+        '200':
+          description: The trail covers the last 24 hours of the span at most.
+          content:
+            application/json:
+              schema:
+                allOf:
+                  - $ref: '#/components/schemas/Update'
+                  - type: object
+                    required: [trail, merged_from, sensors]
+                    properties:
+                      trail: {$ref: '#/components/schemas/Points'}
+                      merged_from: {type: array, items: {type: string}}
+                      sensors:
+                        type: array
+                        items:
+                          type: object
+                          required: [sensor, reports, last]
+                          properties:
+                            sensor: {type: string}
+                            reports: {type: integer}
+                            last: {type: integer, format: int64}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/history:
+    get:
+      operationId: playBack
+      summary: The tracks that were in a box during a span of time
+      parameters:
+        - {name: bbox, in: query, description: 'west,south,east,north; else the world.', schema: {type: string}}
+        - {name: from, in: query, required: true, schema: {$ref: '#/components/schemas/Time'}}
+        - {name: to, in: query, required: true, schema: {$ref: '#/components/schemas/Time'}}
+        - name: step_ms
+          in: query
+          description: A track has at most one point in each step.
+          schema: {type: integer, minimum: 1, maximum: 86400000, default: 1000}
+      responses:
+        '200':
+          description: About 500,000 points at most.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [oldest, newest, from, to, step_ms, tracks]
+                properties:
+                  oldest: {type: integer, format: int64, description: The start of the retained history.}
+                  newest: {type: integer, format: int64}
+                  from: {type: integer, format: int64}
+                  to: {type: integer, format: int64}
+                  step_ms: {type: integer}
+                  next: {type: integer, format: int64, description: 'If cut short, the `from` of the rest.'}
+                  tracks:
+                    type: array
+                    items:
+                      allOf:
+                        - $ref: '#/components/schemas/Update'
+                        - {type: object, required: [points], properties: {points: {$ref: '#/components/schemas/Points'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/sensors:
+    get:
+      operationId: listSensors
+      summary: The health of each sensor heard in the last hour, over all nodes
+      responses:
+        '200':
+          description: Sorted by name.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [time, missing_nodes, sensors]
+                properties:
+                  time: {type: integer, format: int64}
+                  missing_nodes: {type: array, items: {type: integer}}
+                  sensors: {type: array, items: {$ref: '#/components/schemas/Sensor'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/whoami:
+    get:
+      operationId: getOwnToken
+      summary: What the caller's token may do
+      responses:
+        '200': {$ref: '#/components/responses/Token'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/tokens:
+    get:
+      operationId: listTokens
+      summary: The tokens in force
+      responses:
+        '200':
+          description: Oldest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tokens]
+                properties: {tokens: {type: array, items: {$ref: '#/components/schemas/Token'}}}
+        default: {$ref: '#/components/responses/Error'}
+    post:
+      operationId: issueToken
+      summary: Issues a token
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name, role]
+              properties:
+                name: {type: string, minLength: 1, maxLength: 128}
+                role: {type: string, enum: [sensor, officer, admin]}
+                sensors: {type: array, items: {type: string}, description: 'Names, or prefixes that end in `*`.'}
+      responses:
+        '201': {$ref: '#/components/responses/Token'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/tokens/{id}:
+    delete:
+      operationId: revokeToken
+      summary: Revokes a token, and cuts its open streams
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+      responses:
+        '200': {$ref: '#/components/responses/Token'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/openapi.json:
+    get:
+      operationId: getDescription
+      summary: This description
+      responses:
+        '200': {description: OpenAPI 3.1., content: {application/json: {schema: {type: object}}}}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: This node's metrics
+      responses:
+        '200': {description: Prometheus text., content: {text/plain: {schema: {type: string}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /healthz:
+    get:
+      operationId: checkHealth
+      summary: Whether the process answers
+      responses:
+        '200': {$ref: '#/components/responses/Status'}
+  /readyz:
+    get:
+      operationId: checkReadiness
+      summary: Whether this node can save observations
+      responses:
+        '200': {$ref: '#/components/responses/Status'}
+        '503': {$ref: '#/components/responses/Error'}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+  responses:
+    Error:
+      description: What went wrong.
+      content:
+        application/json:
+          schema: {type: object, required: [error], properties: {error: {type: string}}}
+    Status:
+      description: It does.
+      content:
+        application/json:
+          schema: {type: object, required: [status], properties: {status: {type: string}}}
+    Token:
+      description: The token.
+      content:
+        application/json:
+          schema: {$ref: '#/components/schemas/Token'}
+  schemas:
+    Time:
+      description: Milliseconds, or RFC 3339.
+      oneOf: [{type: integer, format: int64, minimum: 0}, {type: string, format: date-time}]
+    Observation:
+      description: One a line.
+      type: object
+      required: [sensor, seq, time, lat, lon]
+      properties:
+        sensor: {type: string, minLength: 1, maxLength: 128}
+        seq: {type: integer, format: int64, minimum: 0, maximum: 9007199254740992}
+        time: {$ref: '#/components/schemas/Time'}
+        lat: {type: number, minimum: -90, maximum: 90}
+        lon: {type: number, minimum: -180, maximum: 180}
+        err_m: {type: number, minimum: 0, maximum: 1000000}
+        err_minor_m: {type: number, minimum: 0, maximum: 1000000}
+        err_axis_deg: {type: number, minimum: -360, maximum: 360}
+        alt_m: {type: number, minimum: -12000, maximum: 1000000}
+        err_alt_m: {type: number, minimum: 0, maximum: 1000000}
+        speed_mps: {type: number, minimum: 0, maximum: 10000}
+        course_deg: {type: number, minimum: -360, maximum: 360}
+        scan: {type: integer, format: int64, minimum: 0, maximum: 9007199254740992}
+        kind: {type: string, enum: [vessel, aircraft, drone]}
+        identity: {type: string, maxLength: 128}
+    Points:
+      description: Oldest first. Each is time, lat, lon, speed_mps, course_deg, and alt_m or null.
+      type: array
+      items: {type: array, minItems: 6, items: {type: [number, 'null']}}
+    Token:
+      type: object
+      required: [id, name, role, sensors]
+      properties:
+        id: {type: string}
+        name: {type: string}
+        role: {type: string, enum: [sensor, officer, admin]}
+        sensors: {type: array, items: {type: string}}
+        issued_at: {type: integer, format: int64}
+        token: {type: string, description: Only in the reply that issues it.}
+    Sensor:
+      type: object
+      required: [sensor, rate, received, refused]
+      properties:
+        sensor: {type: string}
+        rate: {type: number, description: 'Reports a second, over about the last 10 s.'}
+        lateness_ms: {type: integer, description: The mean age of those reports on arrival.}
+        last_heard: {type: integer, format: int64}
+        silent_ms: {type: integer, format: int64}
+        received: {type: integer, format: int64}
+        refused: {type: object, description: Counts by reason., additionalProperties: {type: integer, format: int64}}
+        last_refusal: {type: string}
+        last_refused_at: {type: integer, format: int64}
+        clock_offset_ms: {type: number}
+        range_bias_m: {type: number}
+        bearing_bias_deg: {type: number}

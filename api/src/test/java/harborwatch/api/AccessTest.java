@@ -1,0 +1,172 @@
+package harborwatch.api;
+
+import static harborwatch.api.TestServer.ADMIN;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import harborwatch.api.http.Limits;
+import harborwatch.api.http.Replies;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import tools.jackson.databind.JsonNode;
+
+@Timeout(60)
+class AccessTest {
+    private static final String OFFICER = "{\"name\":\"Night shift\",\"role\":\"officer\"}";
+
+    @AutoClose
+    private final TestServer server = new TestServer(TestServer.ROOMY);
+
+    AccessTest() throws IOException {}
+
+    @Test
+    void eachRoleMayDoOnlyItsOwn() {
+        String sensor = tokenOf(server.issue("{\"name\":\"n\",\"role\":\"sensor\",\"sensors\":[\"r\"]}"));
+        assertThat(writeReadManage(sensor)).containsExactly(200, 403, 403);
+        assertThat(writeReadManage(tokenOf(server.issue(OFFICER)))).containsExactly(403, 200, 403);
+        assertThat(writeReadManage(ADMIN)).containsExactly(200, 200, 200);
+        assertThat(writeReadManage("hw_guess")).containsExactly(401, 401, 401);
+    }
+
+    @Test
+    void aTokenIsShownOnceAndWhatIsStoredDoesNotWork() {
+        String token = tokenOf(server.issue(OFFICER));
+        assertThat(server.send(server.request("/v1/tokens", ADMIN)).body())
+                .contains("Night shift")
+                .doesNotContain(token);
+        assertThat(server.tables.toString()).doesNotContain(token);
+        assertThat(status(
+                        "/v1/whoami", server.table("tokens").keySet().iterator().next()))
+                .isEqualTo(401);
+    }
+
+    @Test
+    void revokingCutsThatTokensStreamsOnly() throws Exception {
+        JsonNode officer = server.issue(OFFICER);
+        try (InputStream cut = stream(server, tokenOf(officer)).body();
+                InputStream _ = stream(server, ADMIN).body()) {
+            assertThat(revoke(officer, ADMIN)).isEqualTo(200);
+            assertThatThrownBy(cut::readAllBytes).isInstanceOf(IOException.class);
+            assertThat(status("/v1/whoami", tokenOf(officer))).isEqualTo(401);
+            while (!server.send(server.request("/metrics", ADMIN)).body().contains("http_subscriptions 1.0")) {
+                Thread.sleep(10);
+            }
+        }
+    }
+
+    @Test
+    void theFoundingTokenCanBeReplacedButNotByItself() {
+        JsonNode founder = Replies.JSON.readTree(
+                server.send(server.request("/v1/whoami", ADMIN)).body());
+        assertThat(revoke(founder, ADMIN)).isEqualTo(409);
+        assertThat(revoke(founder, tokenOf(server.issue("{\"name\":\"heir\",\"role\":\"admin\"}"))))
+                .isEqualTo(200);
+        assertThat(status("/v1/whoami", ADMIN)).isEqualTo(401);
+    }
+
+    @Test
+    void saysWhatIsWrongWithARequestForAToken() {
+        assertThat(server.issue("{\"name\":\"n\",\"role\":\"sensor\"}")
+                        .path("error")
+                        .asString())
+                .contains("needs sensors");
+        assertThat(server.issue("{\"name\":\"n\",\"role\":\"king\"}")
+                        .path("error")
+                        .asString())
+                .contains("role must be");
+        assertThat(server.issue("{\"role\":\"admin\"}").path("error").asString())
+                .contains("name must be");
+        assertThat(server.issue("{").path("error").asString()).contains("not valid JSON");
+        assertThat(server.issue(" ".repeat(100_000)).path("error").asString()).contains("over 65536 bytes");
+    }
+
+    @Test
+    void onlyTheClustersOwnPagesMayCallFromABrowser() {
+        for (String origin : List.of(TestServer.OTHER_NODE, "http://localhost:9")) {
+            assertThat(preflight(origin).headers().firstValue("Access-Control-Allow-Origin"))
+                    .contains(origin);
+        }
+        assertThat(preflight("http://127.0.0.1:90").headers().firstValue("Access-Control-Allow-Origin"))
+                .isEmpty();
+    }
+
+    @Test
+    void thePageNeedsNoTokenAndNothingElseOnTheClassPathIsServed() {
+        HttpResponse<String> page = server.send(server.request("/", "none"));
+        assertThat(page.body()).containsIgnoringCase("<!doctype html>");
+        assertThat(page.headers().firstValue("Content-Security-Policy").orElseThrow())
+                .contains("default-src 'self'", "frame-ancestors 'none'", TestServer.OTHER_NODE);
+        for (String path :
+                List.of("/../api/openapi/core.yaml", "/%2e%2e/api/openapi/core.yaml", "/assets/", "/v1/nothing")) {
+            HttpResponse<String> reply = server.send(server.request(path, ADMIN));
+            assertThat(reply.statusCode()).as(path).isEqualTo(404);
+            assertThat(reply.body()).startsWith("{\"error\":");
+        }
+    }
+
+    @Test
+    void probesNeedNoToken() {
+        assertThat(status("/healthz", "none")).isEqualTo(200);
+        assertThat(status("/readyz", "none")).isEqualTo(503);
+    }
+
+    @Test
+    void refusesAnyAddressButLoopbackWithoutTls() {
+        assertThatThrownBy(() -> new TestServer("0.0.0.0", TestServer.ROOMY)).hasMessageContaining("needs TLS");
+    }
+
+    @Test
+    void refusesSubscriptionsAndConnectionsPastTheirLimits() throws Exception {
+        for (Limits limits : List.of(new Limits(10, 2, 10, 1 << 20), new Limits(2, 10, 10, 1 << 20))) {
+            try (var small = new TestServer(limits);
+                    InputStream _ = stream(small, ADMIN).body()) {
+                try (InputStream _ = stream(small, ADMIN).body()) {
+                    HttpResponse<String> refusal = small.send(small.request("/v1/stream", ADMIN));
+                    assertThat(refusal.statusCode()).isEqualTo(429);
+                    assertThat(refusal.body()).contains("limit of 2");
+                }
+                while (stream(small, ADMIN).statusCode() != 200) {
+                    Thread.sleep(10);
+                }
+            }
+        }
+    }
+
+    private List<Integer> writeReadManage(String token) {
+        return List.of(
+                server.send(server.post("/v1/observations", token, TestServer.line("r", 1)))
+                        .statusCode(),
+                status("/metrics", token),
+                status("/v1/tokens", token));
+    }
+
+    private int status(String path, String token) {
+        return server.send(server.request(path, token)).statusCode();
+    }
+
+    private int revoke(JsonNode grant, String token) {
+        return server.send(server.request("/v1/tokens/" + grant.path("id").asString(), token)
+                        .DELETE())
+                .statusCode();
+    }
+
+    private HttpResponse<String> preflight(String origin) {
+        return server.send(server.request("/v1/whoami", "none")
+                .header("Origin", origin)
+                .method("OPTIONS", HttpRequest.BodyPublishers.noBody()));
+    }
+
+    private static HttpResponse<InputStream> stream(TestServer on, String token) throws Exception {
+        return on.http.send(on.request("/v1/stream", token).build(), HttpResponse.BodyHandlers.ofInputStream());
+    }
+
+    private static String tokenOf(JsonNode issued) {
+        return issued.path("token").asString();
+    }
+}

@@ -1,0 +1,169 @@
+package harborwatch.api;
+
+import static harborwatch.api.TestServer.ADMIN;
+import static harborwatch.api.TestServer.line;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.api.http.Limits;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.Identity;
+import harborwatch.model.ObservationCodec;
+import harborwatch.model.ObservationFormat;
+import harborwatch.model.Observations;
+import harborwatch.model.Verdict;
+import harborwatch.stream.gateway.Outcome;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class IngestTest {
+    private static final String PATH = "/v1/observations";
+    private static final long TIME = 1_799_100_903_120L;
+
+    @AutoClose
+    private final TestServer server = new TestServer(new Limits(100, 100, 3, 39 << 20));
+
+    IngestTest() throws IOException {}
+
+    @Test
+    void accountsForEveryLineUnderItsOwnNumber() {
+        String token = server.issue("{\"name\":\"n\",\"role\":\"sensor\",\"sensors\":[\"radar-*\",\"ais\"]}")
+                .path("token")
+                .asString();
+        server.workers = batch -> CompletableFuture.completedFuture(new Outcome(List.of(
+                new Outcome.Refusal(1, Verdict.LATE, TIME + 31_150),
+                new Outcome.Refusal(2, Verdict.FUTURE, TIME - 5_001))));
+        String body = line("radar-1", 1) + "\r\n" + line("ais", 2).replace("39.1", "91") + line("ais2", 3)
+                + line("ais", 4) + line("radar-2", 5) + line("radar-2", 6).strip();
+
+        assertThat(server.send(server.post(PATH, token, body)).body()).isEqualTo("""
+                {"saved":2,"refused":[\
+                {"line":3,"reason":"invalid","detail":"lat 91 is outside -90..90"},\
+                {"line":4,"reason":"forbidden","detail":"this token may not write as ais2"},\
+                {"line":5,"reason":"late","detail":"31.2 s old; the limit is 30 s"},\
+                {"line":6,"reason":"future","detail":"5.1 s ahead; the limit is 5 s"}]}""");
+        Observations batch = server.submitted.remove();
+        assertThat(Arrays.copyOf(batch.seq, batch.size())).containsExactly(1, 4, 5, 6);
+    }
+
+    @Test
+    void anEmptyBodySavesNothing() {
+        assertThat(post("").body()).isEqualTo("{\"saved\":0,\"refused\":[]}");
+    }
+
+    @Test
+    void binaryRowsMeetTheSameRules() {
+        Observations batch = batchOf(5);
+        batch.latE7[1] = 910_000_000;
+        batch.kind[2] = 9;
+        batch.identity[3] = -5;
+        batch.identityText[4] = "mmsi:240000123";
+
+        assertThat(postBinary(encode(batch)).body())
+                .startsWith("{\"saved\":2,")
+                .contains(
+                        "\"line\":2,\"reason\":\"invalid\",\"detail\":\"lat 91 is outside -90..90\"",
+                        "\"line\":3",
+                        "\"line\":4");
+        assertThat(server.submitted.remove().identity[1]).isEqualTo(Identity.mmsi(240_000_123));
+    }
+
+    @Test
+    void damagedBinaryIsNeverAnInternalError() {
+        var random = new Random(2);
+        byte[] whole = encode(batchOf(3));
+        for (int round = 0; round < 300; round++) {
+            byte[] damaged = Arrays.copyOf(whole, round % 3 == 0 ? random.nextInt(1, whole.length + 9) : whole.length);
+            damaged[random.nextInt(round % 2 == 0 ? Math.min(8, damaged.length) : damaged.length)] =
+                    (byte) random.nextInt();
+            assertThat(postBinary(damaged).statusCode()).isIn(200, 400);
+        }
+        whole[0] = 2;
+        assertThat(postBinary(whole).body()).contains("format version 2");
+    }
+
+    @Test
+    void refusesTooManyOrTooMuchAsAWholeAndCarriesOn() {
+        assertThat(post(line("r", 1).repeat(10_001)).statusCode()).isEqualTo(413);
+        assertThat(postBinary(encode(batchOf(10_001))).statusCode()).isEqualTo(413);
+        byte[] huge = new byte[Limits.MAX_OBSERVATION_BODY_BYTES + 1];
+        var ofUnknownLength = BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(huge));
+        for (var body : List.of(BodyPublishers.ofByteArray(huge), ofUnknownLength)) {
+            assertThat(server.send(server.request(PATH, ADMIN).POST(body)).statusCode())
+                    .isEqualTo(413);
+        }
+        assertThat(server.submitted).isEmpty();
+        assertThat(post(line("r", 1).repeat(10_000)).body()).startsWith("{\"saved\":10000,");
+    }
+
+    @Test
+    void refusesWhileItsMemoryIsTakenAndThenRecovers() throws InterruptedException {
+        var held = new CompletableFuture<Outcome>();
+        server.workers = batch -> held;
+        HttpRequest.Builder request = server.post(PATH, ADMIN, line("r", 1).repeat(10_000));
+        var waiting = new CompletableFuture<?>[12];
+        for (int i = 0; i < waiting.length; i++) {
+            waiting[i] = server.sendAsync(request);
+            server.submitted.take();
+        }
+
+        HttpResponse<String> refusal = server.send(request);
+        assertThat(refusal.statusCode()).isEqualTo(429);
+        assertThat(refusal.headers().firstValue("Retry-After")).contains("1");
+        assertThat(server.submitted).isEmpty();
+
+        held.complete(new Outcome(List.of()));
+        CompletableFuture.allOf(waiting).join();
+        assertThat(server.send(server.request("/metrics", ADMIN)).body())
+                .contains(
+                        "harborwatch_ingest_in_flight_bytes 0.0",
+                        "harborwatch_observations_total{verdict=\"saved\"} 120000.0");
+    }
+
+    @Test
+    void anUnknownOutcomeIs503() {
+        server.workers = batch -> CompletableFuture.failedFuture(new TimeoutException());
+        assertThat(post(line("r", 1)).statusCode()).isEqualTo(503);
+    }
+
+    @Test
+    void aNewSensorPastTheLimitIsRefusedAndKnownOnesAreNot() {
+        assertThat(post(line("a", 1) + line("b", 1) + line("c", 1) + line("d", 1) + line("a", 2))
+                        .body())
+                .startsWith("{\"saved\":4,\"refused\":[{\"line\":4,\"reason\":\"overload\"")
+                .contains("limit of 3 sensors");
+    }
+
+    private HttpResponse<String> post(String body) {
+        return server.send(server.post(PATH, ADMIN, body).expectContinue(true));
+    }
+
+    private HttpResponse<String> postBinary(byte[] body) {
+        return server.send(server.request(PATH, ADMIN)
+                .header("Content-Type", ObservationFormat.BINARY_TYPE)
+                .POST(BodyPublishers.ofByteArray(body)));
+    }
+
+    private static Observations batchOf(int rows) {
+        var batch = new Observations();
+        for (int seq = 0; seq < rows; seq++) {
+            batch.add("radar", seq, TIME, 0, 0);
+        }
+        return batch;
+    }
+
+    private static byte[] encode(Observations batch) {
+        var out = new ByteWriter();
+        ObservationCodec.write(out, batch);
+        return out.toBytes();
+    }
+}

@@ -1,0 +1,140 @@
+package harborwatch.api;
+
+import harborwatch.api.access.Access;
+import harborwatch.api.access.Tokens;
+import harborwatch.api.http.ApiConfig;
+import harborwatch.api.http.ApiServer;
+import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.Limits;
+import harborwatch.api.http.Replies;
+import harborwatch.api.ingest.IngestEndpoints;
+import harborwatch.api.monitoring.MonitoringEndpoints;
+import harborwatch.api.sensors.SensorLedger;
+import harborwatch.api.tokens.TokenEndpoints;
+import harborwatch.control.registry.Registry;
+import harborwatch.model.Observations;
+import harborwatch.stream.gateway.Outcome;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.vertx.core.Vertx;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Function;
+import tools.jackson.databind.JsonNode;
+
+/** The real server on a free port, with workers that the test plays. */
+final class TestServer implements AutoCloseable, Registry {
+    static final String ADMIN = Tokens.mint();
+    static final String OTHER_NODE = "http://127.0.0.1:9";
+    static final Limits ROOMY = Limits.forHeap(1L << 30);
+
+    final BlockingQueue<Observations> submitted = new LinkedBlockingQueue<>();
+    final HttpClient http = HttpClient.newHttpClient();
+    final Map<String, Map<String, String>> tables = new ConcurrentHashMap<>();
+    final int port;
+    volatile Function<Observations, CompletableFuture<Outcome>> workers =
+            batch -> CompletableFuture.completedFuture(new Outcome(List.of()));
+
+    private final Vertx vertx = Vertx.vertx();
+    private final List<Runnable> watchers = new CopyOnWriteArrayList<>();
+
+    TestServer(Limits limits) throws IOException {
+        this("127.0.0.1", limits);
+    }
+
+    TestServer(String host, Limits limits) throws IOException {
+        var metrics = new PrometheusRegistry();
+        var tokens = new Tokens(Tokens.hash(ADMIN), this);
+        Function<Observations, CompletableFuture<Outcome>> recorded = batch -> {
+            CompletableFuture<Outcome> outcome = workers.apply(batch);
+            submitted.add(batch);
+            return outcome;
+        };
+        List<Endpoints> endpoints = List.of(
+                new IngestEndpoints(
+                        recorded, new SensorLedger(limits.sensors(), InstantSource.system()), limits, metrics),
+                new TokenEndpoints(tokens, InstantSource.system()),
+                new MonitoringEndpoints(metrics, () -> Optional.of("no shard has a worker")),
+                routes -> routes.subscription(
+                        "/v1/stream",
+                        Access.READ,
+                        request -> request.response().setChunked(true).write("x")));
+        var config = new ApiConfig(host, 0, null, () -> List.of(OTHER_NODE), List.of(), limits);
+        try {
+            port = ApiServer.start(vertx, config, tokens, metrics, endpoints).port();
+        } catch (IOException e) {
+            close();
+            throw e;
+        }
+    }
+
+    HttpRequest.Builder request(String path, String token) {
+        return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path))
+                .timeout(Duration.ofSeconds(60))
+                .header("Authorization", "Bearer " + token);
+    }
+
+    HttpResponse<String> send(HttpRequest.Builder request) {
+        return sendAsync(request).join();
+    }
+
+    CompletableFuture<HttpResponse<String>> sendAsync(HttpRequest.Builder request) {
+        return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
+    }
+
+    /** With the content type that curl sends. */
+    HttpRequest.Builder post(String path, String token, String body) {
+        return request(path, token)
+                .header("Content-Type", "application/x-www-form-urlencoded")
+                .POST(HttpRequest.BodyPublishers.ofString(body));
+    }
+
+    JsonNode issue(String json) {
+        return Replies.JSON.readTree(send(post("/v1/tokens", ADMIN, json)).body());
+    }
+
+    static String line(String sensor, int seq) {
+        return "{\"sensor\":\"%s\",\"seq\":%d,\"time\":1799100903120,\"lat\":39.1,\"lon\":23.2}\n"
+                .formatted(sensor, seq);
+    }
+
+    @Override
+    public Map<String, String> table(String name) {
+        return tables.getOrDefault(name, Map.of());
+    }
+
+    @Override
+    public CompletableFuture<Void> update(String table, Map<String, String> puts, Set<String> removals) {
+        var changed = new HashMap<>(table(table));
+        changed.keySet().removeAll(removals);
+        changed.putAll(puts);
+        tables.put(table, changed);
+        watchers.forEach(Runnable::run);
+        return CompletableFuture.allOf();
+    }
+
+    @Override
+    public void watch(String table, Runnable listener) {
+        watchers.add(listener);
+    }
+
+    @Override
+    public void close() {
+        http.shutdownNow();
+        vertx.close().await();
+    }
+}

@@ -1,0 +1,179 @@
+package harborwatch.client;
+
+import static harborwatch.client.FakeNode.reply;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.CellMap;
+import harborwatch.model.ObservationCodec;
+import harborwatch.model.Observations;
+import harborwatch.model.Verdict;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class SenderTest {
+    private static final String PATH = "/v1/observations";
+    private static final long START = 1_799_100_000_000L;
+
+    @AutoClose
+    private final FakeNode first = new FakeNode();
+
+    @AutoClose
+    private final FakeNode second = new FakeNode();
+
+    private final AtomicLong now = new AtomicLong(START);
+    private final AtomicInteger attempts = new AtomicInteger();
+    private final Queue<Observations> received = new ConcurrentLinkedQueue<>();
+    private final Nodes nodes = new Nodes(
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build(),
+            List.of(first.url(), second.url()),
+            "t");
+    private final Sender sender = new Sender(nodes, Format.BINARY, () -> Instant.ofEpochMilli(now.get()));
+
+    @AfterEach
+    void stop() {
+        sender.close();
+    }
+
+    @Test
+    void eachRowGetsItsOwnVerdict() {
+        bothNodes(exchange -> reply(exchange, 200, refusing(2, 2, "late")));
+        Observations packet = packet(4);
+        packet.seq[0] = -1;
+        Receipt receipt = sender.send(packet).join();
+        assertThat(IntStream.range(0, 4).mapToObj(receipt::verdict))
+                .containsExactly(Verdict.INVALID, Verdict.SAVED, Verdict.LATE, Verdict.SAVED);
+        assertThat(receipt.detail(2)).isEqualTo("why");
+        assertThat(sender.send(packet(0)).join().size()).isZero();
+    }
+
+    @Test
+    void batchesWholePacketsAndSplitsOnlyOneThatIsTooLarge() {
+        bothNodes(this::save);
+        var small =
+                IntStream.range(0, 100).mapToObj(i -> sender.send(packet(700))).toList();
+        assertThat(small)
+                .allSatisfy(receipt -> assertThat(receipt.join().saved()).isEqualTo(700));
+        assertThat(received).allSatisfy(batch -> assertThat(batch.size() % 700).isZero());
+        var large = sender.send(packet(25_000));
+        sender.close();
+        assertThat(large.resultNow().saved()).isEqualTo(25_000);
+        assertThat(received).allSatisfy(batch -> assertThat(batch.size()).isLessThanOrEqualTo(10_000));
+    }
+
+    @Test
+    void goesStraightToEachRowsWorker() {
+        var cells = new CellMap(9, 2);
+        var map = new ByteWriter();
+        cells.write(map);
+        String routes = """
+                {"cell_map":"%s","workers":[2,1],"nodes":[{"id":1,"url":"%s"},{"id":2,"url":"%s"}]}""".formatted(Base64.getEncoder().encodeToString(map.toBytes()), first.url(), second.url());
+        var atSecond = new ConcurrentLinkedQueue<Observations>();
+        first.on(PATH, this::save);
+        second.on(PATH, exchange -> save(exchange, atSecond));
+        List.of(first, second).forEach(node -> node.on("/v1/routes", exchange -> reply(exchange, 200, routes)));
+        Observations packet = packet(100);
+        while (atSecond.isEmpty() || atSecond.stream().toList().getLast().size() == 100) {
+            assertThat(sender.send(packet).join().saved()).isEqualTo(100);
+        }
+        Observations batch = atSecond.stream().toList().getLast();
+        assertThat(IntStream.range(0, batch.size()).map(row -> cells.ownerAt(batch.latE7[row], batch.lonE7[row])))
+                .containsOnly(0);
+    }
+
+    @Test
+    void leavesAFrozenNodeAndStaysAway() {
+        first.on(PATH, exchange -> attempts.incrementAndGet());
+        second.on(PATH, this::save);
+        assertThat(sender.send(packet(3)).join().saved()).isEqualTo(3);
+        assertThat(nodes.choose(first.url())).isEqualTo(second.url());
+    }
+
+    @Test
+    void overloadIsReportedOnlyWhenNoEarlierAttemptCanStillSave() {
+        bothNodes(exchange -> {
+            switch (attempts.incrementAndGet()) {
+                case 1, 3 -> reply(exchange, 429, "{\"error\":\"full\"}");
+                case 2 -> reply(exchange, 503, "{}");
+                case 4 -> reply(exchange, 200, refusing(0, 1, "overload"));
+                default -> save(exchange);
+            }
+        });
+        assertThat(sender.send(packet(1)).join().verdict(0)).isEqualTo(Verdict.OVERLOAD);
+        assertThat(sender.send(packet(1)).join().verdict(0)).isEqualTo(Verdict.SAVED);
+    }
+
+    @Test
+    void lateIsNotBelievedOnceTheClusterMayHaveForgottenTheSavedCopy() {
+        bothNodes(exchange -> {
+            now.addAndGet(29_000);
+            boolean isFirst = attempts.incrementAndGet() == 1;
+            reply(exchange, isFirst ? 503 : 200, refusing(0, 1, "late"));
+        });
+        assertThat(sender.send(packet(1)).join().verdict(0)).isNull();
+    }
+
+    @Test
+    void givesUpAsUnknownAfterAMinuteWithoutAnAnswer() {
+        bothNodes(exchange -> {
+            now.addAndGet(25_000);
+            reply(exchange, 503, "{\"error\":\"no quorum\"}");
+        });
+        Receipt receipt = sender.send(packet(1)).join();
+        assertThat(receipt.verdict(0)).isNull();
+        assertThat(receipt.detail(0)).contains("no quorum");
+    }
+
+    @Test
+    void aBadTokenFailsThePacket() {
+        bothNodes(exchange -> reply(exchange, 401, "{\"error\":\"revoked\"}"));
+        assertThatThrownBy(sender.send(packet(1))::join)
+                .cause()
+                .isInstanceOf(RefusedException.class)
+                .hasMessageContaining("revoked");
+    }
+
+    private void bothNodes(HttpHandler handler) {
+        first.on(PATH, handler);
+        second.on(PATH, handler);
+    }
+
+    private void save(HttpExchange exchange) throws IOException {
+        save(exchange, received);
+    }
+
+    private static void save(HttpExchange exchange, Queue<Observations> into) throws IOException {
+        Observations batch =
+                ObservationCodec.read(new ByteReader(exchange.getRequestBody().readAllBytes()));
+        into.add(batch);
+        reply(exchange, 200, "{\"saved\":" + batch.size() + ",\"refused\":[]}");
+    }
+
+    private static String refusing(int saved, int line, String reason) {
+        return "{\"saved\":%d,\"refused\":[{\"line\":%d,\"reason\":\"%s\",\"detail\":\"why\"}]}"
+                .formatted(saved, line, reason);
+    }
+
+    private static Observations packet(int rows) {
+        var packet = new Observations();
+        IntStream.range(0, rows).forEach(row -> packet.add("radar", row, START, 0, row % 100 * 10_000_000));
+        return packet;
+    }
+}

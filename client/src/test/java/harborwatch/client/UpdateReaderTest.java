@@ -1,0 +1,120 @@
+package harborwatch.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import harborwatch.model.JsonBytes;
+import harborwatch.model.Kind;
+import harborwatch.model.Lineage;
+import harborwatch.model.Names;
+import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
+import harborwatch.model.UpdateFrame;
+import harborwatch.model.UpdateJson;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(60)
+class UpdateReaderTest {
+    private static final String PATH = "/v1/updates";
+
+    @AutoClose
+    private final FakeNode first = new FakeNode();
+
+    @AutoClose
+    private final FakeNode second = new FakeNode();
+
+    @AutoClose
+    private final HarborClient client = new HarborClient(List.of(first.url(), second.url()), "t");
+
+    @ParameterizedTest
+    @CsvSource({"JSON,true", "JSON,false", "BINARY,true", "BINARY,false"})
+    void aBatchCutShortIsHandedOverOnceFromTheNextNode(Format format, boolean freezes) throws Exception {
+        first.on(PATH, exchange -> {
+            byte[] third = update(format, 3);
+            stream(
+                    exchange,
+                    update(format, 1),
+                    cursor(format, "a+1"),
+                    update(format, 2),
+                    Arrays.copyOf(third, third.length / 2));
+            if (!freezes) {
+                exchange.close();
+            }
+        });
+        second.on(PATH, exchange -> {
+            assertThat(exchange.getRequestURI().getRawQuery()).contains("lineage=true", "shards=4,5", "after=a%2B1");
+            stream(exchange, update(format, 2), update(format, 3), cursor(format, "a+3"));
+        });
+        var batches = new LinkedBlockingQueue<UpdateBatch>();
+
+        try (var _ = client.updates(new UpdateQuery(format, true, List.of(4, 5), null), batches::add)) {
+            assertThat(text(batches.take())).isEqualTo(new String(update(Format.JSON, 1), UTF_8));
+            assertThat(text(batches.take()))
+                    .isEqualTo(new String(update(Format.JSON, 2), UTF_8) + new String(update(Format.JSON, 3), UTF_8));
+        }
+    }
+
+    @Test
+    void anExpiredCursorEndsTheReaderInsteadOfSkippingAhead() throws IOException {
+        first.on(PATH, exchange -> stream(exchange, cursor(Format.BINARY, "a")));
+        second.on(PATH, exchange -> FakeNode.reply(exchange, 410, "{\"error\":\"too old\"}"));
+        try (UpdateReader reader = client.updates(UpdateQuery.FROM_NOW, batch -> {})) {
+            assertThatThrownBy(reader.done()::join).cause().hasMessage("too old (status 410)");
+        }
+    }
+
+    @Test
+    void saysWhyNoNodeAnswered() {
+        first.on(PATH, exchange -> FakeNode.reply(exchange, 503, "{\"error\":\"cut off\"}"));
+        second.on(PATH, exchange -> FakeNode.reply(exchange, 502, "<html>"));
+        assertThatThrownBy(() -> client.updates(UpdateQuery.FROM_NOW, batch -> {}))
+                .hasMessageContainingAll(
+                        first.url() + ": cut off", second.url() + ": the reply is not from Harbor Watch");
+    }
+
+    private static void stream(HttpExchange exchange, byte[]... pieces) throws IOException {
+        exchange.sendResponseHeaders(200, 0);
+        for (byte[] piece : pieces) {
+            exchange.getResponseBody().write(piece);
+        }
+        exchange.getResponseBody().flush();
+    }
+
+    private static byte[] update(Format format, long version) {
+        var rows = new TrackRows();
+        rows.setHead(rows.add(0xabc), version, Status.LIVE, Kind.DRONE, TrackRows.FLAG_COASTING);
+        rows.setPosition(0, 1_799_100_000_000L, -391_234_567, 232_000_001, 4.5f, 120);
+        rows.setVelocity(0, 0, -6);
+        rows.setIdentity(0, -1, "uas:ü");
+        var lineage = new Lineage();
+        lineage.add(0, "radar \"7\"", version);
+        var updates = new UpdateFrame.Updates(4, 9, rows, lineage);
+        return format == Format.BINARY
+                ? updates.toBytes()
+                : text(new UpdateBatch(List.of(updates), "")).getBytes(UTF_8);
+    }
+
+    private static byte[] cursor(Format format, String text) {
+        return format == Format.BINARY
+                ? new UpdateFrame.Cursor(text).toBytes()
+                : ("{\"cursor\":\"" + text + "\"}\n").getBytes(UTF_8);
+    }
+
+    private static String text(UpdateBatch batch) {
+        var out = new JsonBytes();
+        for (UpdateFrame.Updates each : batch.updates()) {
+            UpdateJson.writeLines(out, each.tracks(), each.lineage(), each.shard(), each.epoch(), Names.NONE);
+        }
+        return new String(out.take(), UTF_8);
+    }
+}

@@ -1,0 +1,46 @@
+# Run with: promtool test rules alerts-test.yaml
+# The cluster is sound for 15 minutes, and then breaks in every way at once.
+rule_files: [alerts.yaml]
+evaluation_interval: 30s
+tests:
+  - interval: 30s
+    input_series:
+      - {series: 'up{job="harbor-watch"}', values: 1x30 0x40}
+      - {series: 'harborwatch_controller_leader', values: 1x30 0x40}
+      - {series: 'harborwatch_node_up{node="2"}', values: 1x30 0x40}
+      - {series: 'harborwatch_node_waiting{node="2"}', values: 0x30 1x40}
+      - {series: 'harborwatch_node_clock_offset_seconds{node="2"}', values: 0.1x30 -4x40}
+      - {series: 'harborwatch_shard_worker{shard="0"}', values: 2x30 0x40}
+      - {series: 'harborwatch_shard_epoch{shard="0"}', values: 1x30 2+1x40}
+      - {series: 'harborwatch_shard_tracks{shard="0"}', values: 1000x71}
+      - {series: 'harborwatch_shard_replicas_missing{shard="0"}', values: 0x30 1x40}
+      - {series: 'harborwatch_ingest_requests_total{status="503",instance="a"}', values: 0x30 1+1x40}
+      - {series: 'harborwatch_observations_total{verdict="saved"}', values: 0+1000x71}
+      - {series: 'harborwatch_observations_total{verdict="late"}', values: 0+1x30 100+100x40}
+      - {series: 'harborwatch_observations_total{verdict="overload"}', values: 0x30 1+1x40}
+      - {series: 'harborwatch_save_seconds_bucket{le="2.0"}', values: 0+100x30 3090+90x40}
+      - {series: 'harborwatch_save_seconds_bucket{le="3.0"}', values: 0+100x71}
+      - {series: 'harborwatch_save_seconds_bucket{le="+Inf"}', values: 0+100x71}
+      - {series: 'harborwatch_version_regressions_total', values: 0x60 1x10}
+      - {series: 'harborwatch_epoch_regressions_total', values: 0x60 1x10}
+      - {series: 'harborwatch_slow_merges_total', values: 0x30 5+5x40}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 15m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 35m
+        exp_samples:
+          - {labels: '{alertname="ShardLacksReplicas"}', value: 1}
+          - {labels: '{alertname="ReplicaCannotVote"}', value: 1}
+          - {labels: '{alertname="OutcomesUnknown"}', value: 1}
+          - {labels: '{alertname="VersionWentBack"}', value: 1}
+          - {labels: '{alertname="ShardHasNoWorker"}', value: 1}
+          - {labels: '{alertname="PictureSlow"}', value: 1}
+          - {labels: '{alertname="ObservationsShed"}', value: 1}
+          - {labels: '{alertname="ObservationsMistimed"}', value: 1}
+          - {labels: '{alertname="ClocksDisagree"}', value: 1}
+          - {labels: '{alertname="DuplicatesLinger"}', value: 1}
+          - {labels: '{alertname="ReplacedWorkerPublished"}', value: 1}
+          - {labels: '{alertname="WorkersFlap"}', value: 1}
+          - {labels: '{alertname="NodeDown"}', value: 1}
+          - {labels: '{alertname="ControllerDown"}', value: 1}
+          - {labels: '{alertname="ClusterUnreachable"}', value: 1}

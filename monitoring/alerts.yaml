@@ -1,0 +1,128 @@
+# Prometheus rules. Every node reports on the whole cluster, so an alert outlives the node that it is about.
+# They expect the scrape job to be called harbor-watch.
+groups:
+  - name: nothing-lost-or-doubled
+    rules:
+      - alert: ShardLacksReplicas
+        expr: min by (shard) (harborwatch_shard_replicas_missing) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: 'Shard {{ $labels.shard }} has a replica on a node that is down.'
+          action: Restart that node, or replace it. With three replicas, one more failure stops this shard.
+      - alert: ReplicaCannotVote
+        expr: max by (node) (harborwatch_node_waiting) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: 'Node {{ $labels.node }} cannot show that its disk is current.'
+          action: Read the reason in `harbor-watch status`. Bring the missing peer back, or vouch for the disk.
+      - alert: OutcomesUnknown
+        expr: sum by (instance) (rate(harborwatch_ingest_requests_total{status="503"}[1m])) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: '{{ $labels.instance }} cannot get observations committed.'
+          action: Check its links to the other nodes. Senders must resend, and have 30 s to do it.
+
+  - name: versions-increase
+    rules:
+      - alert: VersionWentBack
+        expr: sum(increase(harborwatch_version_regressions_total[10m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: An update did not raise its track's version.
+          action: This is a bug. Keep the nodes' logs and data folders, and report it.
+
+  - name: in-the-picture-within-3s
+    rules:
+      - alert: ShardHasNoWorker
+        expr: max by (shard) (harborwatch_shard_worker) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: 'Shard {{ $labels.shard }} has no worker, so its cells save nothing and are stale on the map.'
+          action: Bring a majority of its replicas back. `harbor-watch status` names them.
+      - alert: PictureSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(harborwatch_save_seconds_bucket[1m]))) > 2
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Over 1% of requests take more than 2 s of the 3 s that are promised.
+          action: Find the shard with the highest lag, and check its nodes' disks and CPU.
+      - alert: ObservationsShed
+        expr: >-
+          sum(rate(harborwatch_observations_total{verdict="overload"}[1m])) > 0
+          or sum(rate(harborwatch_ingest_requests_total{status="429"}[1m])) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The cluster is refusing observations for overload.
+          action: Look for a runaway sensor on the health page. If the load is real, add nodes.
+      - alert: ObservationsMistimed
+        expr: >-
+          sum(rate(harborwatch_observations_total{verdict=~"late|future"}[5m]))
+          / sum(rate(harborwatch_observations_total[5m])) > 0.01
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 1% of observations are late, or from the future.
+          action: The health page names the sensors. Check their links and clocks.
+      - alert: ClocksDisagree
+        expr: abs(quantile by (node) (0.5, harborwatch_node_clock_offset_seconds)) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: 'The clock of node {{ $labels.node }} is over a second from the others.'
+          action: Repair its time service. If a majority drifts, timely reports are refused.
+
+  - name: one-track-an-object
+    rules:
+      # The cluster cannot see the truth. It can see duplicates that it found late.
+      - alert: DuplicatesLinger
+        expr: >-
+          sum(increase(harborwatch_slow_merges_total[10m]))
+          > 10 + 0.01 * sum(max by (shard) (harborwatch_shard_tracks))
+        labels: {severity: warning}
+        annotations:
+          summary: Many tracks are merged only after they have been live for over 10 s.
+          action: On the health page, look for a sensor with a large bias or clock offset.
+
+  - name: replaced-workers-stay-silent
+    rules:
+      - alert: ReplacedWorkerPublished
+        expr: sum(increase(harborwatch_epoch_regressions_total[10m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A commit from an older epoch passed the fence.
+          action: This is a bug. Keep the nodes' logs and data folders, and report it.
+      - alert: WorkersFlap
+        expr: max by (shard) (changes(harborwatch_shard_epoch[10m])) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: 'Shard {{ $labels.shard }} keeps changing its worker.'
+          action: Check its nodes for a slow disk, lost packets or long pauses.
+
+  - name: cluster
+    rules:
+      - alert: NodeDown
+        expr: max by (node) (harborwatch_node_up) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: 'Node {{ $labels.node }} is down.'
+          action: Read its log, and start it again with `harbor-watch node`.
+      - alert: ControllerDown
+        expr: max(harborwatch_controller_leader) == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The controller has no leader. The picture is live, but cells cannot move and tokens cannot change.
+          action: Bring a majority of its replicas back. `harbor-watch status` names them.
+      - alert: ClusterUnreachable
+        expr: absent(up{job="harbor-watch"} == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No node answers Prometheus.
+          action: Check the nodes, then the token and authority in the scrape job.
