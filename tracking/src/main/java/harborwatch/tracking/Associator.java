@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class Associator {
     private static final double GATE_SQUARED = 25;
     private static final double NEW_TRACK_COST = 17;
+    private static final double OVERTAKEN_COST = 20;
     private static final int MOST_EDGES = 8;
     /** A plot this close to a track shows that the sensor covers the track. */
     private static final double COVER_MARGIN = 4;
@@ -116,7 +117,7 @@ final class Associator {
 
     /** However vague a report is, one that lies on a track must cost less there than as a new track. */
     private static double newTrackCost(Report report) {
-        return Math.max(NEW_TRACK_COST, report.error.cost(GATE_SQUARED / 2));
+        return Math.max(report.isOvertaken() ? OVERTAKEN_COST : NEW_TRACK_COST, report.error.cost(GATE_SQUARED / 2));
     }
 
     private int keepIfAmongNearest(int count, Track track, double cost) {
@@ -144,7 +145,7 @@ final class Associator {
         if (worth.length < columns.size()) {
             worth = new double[2 * columns.size()];
         }
-        Arrays.fill(worth, 0, columns.size(), -plots.getFirst().sensor.missWeight() * SPARED_MISS_SHARE);
+        Arrays.fill(worth, 0, columns.size(), -plots.getFirst().sensor.rhythm.missWeight() * SPARED_MISS_SHARE);
         contested.clear();
         for (int row = 0; row < plots.size(); row++) {
             int chosen = assignment.chosenEdge(row);

@@ -15,12 +15,15 @@ final class Borders {
 
     private final Territory territory;
     private final Long2ObjectOpenHashMap<int[]> neighboursByTile = new Long2ObjectOpenHashMap<>();
+    private final Trails trails;
+    private final Trails.Chord chord = new Trails.Chord();
     private final Sweep sweep = new Sweep();
     private final Position position = new Position();
     private final IntSet found = new IntArraySet();
     private long revision;
 
-    Borders(Territory territory) {
+    Borders(Territory territory, Trails trails) {
+        this.trails = trails;
         this.territory = territory;
     }
 
@@ -31,7 +34,14 @@ final class Borders {
             neighboursByTile.clear();
         }
         found.clear();
-        sweep.of(track, nowMs, marginM);
+        addNeighbours(sweep.present(track, nowMs, marginM));
+        if (track.wasEverLive && track.speedSquared() > 1) {
+            addNeighbours(sweep.past(track, trails.chord(track, nowMs, chord), nowMs, 0));
+        }
+        return found;
+    }
+
+    private void addNeighbours(Sweep sweep) {
         for (int i = 0; i < sweep.tiles.size(); i++) {
             long tile = sweep.tiles.getLong(i);
             long key = sweep.isFine() ? tile : ~tile;
@@ -44,7 +54,6 @@ final class Borders {
                 found.add(neighbour);
             }
         }
-        return found;
     }
 
     int ownerAt(Track track, long timeMs) {

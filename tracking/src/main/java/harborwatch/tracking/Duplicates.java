@@ -19,6 +19,9 @@ final class Duplicates {
     private static final int LEAST_LOOKS = 3;
     private static final int LOOKS_TO_MERGE = 5;
     private static final double MERGE_SHARE = 0.15;
+    private static final double TOUCHING_M = 28;
+    private static final double TOUCHING_MERGE_SHARE = 0.5;
+    private static final double TOUCHING_PROOF_SHARE = 0.6;
     private static final int LOOKS_TO_PROVE = 2;
     private static final double PROOF_SHARE = 0.3;
     private static final long OVERLAP_MS = 1_500;
@@ -32,6 +35,7 @@ final class Duplicates {
     private final Gaussian first = new Gaussian();
     private final Gaussian second = new Gaussian();
     private final Measurement gap = new Measurement();
+    private final Position centre = new Position();
     private final Offset offset = new Offset();
 
     Duplicates(Tracks tracks, Sensors sensors, Changes changes, Edges edges, AwakeClock clock) {
@@ -54,7 +58,8 @@ final class Duplicates {
             Track other = tracks.at(slots.getInt(i));
             if (other != null && other.isLive() && couldBeOne(track, other)) {
                 Looks.Overlap looks = tracks.looks.overlap(track, other, sensors, WINDOW_MS, LEAST_LOOKS);
-                if (looks.both() < LOOKS_TO_PROVE || looks.both() < PROOF_SHARE * looks.either()) {
+                if (looks.both() < LOOKS_TO_PROVE
+                        || looks.both() < (areTouching() ? TOUCHING_PROOF_SHARE : PROOF_SHARE) * looks.either()) {
                     mergeIfOne(track, other, looks);
                     return false;
                 }
@@ -80,7 +85,8 @@ final class Duplicates {
 
     private IntArrayList neighbours(Track track, double extraM) {
         double radius = 3.5 * (MARGIN_M + track.errM + MARGIN_S * track.speedMps()) + extraM;
-        return tracks.index.near(track.latE7, track.lonE7, track.timeMs, radius, radius);
+        gap.spread(radius * radius, 0, radius * radius);
+        return tracks.index.near(centre.set(track.latE7, track.lonE7), track.timeMs, gap, 1);
     }
 
     private boolean mergeIfOne(Track track, Track other, Looks.Overlap looks) {
@@ -88,11 +94,21 @@ final class Duplicates {
         boolean enough = looks.either() >= LOOKS_TO_MERGE
                 || namesakes
                 || (looks.both() == 0 && looks.either() >= LEAST_LOOKS && isOldEnough(track));
-        if (!enough || looks.both() > MERGE_SHARE * looks.either()) {
+        if (!enough
+                || looks.both()
+                        > (areTouching() && isOldEnough(track) && isOldEnough(other)
+                                        ? TOUCHING_MERGE_SHARE
+                                        : MERGE_SHARE)
+                                * looks.either()) {
             return false;
         }
         merge(track, other);
         return true;
+    }
+
+    /** True if the last two tracks compared are closer than sensors can usually tell apart. */
+    private boolean areTouching() {
+        return square(gap.east) + square(gap.north) < square(TOUCHING_M);
     }
 
     private boolean isOldEnough(Track track) {

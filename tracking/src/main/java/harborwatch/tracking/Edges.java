@@ -64,7 +64,7 @@ final class Edges {
         this.inbox = inbox;
         this.changes = changes;
         this.clock = clock;
-        borders = new Borders(territory);
+        borders = new Borders(territory, tracks.trails);
         codec = new RowCodec(tracks);
     }
 

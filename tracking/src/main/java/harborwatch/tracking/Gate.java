@@ -29,6 +29,7 @@ final class Gate {
     private final Gaussian predicted = new Gaussian();
     private final Measurement velocityResidual = new Measurement();
     private final Offset offset = new Offset();
+    private boolean onTrail;
 
     Gate(Tracks tracks) {
         this.tracks = tracks;
@@ -36,18 +37,17 @@ final class Gate {
 
     /** The slots of the tracks that are worth comparing. */
     IntArrayList candidates(Report report) {
-        return tracks.index.near(
-                report.position.latE7,
-                report.position.lonE7,
-                report.timeMs,
-                SEARCH_SIGMAS * Math.sqrt(report.error.ee),
-                SEARCH_SIGMAS * Math.sqrt(report.error.nn));
+        return tracks.index.near(report.position, report.timeMs, report.error, SEARCH_SIGMAS);
     }
 
     /** Sets {@link #residual}, and returns the report's place as measured from the track's position. */
     Offset compare(Track track, Report report) {
         offset.between(track.latE7, track.lonE7, report.position.latE7, report.position.lonE7);
-        tracks.filters.predict(track, report.timeMs, predicted);
+        onTrail = track.timeMs - report.timeMs >= Trails.PAST_MS
+                && tracks.trails.locate(track, report.timeMs, tracks.filters.stillness(track), predicted);
+        if (!onTrail) {
+            tracks.filters.predict(track, report.timeMs, predicted);
+        }
         setResidual(report);
         return offset;
     }
@@ -61,9 +61,13 @@ final class Gate {
     }
 
     double cost(Track track, Report report, double widestSquared) {
+        if (!track.wasEverLive && track.timeMs - report.timeMs >= Trails.PAST_MS + track.spanMs()) {
+            return NO_FIT;
+        }
         compare(track, report);
         double cost = costWithin(report, widestSquared);
-        if (distanceSquared > TAIL_START
+        if (!onTrail
+                && distanceSquared > TAIL_START
                 && distanceSquared < MANOEUVRE_SQUARED
                 && tracks.filters.stillness(track) < 0.5) {
             tracks.filters.predictManoeuvre(track, report.timeMs, predicted);

@@ -88,8 +88,9 @@ final class Inbox {
             int first = base + index(rowKeys.getLong(next));
             Sensor sensor = sensorOf(next);
             long scan = observations.scan[first];
-            long lastMs =
-                    scan == Observations.NO_SCAN ? observations.time[first] + sensor.sameLookMs() : Long.MAX_VALUE;
+            long lastMs = scan == Observations.NO_SCAN
+                    ? observations.time[first] + sensor.rhythm.sameLookMs()
+                    : Long.MAX_VALUE;
             lookKeys.add(timeKey(first) | lookStarts.size());
             lookStarts.add(next);
             while (++next < rowKeys.size() && sensorOf(next).rank == sensor.rank) {
@@ -105,6 +106,7 @@ final class Inbox {
 
     private List<Report> read(int base, int from, int to) {
         Sensor sensor = sensorOf(from);
+        sensor.settle();
         for (int i = 0; i < to - from; i++) {
             int row = base + index(rowKeys.getLong(from + i));
             Patch patch = sensors.patchAt(sensor, observations.latE7[row], observations.lonE7[row]);

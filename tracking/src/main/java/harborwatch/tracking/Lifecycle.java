@@ -21,9 +21,14 @@ final class Lifecycle {
     private static final double END_UNPROVEN_SCORE = -3;
     private static final double DOUBT_PER_POINT = 0.25;
     private static final double MOST_DOUBT = 3;
+    private static final double SHORTFALL_WEIGHT = 1.2;
+    private static final long PACE_MEMORY_MS = 8_000;
     private static final int HITS_TO_SHOW = 3;
     /** Radars that look at almost the same moment cannot tell a slow object from a fast one. */
-    private static final long SPAN_TO_SHOW_MS = 1_800;
+    private static final int SLOW_REPEATS = 1;
+
+    private static final int FAST_REPEATS = 2;
+    private static final long SPAN_TO_SHOW_MS = 4_500;
 
     private static final int MISSES_TO_HIDE = 4;
     private static final long QUIET_TO_HIDE_MS = 5_000;
@@ -76,11 +81,14 @@ final class Lifecycle {
             return tracks.identities.namesake(track) == null
                     && (track.firstReceiver == null || !track.firstReceiver.isUsuallyCorroborated());
         }
-        if (track.score < SHOW_SCORE) {
+        if (track.score - shortfall(track) < SHOW_SCORE) {
             return false;
         }
         boolean unrivalled = track.hasIdentity() && tracks.identities.namesake(track) == null;
-        return unrivalled || (track.hits >= HITS_TO_SHOW && track.spanMs() >= SPAN_TO_SHOW_MS);
+        boolean paceIsKnown =
+                track.repeats >= (track.speedMps() > Motion.FASTEST_VESSEL_MPS ? FAST_REPEATS : SLOW_REPEATS)
+                        || track.spanMs() >= SPAN_TO_SHOW_MS;
+        return unrivalled || (track.hits >= HITS_TO_SHOW && paceIsKnown);
     }
 
     void credit(Track track, double evidence, boolean timely) {
@@ -116,7 +124,7 @@ final class Lifecycle {
     /** The upkeep of one of our own tracks, about once a second. */
     void review(Track track) {
         if (edges.hearsReportsOf(track)) {
-            track.score -= (float) tracks.looks.chargeMisses(track, sensors);
+            track.score -= (float) tracks.looks.chargeMisses(track, sensors, clock.nowMs());
         }
         long quietMs = clock.awakeMs() - track.heardAwakeMs;
         boolean vouchedFor = Identities.isFresh(track, track.timeMs + quietMs) && isTransponderAlone(track, quietMs);
@@ -128,6 +136,9 @@ final class Lifecycle {
                 tracks.remove(track);
             }
         } else if (isOver(track, quietMs)) {
+            if (!track.wasEverLive && track.firstPatch != null) {
+                track.firstPatch.countStray(clock.awakeMs());
+            }
             changes.finish(track, Status.ENDED, 0);
         } else if (track.hasIdentity() && track.hits == 1) {
             reviewLoneFix(track, quietMs);
@@ -141,6 +152,15 @@ final class Lifecycle {
                 duplicates.review(track);
             }
         }
+    }
+
+    /** Sensors that have never met a new track charge it no misses, so it is held to the pace of those around it. */
+    private static double shortfall(Track track) {
+        if (track.wasEverLive || track.firstPatch == null) {
+            return 0;
+        }
+        double due = Math.min(track.spanMs(), PACE_MEMORY_MS) * 1e-3 * track.firstPatch.plotsPerSecond;
+        return SHORTFALL_WEIGHT * Math.max(0, due - (track.hits - 1));
     }
 
     private void reviewLoneFix(Track track, long quietMs) {

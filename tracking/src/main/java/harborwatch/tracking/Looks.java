@@ -54,15 +54,15 @@ final class Looks {
             return false;
         }
         int age = entries[at + TIME] - (int) report.sensorTimeMs;
-        int looksAgo = sensor.looksIn(age);
+        int looksAgo = sensor.rhythm.looksIn(age);
         if (looksAgo > 0) {
-            return sensor.isRegular() && looksAgo < Integer.SIZE && (entries[at + SEEN] >>> looksAgo & 1) != 0;
+            return sensor.rhythm.isRegular() && looksAgo < Integer.SIZE && (entries[at + SEEN] >>> looksAgo & 1) != 0;
         }
         if (looksAgo < 0 || (entries[at + SEEN] & 1) == 0) {
             return false;
         }
         return report.scan == Observations.NO_SCAN
-                ? Math.abs(age) <= sensor.sameLookMs()
+                ? Math.abs(age) <= sensor.rhythm.sameLookMs()
                 : (entries[at + SCAN_AND_MISSES] & ~MISS_MASK) == scanBits(report);
     }
 
@@ -71,12 +71,12 @@ final class Looks {
         int at = findOrOpen(track, report);
         int elapsed = (int) report.sensorTimeMs - entries[at + TIME];
         if (elapsed < 0 && entries[at + SEEN] != 0) {
-            int looksAgo = report.sensor.looksIn(-elapsed);
+            int looksAgo = report.sensor.rhythm.looksIn(-elapsed);
             entries[at + SEEN] |= looksAgo < Integer.SIZE ? 1 << looksAgo : 0;
             return 0;
         }
         boolean follows = (entries[at + SEEN] & 1) != 0;
-        moveOn(at, (int) report.sensorTimeMs, Math.max(1, report.sensor.looksIn(elapsed)));
+        moveOn(at, (int) report.sensorTimeMs, Math.max(1, report.sensor.rhythm.looksIn(elapsed)));
         entries[at + SEEN] |= 1;
         entries[at + SCAN_AND_MISSES] = scanBits(report);
         return follows ? elapsed : 0;
@@ -85,13 +85,13 @@ final class Looks {
     /** Notes that the sensor covers a track which lost a plot to another, so that the look can count as a miss. */
     void recordCover(Track track, Report report) {
         Sensor sensor = report.sensor;
-        if (!sensor.isRegular()) {
+        if (!sensor.rhythm.isRegular()) {
             return;
         }
         boolean known = find(track, sensor.key) >= 0;
         int at = findOrOpen(track, report);
-        int lookBefore = (int) (report.sensorTimeMs - (long) sensor.periodMs());
-        int looks = sensor.looksIn(lookBefore - entries[at + TIME]);
+        int lookBefore = (int) (report.sensorTimeMs - (long) sensor.rhythm.periodMs());
+        int looks = sensor.rhythm.looksIn(lookBefore - entries[at + TIME]);
         if (!known || looks >= MISSES_TO_LEAVE) {
             moveOn(at, lookBefore, Math.max(0, looks));
             entries[at + SCAN_AND_MISSES] = 0;
@@ -99,7 +99,7 @@ final class Looks {
     }
 
     /** Accounts for the looks that have arrived without the track, and returns their weight as evidence. */
-    double chargeMisses(Track track, Sensors sensors) {
+    double chargeMisses(Track track, Sensors sensors, long nowMs) {
         double charge = 0;
         int start = track.slot * STRIDE;
         for (int at = start; at < start + STRIDE && entries[at + SENSOR] != EMPTY; at += ENTRY) {
@@ -108,13 +108,14 @@ final class Looks {
                 continue;
             }
             int charged = entries[at + SCAN_AND_MISSES] & MISS_MASK;
-            int due = Math.min(sensor.looksArrivedSince(entries[at + TIME]), MISS_MASK);
+            int due = Math.min(sensor.looksArrivedSince(entries[at + TIME], nowMs), MISS_MASK);
             for (int look = Math.max(charged, due - 2) + 1; look <= due; look++) {
-                int lookTime = entries[at + TIME] + (int) (look * sensor.periodMs());
+                int lookTime = entries[at + TIME] + (int) (look * sensor.rhythm.periodMs());
                 boolean seenSince = (int) track.timeMs - lookTime > 0;
-                boolean lastToSee = (int) track.timeMs - entries[at + TIME] < (MISSES_TO_LEAVE + 1) * sensor.periodMs();
+                boolean lastToSee =
+                        (int) track.timeMs - entries[at + TIME] < (MISSES_TO_LEAVE + 1) * sensor.rhythm.periodMs();
                 if (sensor.wasFlowingAt(lookTime) && (look <= MISSES_TO_LEAVE || (lastToSee && !seenSince))) {
-                    charge += sensor.missWeight();
+                    charge += sensor.rhythm.missWeight();
                     track.missesInARow += seenSince ? 0 : 1;
                 }
             }
@@ -132,11 +133,12 @@ final class Looks {
             int start = (side == 0 ? first : second).slot * STRIDE;
             for (int at = start; at < start + STRIDE && entries[at + SENSOR] != EMPTY; at += ENTRY) {
                 Sensor sensor = sensors.withKey(entries[at + SENSOR]);
-                if (sensor == null || sensor.periodMs() == 0) {
+                if (sensor == null || sensor.rhythm.periodMs() == 0) {
                     continue;
                 }
-                int looks = Math.max(leastLooks, sensor.looksIn(windowMs));
-                int inWindow = Math.clamp(looks - (long) ((endMs - entries[at + TIME]) / sensor.periodMs()), 0, 31);
+                int looks = Math.max(leastLooks, sensor.rhythm.looksIn(windowMs));
+                int inWindow =
+                        Math.clamp(looks - (long) ((endMs - entries[at + TIME]) / sensor.rhythm.periodMs()), 0, 31);
                 int seen = entries[at + SEEN] & ((1 << inWindow) - 1);
                 hits += Integer.bitCount(seen);
                 int other = side == 0 ? find(second, sensor.key) : -1;
@@ -146,6 +148,19 @@ final class Looks {
             }
         }
         return new Overlap(hits - both, both);
+    }
+
+    /** The pace of the sensors that have seen the track lately. */
+    double plotsPerSecond(Track track, Sensors sensors) {
+        double perMs = 0;
+        int start = track.slot * STRIDE;
+        for (int at = start; at < start + STRIDE && entries[at + SENSOR] != EMPTY; at += ENTRY) {
+            Sensor sensor = sensors.withKey(entries[at + SENSOR]);
+            if (sensor != null && sensor.rhythm.looksIn((int) track.timeMs - entries[at + TIME]) <= 1) {
+                perMs += sensor.rhythm.looksPerMs() * Integer.bitCount(entries[at + SEEN] & 0b111) / 3;
+            }
+        }
+        return perMs * 1000;
     }
 
     void write(Track track, ByteWriter out) {
@@ -174,7 +189,7 @@ final class Looks {
     }
 
     private int alignedTo(int at, int other, Sensor sensor) {
-        int shift = sensor.looksIn(entries[at + TIME] - entries[other + TIME]);
+        int shift = sensor.rhythm.looksIn(entries[at + TIME] - entries[other + TIME]);
         if (Math.abs(shift) >= Integer.SIZE) {
             return 0;
         }

@@ -12,10 +12,11 @@ import org.jspecify.annotations.Nullable;
 final class Report {
     private static final double LEAST_ERROR_M = 1.5;
     private static final double LARGEST_ERROR_M = 20_000;
-    private static final double TRANSPONDER_ERROR_M = 12;
+    private static final double UNSTATED_ERROR_M = 8;
     private static final double SPEED_ERROR_MPS = 0.4;
     private static final double COURSE_ERROR_RADIANS = 0.04;
     private static final double FASTEST_MPS = 1_500;
+    private static final long OVERTAKEN_MS = 4_000;
     private static final double AIRBORNE_M = 120;
     /** Closer to a pole, the report's north is not the track's. */
     private static final int BEARINGS_HOLD_E7 = 899_700_000;
@@ -53,7 +54,7 @@ final class Report {
         sensor = source;
         patch = sourcePatch;
         sensorTimeMs = batch.time[row];
-        timeMs = sensorTimeMs - sensor.clockOffsetMs();
+        timeMs = sensorTimeMs - (long) (sensor.clockS.value() * 1000);
         scan = batch.scan[row];
         altM = batch.altM[row];
         kind = Kind.of(batch.kind[row]);
@@ -65,14 +66,22 @@ final class Report {
         readError(batch, bearingsHold);
         readVelocity(batch.speedMps[row], bearingsHold ? batch.courseDeg[row] : Float.NaN);
         if (!hasIdentity() && bearingsHold) {
-            position.move(-patch.biasEast, -patch.biasNorth);
-            double doubt = patch.biasVariance();
-            error.spread(error.ee + doubt, error.en, error.nn + doubt);
+            sensor.survey(position.latE7, position.lonE7, sensorTimeMs);
+            errorModel().correct(this);
         }
+    }
+
+    ErrorModel errorModel() {
+        return sensor.radar == null ? patch : sensor.radar;
     }
 
     boolean hasIdentity() {
         return identity != Identity.NONE;
+    }
+
+    /** True for a plot so far behind its own sensor's newest that its object has a track by now. */
+    boolean isOvertaken() {
+        return !hasIdentity() && sensor.progressMs() - sensorTimeMs > OVERTAKEN_MS;
     }
 
     boolean hasVelocity() {
@@ -85,12 +94,10 @@ final class Report {
 
     private void readError(Observations batch, boolean bearingsHold) {
         statesError = !Float.isNaN(batch.errM[row]);
-        if (!statesError && !hasIdentity()) {
-            error.spread(patch.error.ee, patch.error.en, patch.error.nn);
-            return;
-        }
-        double major =
-                statesError ? Numbers.clamp(batch.errM[row], LEAST_ERROR_M, LARGEST_ERROR_M) : TRANSPONDER_ERROR_M;
+
+        double major = statesError
+                ? Numbers.clamp(batch.errM[row], LEAST_ERROR_M, LARGEST_ERROR_M)
+                : hasIdentity() ? UNSTATED_ERROR_M : Patch.UNSTATED_ERROR_M;
         float axisDeg = batch.errAxisDeg[row];
         if (Float.isNaN(axisDeg) || Float.isNaN(batch.errMinorM[row]) || !bearingsHold) {
             error.spread(major * major, 0, major * major);

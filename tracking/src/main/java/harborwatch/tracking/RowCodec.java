@@ -71,6 +71,9 @@ final class RowCodec {
     Track read(TrackRows rows, int row, AwakeClock clock) {
         Track known = tracks.withId(rows.id(row));
         Track track = known == null ? tracks.add() : known;
+        if (known != null) {
+            tracks.trails.mark(track, rows.time(row));
+        }
         track.version = rows.version(row);
         track.status = rows.status(row);
         track.kind = rows.kind(row);
@@ -94,6 +97,7 @@ final class RowCodec {
         if (known == null) {
             tracks.name(track, rows.id(row));
             tracks.index.insert(track, clock.nowMs());
+            tracks.index.insertTrail(track, clock.nowMs());
         } else {
             tracks.index.update(track, clock.nowMs());
         }

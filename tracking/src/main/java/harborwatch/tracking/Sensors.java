@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** The sensors heard lately. What is learnt about them is soft state: it is bounded, and forgotten when unused. */
 final class Sensors {
     private static final long MEMORY_MS = 600_000;
+    private static final double ANCHORING = 0.5;
     private static final int MOST_SENSORS = 20_000;
     private static final int MOST_PATCHES = 200_000;
 
@@ -46,7 +48,7 @@ final class Sensors {
         long tile = Patch.TILING.tileAt(latE7, lonE7);
         Patch patch = sensor.patches.get(tile);
         if (patch == null) {
-            patch = new Patch();
+            patch = new Patch(sensor.plotsPerSecond);
             if (patches < MOST_PATCHES) {
                 sensor.patches.put(tile, patch);
                 patches++;
@@ -56,7 +58,32 @@ final class Sensors {
         return patch;
     }
 
-    void forgetUnused() {
+    void upkeep(long elapsedMs) {
+        forgetUnused();
+        byName.values().forEach(sensor -> sensor.upkeep(elapsedMs));
+        anchorClocks();
+    }
+
+    /** Reports show only how clocks differ. Most are right, so the weighted median is taken as true. */
+    private void anchorClocks() {
+        List<Bias> settled = byName.values().stream()
+                .map(sensor -> sensor.clockS)
+                .filter(Bias::isSettled)
+                .sorted(Comparator.comparingDouble(Bias::value))
+                .toList();
+        double half =
+                settled.stream().mapToDouble(offset -> 1 / offset.variance()).sum() / 2;
+        for (Bias offset : settled) {
+            half -= 1 / offset.variance();
+            if (half <= 0) {
+                double median = offset.value();
+                settled.forEach(other -> other.add(-ANCHORING * median));
+                return;
+            }
+        }
+    }
+
+    private void forgetUnused() {
         boolean full = byName.size() > MOST_SENSORS || patches >= MOST_PATCHES;
         long oldest = clock.awakeMs() - (full ? 3_000 : MEMORY_MS);
         byName.values().removeIf(sensor -> sensor.heardAwakeMs < oldest);
@@ -70,9 +97,8 @@ final class Sensors {
 
     List<SensorEstimate> estimates() {
         return byName.values().stream()
-                .filter(sensor -> sensor.residuals() > 0)
-                .map(sensor -> new SensorEstimate(
-                        sensor.name, sensor.residuals(), sensor.clockOffsetMs(), Float.NaN, Float.NaN))
+                .filter(sensor -> sensor.residuals > 0)
+                .map(Sensor::estimate)
                 .toList();
     }
 }

@@ -33,11 +33,22 @@ final class Track {
     float errM;
     float errMps;
     float altM = Float.NaN;
+    /** How many waypoints its trail has, and the time of the newest. */
+    int waypoints;
+
+    int waypointMs;
+
+    /** Where its first plot fell, so that the plot can be counted as clutter if the track comes to nothing. */
+    @Nullable
+    Patch firstPatch;
 
     /** The log odds that the object exists. */
     float score;
 
     int hits;
+    /** How often a sensor has seen it again, which a wrong idea of its speed does not survive. */
+    int repeats;
+
     int missesInARow;
     boolean wasEverLive;
     /** The low bits of its first report's time. It never changes, so every tracker ranks two tracks alike. */

@@ -26,7 +26,8 @@ public final class Tracker implements Tracking {
         changes = new Changes(tracks, inbox.observations, newTrackIds, clock);
         edges = new Edges(territory, tracks, inbox, changes, clock);
         lifecycle = new Lifecycle(tracks, sensors, changes, edges, clock);
-        associator = new Associator(tracks, edges, new Updater(tracks, changes, edges, lifecycle, clock), clock);
+        associator =
+                new Associator(tracks, edges, new Updater(tracks, sensors, changes, edges, lifecycle, clock), clock);
     }
 
     @Override
@@ -75,7 +76,7 @@ public final class Tracker implements Tracking {
         inbox.drain(associator::associate);
         if (upkeepIsDue) {
             tracks.forEach(this::review);
-            sensors.forgetUnused();
+            sensors.upkeep(UPKEEP_MS);
         }
         lifecycle.showProven();
         changes.seal();

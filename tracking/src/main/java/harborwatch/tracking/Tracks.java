@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 final class Tracks {
     final Filters filters = new Filters();
     final Looks looks = new Looks();
-    final TrackIndex index = new TrackIndex();
+    final Trails trails = new Trails();
+    final TrackIndex index = new TrackIndex(trails);
     final Identities identities = new Identities();
 
     private final Long2ObjectOpenHashMap<Track> byId = new Long2ObjectOpenHashMap<>();
@@ -72,7 +73,6 @@ final class Tracks {
     }
 
     void reindex(long nowMs) {
-        index.clear();
-        forEach(track -> index.insert(track, nowMs));
+        index.rebuild(this, nowMs);
     }
 }

@@ -7,18 +7,15 @@ import harborwatch.model.Status;
 
 /** Carries out the associator's decisions: applies a report to its track, or starts a track with it. */
 final class Updater {
-    /** A report further behind its track than this is listed, but would do the filter more harm than good. */
-    private static final long LONGEST_LAG_MS = 2_500;
-    /** A plot this far behind its own sensor's newest has been overtaken: its object has a track by now. */
-    private static final long OVERTAKEN_MS = 4_000;
 
     private static final int MOST_TRACKS = 500_000;
     private static final double BIRTH_STILLNESS = 0.4;
     private static final int SETTLED_HITS = 6;
-    private static final double LEAST_CERTAINTY_TO_LEARN = 0.8;
+    private static final double LEAST_CERTAINTY_TO_LEARN = 0.3;
     private static final double WILD_SQUARED = 25;
 
     private final Tracks tracks;
+    private final Sensors sensors;
     private final Changes changes;
     private final Edges edges;
     private final Lifecycle lifecycle;
@@ -28,7 +25,8 @@ final class Updater {
     private final Measurement place = new Measurement();
     private final Gaussian belief = new Gaussian();
 
-    Updater(Tracks tracks, Changes changes, Edges edges, Lifecycle lifecycle, AwakeClock clock) {
+    Updater(Tracks tracks, Sensors sensors, Changes changes, Edges edges, Lifecycle lifecycle, AwakeClock clock) {
+        this.sensors = sensors;
         this.tracks = tracks;
         this.changes = changes;
         this.edges = edges;
@@ -50,14 +48,15 @@ final class Updater {
             return;
         }
         changes.apply(track, report);
-        report.sensor.learnInterval(intervalMs);
+        report.sensor.rhythm.learn(intervalMs);
+        track.repeats += intervalMs > 0 && !track.wasEverLive ? 1 : 0;
         if (report.hasIdentity()) {
             report.sensor.learnCorroboration(tracks.looks.hasAny(track));
         }
         if (report.hasIdentity() && Identities.isEcho(track, report)) {
             return;
         }
-        boolean timely = track.timeMs - report.timeMs < LONGEST_LAG_MS;
+        boolean timely = track.timeMs - report.timeMs < Trails.PAST_MS;
         if (timely) {
             filter(track, report, certainty);
             describe(track, report);
@@ -75,8 +74,7 @@ final class Updater {
         track.hits = 1;
         changes.apply(track, report);
         tracks.index.insert(track, clock.nowMs());
-        boolean overtaken = !report.hasIdentity() && report.sensor.progressMs() - report.sensorTimeMs > OVERTAKEN_MS;
-        if (overtaken || tracks.size() > MOST_TRACKS) {
+        if (report.isOvertaken() || tracks.size() > MOST_TRACKS) {
             changes.finish(track, Status.ENDED, 0);
             return;
         }
@@ -84,7 +82,7 @@ final class Updater {
         lifecycle.welcome(track);
         if (!report.hasIdentity()) {
             tracks.looks.recordHit(track, report);
-            report.patch.countStray(clock.awakeMs());
+            track.firstPatch = report.patch;
             guessAtFastObject(report, track);
         }
     }
@@ -120,7 +118,10 @@ final class Updater {
 
     private void filter(Track track, Report report, double certainty) {
         Offset offset = gate.compare(track, report);
-        if (track.hits >= SETTLED_HITS && certainty > LEAST_CERTAINTY_TO_LEARN && gate.distanceSquared < WILD_SQUARED) {
+        if (track.isLive()
+                && track.hits >= SETTLED_HITS
+                && certainty > LEAST_CERTAINTY_TO_LEARN
+                && gate.distanceSquared < WILD_SQUARED) {
             learn(track, report);
         }
         Measurement error = report.error;
@@ -128,16 +129,24 @@ final class Updater {
         place.at(offset.east, offset.north)
                 .spread(error.ee * doubt, error.en * doubt, error.nn * doubt)
                 .widenAlong(track.eastMps, track.northMps, report.sensor.clockVariance());
+        tracks.trails.mark(track, report.timeMs);
         tracks.filters.update(track, report.timeMs, place, report.velocity);
     }
 
     private void learn(Track track, Report report) {
-        report.sensor.learnClock(gate.residual, track);
-        if (!report.hasIdentity() && track.speedMps() < Motion.FASTEST_VESSEL_MPS) {
-            report.patch.learnBias(gate.residual);
-            if (!report.statesError) {
-                report.patch.learnError(gate.residual);
-            }
+        Sensor sensor = report.sensor;
+        sensor.residuals++;
+        if (track.speedSquared() > 4) {
+            sensor.clockS.learn(gate.residual, -track.eastMps, -track.northMps);
+        }
+        if (report.hasIdentity() || track.speedMps() > Motion.FASTEST_VESSEL_MPS) {
+            return;
+        }
+        report.errorModel().learn(report, gate.residual);
+        if (sensor.residuals % 16 == 0) {
+            double rate = tracks.looks.plotsPerSecond(track, sensors);
+            report.patch.plotsPerSecond += (rate - report.patch.plotsPerSecond) / 4;
+            sensor.plotsPerSecond += (rate - sensor.plotsPerSecond) / 16;
         }
     }
 

@@ -1,0 +1,54 @@
+package harborwatch.tracking;
+
+/** One systematic error of a sensor: an unknown number that shifts each report by a known vector times itself. */
+final class Bias {
+    private final double priorVariance;
+    private final double driftPerSecond;
+    private double value;
+    private double variance;
+    private double information;
+    private double pull;
+
+    /** The drift keeps the estimate moving while the tracks, which share the error at first, shed it. */
+    Bias(double priorVariance, double driftPerSecond) {
+        this.priorVariance = priorVariance;
+        this.driftPerSecond = driftPerSecond;
+        variance = priorVariance;
+    }
+
+    double value() {
+        return value;
+    }
+
+    double variance() {
+        return variance;
+    }
+
+    boolean isSettled() {
+        return variance < priorVariance / 8;
+    }
+
+    /** Gathers what is left between a corrected report and its track. */
+    void learn(Measurement residual, double shiftEast, double shiftNorth) {
+        information += residual.weigh(shiftEast, shiftNorth, shiftEast, shiftNorth);
+        pull += residual.weigh(shiftEast, shiftNorth, residual.east, residual.north);
+    }
+
+    /** Takes in what was gathered. A look is corrected as a whole, so it must be learnt from as a whole. */
+    void settle() {
+        // Half a Kalman step, since the residuals of one track are not independent.
+        variance /= 1 + variance * information / 2;
+        add(variance * pull / 2);
+        information = 0;
+        pull = 0;
+    }
+
+    void add(double amount) {
+        double largest = 6 * Math.sqrt(priorVariance);
+        value = Numbers.clamp(value + amount, -largest, largest);
+    }
+
+    void age(double seconds) {
+        variance = Math.min(variance + driftPerSecond * seconds, priorVariance);
+    }
+}
