@@ -16,6 +16,10 @@ public final class NodeProcess {
     private NodeProcess() {}
 
     public static List<String> command(Path nodeFile) throws IOException {
+        return commandLine(List.of("node", nodeFile.toString()));
+    }
+
+    static List<String> commandLine(List<String> arguments) throws IOException {
         var command = new ArrayList<String>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(options("/jvm.options"));
@@ -23,7 +27,7 @@ public final class NodeProcess {
         String extra = Objects.requireNonNullElse(System.getenv("HARBOR_WATCH_JAVA_OPTS"), "");
         Arrays.stream(extra.split("\\s+")).filter(option -> !option.isEmpty()).forEach(command::add);
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
-        command.addAll(List.of("node", nodeFile.toString()));
+        command.addAll(arguments);
         return command;
     }
 
