@@ -125,17 +125,20 @@ final class Keeper implements RaftMember.Owner {
         failure = null;
         neededIndex = -1;
         boolean yields = membersHint.getFirst() != services.self();
-        RaftMember started = services.raft().start(group, gate.voters(), yields, folder, gate, delivery, this);
+        RaftMember.Parts parts = new RaftMember.Parts(group, services.self(), yields, folder, gate, delivery);
         Optional<Checkpoint> copy;
-        try {
-            gate.watch(started::holdings);
-            member = started;
-            copy = serve(started);
+        try (RaftMember raft = new RaftMember(parts, gate.voters(), services.links(), services.workers(), this)) {
+            try {
+                raft.start();
+                gate.watch(raft::holdings);
+                member = raft;
+                copy = serve(raft);
+            } finally {
+                member = null;
+                gate.shut("checking its disk");
+            }
         } finally {
-            member = null;
-            gate.shut("checking its disk");
             delivery.follower();
-            services.raft().stop(group);
         }
         if (copy.isPresent()) {
             install(copy.get());

@@ -3,11 +3,10 @@ package harborwatch.storage;
 import harborwatch.storage.copy.Copies;
 import harborwatch.storage.disk.DurableFiles;
 import harborwatch.storage.disk.ProgressMark;
-import harborwatch.storage.disk.RaftFiles;
 import harborwatch.storage.disk.ReplicaFolder;
 import harborwatch.storage.gate.Reports;
+import harborwatch.storage.link.Links;
 import harborwatch.storage.raft.Ids;
-import harborwatch.storage.raft.RaftHost;
 import harborwatch.stream.cluster.Peers;
 import harborwatch.stream.log.KeyValueStore;
 import harborwatch.stream.log.LogMachine;
@@ -21,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -31,16 +31,22 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A node's replicas of the cluster's logs. Each log is known by a number, its group. Thread-safe. */
 public final class LogServer implements Closeable {
+    private static final Logger log = LoggerFactory.getLogger(LogServer.class);
     private static final Pattern GROUP_FOLDER = Pattern.compile("group_(-?\\d{1,9})");
     private static final long HANDOVER_TIMEOUT_MS = 2000;
+    private static final Duration WATCH_EVERY = Duration.ofMillis(40);
+    private static final Duration PAUSE = Duration.ofMillis(300);
 
     /**
      * Where and how a node keeps its logs.
@@ -73,22 +79,40 @@ public final class LogServer implements Closeable {
     private final ExecutorService workers = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("log-worker-", 1).daemon().factory());
 
-    private LogServer(Settings settings, FileChannel lock, Peers peers, Listener listener) throws IOException {
+    private final Thread watchdog =
+            Thread.ofPlatform().name("log-watchdog").daemon().unstarted(this::watch);
+
+    private LogServer(int self, Settings settings, FileChannel lock, Listener listener) throws IOException {
         this.settings = settings;
         this.lock = lock;
-        RaftHost raft = new RaftHost(
-                peers.self(),
-                settings.dataFolder.resolve("raft"),
-                settings.listen,
-                settings.addresses,
-                settings.credentials,
-                workers);
-        Reports reports = new Reports(peers, group -> hosted(group).gate(), workers);
-        Copies copies = new Copies(peers, group -> hosted(group).exports(), workers);
-        services = new Services(peers.self(), raft, reports, copies, settings.retention, listener);
+        Links links = new Links(self, settings.listen, settings.addresses, settings.credentials.sslContext());
+        services = new Services(
+                self, links, workers, new Reports(links, workers), new Copies(links), settings.retention, listener);
+        links.serve(request -> hosted(request.group()).answer(request));
+        watchdog.start();
+    }
+
+    private void watch() {
+        for (long lastNs = System.nanoTime(); !workers.isShutdown(); ) {
+            LockSupport.parkNanos(WATCH_EVERY.toNanos());
+            boolean afterPause = System.nanoTime() - lastNs > PAUSE.toNanos();
+            lastNs = System.nanoTime();
+            services.links().closeOverdue();
+            for (Replica<?> replica : replicas.values()) {
+                try {
+                    replica.watch(afterPause);
+                } catch (RuntimeException e) {
+                    log.warn("a log could not be watched", e);
+                }
+            }
+        }
     }
 
     public static LogServer start(Settings settings, Peers peers, Listener listener) throws IOException {
+        return start(peers.self(), settings, listener);
+    }
+
+    public static LogServer start(int self, Settings settings, Listener listener) throws IOException {
         DurableFiles.createFolder(settings.dataFolder);
         Files.createDirectories(
                 settings.markFolder,
@@ -99,7 +123,7 @@ public final class LogServer implements Closeable {
             if (lock.tryLock() == null) {
                 throw new IOException("another process is using " + settings.dataFolder);
             }
-            return new LogServer(settings, lock, peers, listener);
+            return new LogServer(self, settings, lock, listener);
         } catch (IOException | RuntimeException e) {
             lock.close();
             throw e;
@@ -127,7 +151,7 @@ public final class LogServer implements Closeable {
         if (members.isEmpty() || replicas.containsKey(group)) {
             throw new IllegalArgumentException("log " + group + " is already hosted, or has no members");
         }
-        ReplicaFolder folder = new ReplicaFolder(folder(group), raftFiles(group));
+        ReplicaFolder folder = new ReplicaFolder(folder(group), Ids.uuid(group));
         Replica<M> replica = new Replica<>(group, members, factory, folder, new ProgressMark(mark(group)), services);
         replicas.put(group, replica);
         return replica;
@@ -139,7 +163,7 @@ public final class LogServer implements Closeable {
         if (replica != null) {
             stop(List.of(replica));
         }
-        raftFiles(group).delete();
+
         DurableFiles.delete(folder(group));
         Files.deleteIfExists(mark(group));
     }
@@ -170,7 +194,7 @@ public final class LogServer implements Closeable {
     @Override
     public void close() throws IOException {
         try (lock;
-                RaftHost _ = services.raft()) {
+                Links _ = services.links()) {
             stop(List.copyOf(replicas.values()));
             replicas.clear();
         } finally {
@@ -203,11 +227,6 @@ public final class LogServer implements Closeable {
 
     private Path folder(int group) {
         return settings.dataFolder.resolve("group_" + group);
-    }
-
-    private RaftFiles raftFiles(int group) {
-        return new RaftFiles(
-                settings.dataFolder.resolve("raft").resolve(Ids.uuid(group).toString()));
     }
 
     private Path mark(int group) {

@@ -1,10 +1,12 @@
 package harborwatch.storage;
 
-import harborwatch.storage.copy.Exports;
+import harborwatch.storage.copy.Copies;
 import harborwatch.storage.disk.Checkpoint;
 import harborwatch.storage.disk.ProgressMark;
 import harborwatch.storage.disk.ReplicaFolder;
 import harborwatch.storage.gate.Gate;
+import harborwatch.storage.gate.Reports;
+import harborwatch.storage.link.Request;
 import harborwatch.storage.machine.Delivery;
 import harborwatch.storage.machine.MachineThread;
 import harborwatch.storage.raft.Leadership;
@@ -23,6 +25,7 @@ import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
 /** This node's copy of one log, and the machine that it drives. Thread-safe; only {@link #read} blocks. */
 public final class Replica<M extends LogMachine> implements LogReader {
@@ -117,11 +120,15 @@ public final class Replica<M extends LogMachine> implements LogReader {
 
     @Override
     public List<Entry> read(long fromIndex, int maxBytes) throws IOException {
+        return running().read(fromIndex, maxBytes);
+    }
+
+    private RaftMember running() throws IOException {
         RaftMember raft = keeper.member();
         if (raft == null) {
             throw notRunning();
         }
-        return raft.read(fromIndex, maxBytes);
+        return raft;
     }
 
     private IOException notRunning() {
@@ -132,8 +139,23 @@ public final class Replica<M extends LogMachine> implements LogReader {
         return gate;
     }
 
-    Exports exports() {
-        return keeper.exports();
+    /** Answers another replica of this log. May block. */
+    MessageLite answer(Request.Incoming request) throws IOException {
+        return switch (request.kind()) {
+            case REPORT -> Reports.answer(gate);
+            case COPY_BEGIN -> Copies.answerBegin(keeper.exports(), request.argument());
+            case COPY_READ ->
+                Copies.answerRead(
+                        keeper.exports(), request.argument(), request.body().bytes());
+            case APPEND, VOTE, LEAD, TAKEOVER -> running().answer(request);
+        };
+    }
+
+    void watch(boolean afterPause) {
+        RaftMember raft = keeper.member();
+        if (raft != null) {
+            raft.watch(afterPause);
+        }
     }
 
     /** Completes once another leads, or the attempt has failed. */

@@ -2,8 +2,15 @@ package harborwatch.storage;
 
 import harborwatch.storage.copy.Copies;
 import harborwatch.storage.gate.Reports;
-import harborwatch.storage.raft.RaftHost;
+import harborwatch.storage.link.Links;
+import java.util.concurrent.Executor;
 
 /** What the replicas of one node share. */
 record Services(
-        int self, RaftHost raft, Reports reports, Copies copies, Retention retention, LogServer.Listener listener) {}
+        int self,
+        Links links,
+        Executor workers,
+        Reports reports,
+        Copies copies,
+        Retention retention,
+        LogServer.Listener listener) {}

@@ -3,6 +3,7 @@ package harborwatch.storage;
 import harborwatch.storage.disk.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -12,15 +13,20 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Log servers in one process, with real sockets and disks. */
 final class TestNodes implements AutoCloseable, LogServer.Listener {
+    private static final AtomicInteger NEXT_PORT =
+            new AtomicInteger(ThreadLocalRandom.current().nextInt(1900));
+
     final List<Throwable> fatal = new CopyOnWriteArrayList<>();
 
     private final Path root;
     private final Retention retention;
     private final Map<Integer, InetSocketAddress> addresses = new ConcurrentHashMap<>();
-    private final Map<Integer, LocalPeers> peers = new ConcurrentHashMap<>();
+
     private final Map<Integer, LogServer> servers = new ConcurrentHashMap<>();
 
     TestNodes(Path root, Retention retention) {
@@ -32,16 +38,22 @@ final class TestNodes implements AutoCloseable, LogServer.Listener {
         addresses.computeIfAbsent(node, _ -> freeAddress());
         LogServer.Settings settings =
                 new LogServer.Settings(data(node), marks(node), address(node), addresses::get, credentials, retention);
-        LogServer server = LogServer.start(settings, new LocalPeers(node, peers), this);
+        LogServer server = LogServer.start(node, settings, this);
         servers.put(node, server);
         return server;
     }
 
+    /** Below the ports that outgoing connections get, so that it stays free while its node is down. */
     private static InetSocketAddress freeAddress() {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return new InetSocketAddress(InetAddress.getLoopbackAddress(), socket.getLocalPort());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        while (true) {
+            int port = 17_100 + NEXT_PORT.getAndIncrement() % 1900;
+            try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+                return new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+            } catch (BindException e) {
+                // Taken: try the next.
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
         }
     }
 
@@ -54,7 +66,7 @@ final class TestNodes implements AutoCloseable, LogServer.Listener {
     }
 
     void stop(int node) throws IOException {
-        peers.remove(node);
+
         Objects.requireNonNull(servers.remove(node)).close();
     }
 

@@ -43,7 +43,7 @@ public final class Exports {
         return export;
     }
 
-    byte[] read(long id, int fileNumber, long offset, int length) throws IOException {
+    byte[] read(long id, int fileNumber, long offset, int maxBytes) throws IOException {
         Export export = exports.get(id);
         if (export == null) {
             throw new IOException("the copy has expired");
@@ -51,7 +51,7 @@ public final class Exports {
         lastUsedNs.put(id, System.nanoTime());
         try (RandomAccessFile file =
                 new RandomAccessFile(export.files().get(fileNumber).toFile(), "r")) {
-            byte[] bytes = new byte[length];
+            byte[] bytes = new byte[(int) Math.min(maxBytes, file.length() - offset)];
             file.seek(offset);
             file.readFully(bytes);
             return bytes;

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -30,9 +31,14 @@ public final class RaftFiles {
     private final Path root;
     private final Path folder;
 
-    public RaftFiles(Path root) {
+    public RaftFiles(Path root, UUID group) {
         this.root = root;
-        folder = root.resolve("current");
+        folder = root.resolve(group.toString()).resolve("current");
+    }
+
+    /** What Ratis calls its storage directory. */
+    public Path root() {
+        return root;
     }
 
     /** Keeps the one unbroken run of sound entries that carries on from the checkpoint, and deletes the rest. */
@@ -117,9 +123,5 @@ public final class RaftFiles {
             }
         }
         DurableFiles.sync(folder);
-    }
-
-    public void delete() throws IOException {
-        DurableFiles.delete(root);
     }
 }

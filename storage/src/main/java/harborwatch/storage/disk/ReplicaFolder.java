@@ -11,6 +11,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.UUID;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,9 +36,9 @@ public final class ReplicaFolder implements Closeable {
     private volatile LogEnd checkpointEnd = LogEnd.EMPTY;
     private byte[] checkpointMembers = {};
 
-    public ReplicaFolder(Path folder, RaftFiles raft) {
+    public ReplicaFolder(Path folder, UUID group) {
         this.folder = folder;
-        this.raft = raft;
+        raft = new RaftFiles(folder.resolve("log"), group);
         checkpointFile = folder.resolve("checkpoint");
         storeFolder = folder.resolve("store");
         note = folder.resolve("incomplete");

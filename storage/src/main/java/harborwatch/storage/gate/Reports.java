@@ -2,13 +2,14 @@ package harborwatch.storage.gate;
 
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
-import harborwatch.stream.cluster.Peers;
+import harborwatch.storage.link.Links;
+import harborwatch.storage.link.Request;
 import harborwatch.stream.log.VoteGate.LogEnd;
 import harborwatch.stream.log.VoteGate.Progress;
 import harborwatch.stream.log.VoteGate.Report;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,47 +19,42 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.IntFunction;
+import org.apache.ratis.thirdparty.com.google.protobuf.Empty;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
 /** Asks other nodes how far their replicas have come, and answers them. */
 public final class Reports {
-    private static final String CHANNEL = "log.report";
     private static final int VERSION = 1;
-    private static final long TIMEOUT_MS = 1000;
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
 
-    private final Peers peers;
+    private final Links links;
+    private final Executor executor;
 
-    /** The function throws for a log that is not hosted here. */
-    public Reports(Peers peers, IntFunction<Gate> gates, Executor executor) {
-        this.peers = peers;
-        peers.respond(
-                CHANNEL, (from, request) -> CompletableFuture.supplyAsync(() -> answer(gates, request), executor));
+    public Reports(Links links, Executor executor) {
+        this.links = links;
+        this.executor = executor;
     }
 
-    private static ByteBuffer answer(IntFunction<Gate> gates, ByteBuffer request) {
-        try {
-            int group = new ByteReader(request).expectVersion(CHANNEL, VERSION).getInt();
-            return encode(gates.apply(group).report());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+    public static MessageLite answer(Gate gate) throws IOException {
+        return Request.bytes(encode(gate.report()));
     }
 
     /** Waits for every node to answer or fail, since a slow one may be the only witness. */
     Map<Integer, Report> ask(int group, Set<Integer> nodes) {
+        Request question = new Request(Request.Kind.REPORT, group, 0, Empty.getDefaultInstance());
         Map<Integer, CompletableFuture<Optional<Report>>> asked = new HashMap<>();
-        for (int node : nodes) {
-            ByteBuffer question =
-                    new ByteWriter(5).putByte(VERSION).putInt(group).view();
-            asked.put(
-                    node,
-                    peers.request(node, CHANNEL, question, TIMEOUT_MS)
-                            .thenApply(answer -> Optional.of(decode(answer)))
-                            .exceptionally(silence -> Optional.empty()));
-        }
+        nodes.forEach(node -> asked.put(node, CompletableFuture.supplyAsync(() -> ask(node, question), executor)));
         Map<Integer, Report> answers = new HashMap<>();
         asked.forEach((node, answer) -> answer.join().ifPresent(report -> answers.put(node, report)));
         return answers;
+    }
+
+    private Optional<Report> ask(int node, Request question) {
+        try {
+            return Optional.of(decode(links.call(node, question, PATIENCE).bytes()));
+        } catch (IOException e) {
+            return Optional.empty();
+        }
     }
 
     private static ByteBuffer encode(Report report) {
@@ -77,7 +73,7 @@ public final class Reports {
     }
 
     private static Report decode(ByteBuffer bytes) {
-        ByteReader in = new ByteReader(bytes).expectVersion(CHANNEL, VERSION);
+        ByteReader in = new ByteReader(bytes).expectVersion("replica report", VERSION);
         Progress progress = new Progress(in.getLong(), new LogEnd(in.getLong(), in.getLong()));
         boolean intact = in.getByte() == 1;
         List<Set<Integer>> sets = new ArrayList<>();

@@ -4,19 +4,15 @@ import harborwatch.storage.disk.ReplicaFolder;
 import harborwatch.storage.machine.Delivery;
 import harborwatch.stream.log.LogReader;
 import harborwatch.stream.log.VoteGate.LogEnd;
-import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
-import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.protocol.RaftPeerId;
-import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -37,12 +33,6 @@ final class RaftEvents extends BaseStateMachine {
         this.delivery = delivery;
         LogEnd checkpoint = folder.checkpointEnd();
         setLastAppliedTermIndex(TermIndex.valueOf(checkpoint.term(), checkpoint.index()));
-    }
-
-    @Override
-    public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage) throws IOException {
-        super.initialize(server, group, storage);
-        member.attach(server.getDivision(group));
     }
 
     @Override

@@ -1,28 +1,40 @@
 package harborwatch.storage.raft;
 
+import harborwatch.storage.disk.ReplicaFolder;
 import harborwatch.storage.gate.Gate;
+import harborwatch.storage.link.Link;
+import harborwatch.storage.link.Links;
+import harborwatch.storage.link.Request;
 import harborwatch.storage.machine.Delivery;
 import harborwatch.stream.log.LogReader;
 import harborwatch.stream.log.VoteGate.LogEnd;
 import harborwatch.stream.log.VoteGate.Progress;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.GroupManagementRequest;
+import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
@@ -30,10 +42,12 @@ import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
 import org.apache.ratis.server.protocol.RaftServerProtocol;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
-import org.jspecify.annotations.Nullable;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.util.ProtoUtils;
 
 /** One run of Ratis on one replica. Every message in or out passes here, to be gated and marked. */
-public final class RaftMember {
+public final class RaftMember implements Closeable {
     /** How long the other members of a new log leave the first election to the first member. */
     private static final Duration HEAD_START = Duration.ofMillis(1500);
 
@@ -48,85 +62,173 @@ public final class RaftMember {
         void onFailure(Throwable cause);
     }
 
+    /** What a replica lends to each run. {@code yields} leaves a new log's first election to another member. */
+    public record Parts(int group, int self, boolean yields, ReplicaFolder folder, Gate gate, Delivery delivery) {}
+
     private final int group;
     private final Gate gate;
-    private final Delivery delivery;
     private final Owner owner;
-    private final Executor executor;
     private final long standFromNs;
+    private final Set<Integer> firstVoters;
+    private final RaftServer server;
+    private final RaftServer.Division division;
+    private final Leadership leadership;
+    private final Takeover takeover;
     // Ratis checks an append and makes it in two steps. A vote between them would overlook acknowledged entries.
     private final Object appendOrVote = new Object();
-    private volatile RaftServer.@Nullable Division division;
-    private volatile @Nullable Leadership leadership;
     private volatile boolean retiring;
 
-    RaftMember(int group, Gate gate, Delivery delivery, Owner owner, Executor executor, boolean yields) {
-        this.group = group;
-        this.gate = gate;
-        this.delivery = delivery;
+    /** Each log has a Ratis server of its own: a shared one loads its logs one after another. */
+    public RaftMember(Parts parts, Set<Integer> voters, Links links, Executor executor, Owner owner)
+            throws IOException {
         this.owner = owner;
-        this.executor = executor;
-        standFromNs = System.nanoTime() + (yields ? HEAD_START.toNanos() : 0);
+        group = parts.group;
+        gate = parts.gate;
+        standFromNs = System.nanoTime() + (parts.yields ? HEAD_START.toNanos() : 0);
+        firstVoters = voters;
+        // Ratis wants a newcomer to start with no members, and to learn them from the leader.
+        Set<Integer> known = voters.contains(parts.self) ? voters : Set.of();
+        server = RaftServer.newBuilder()
+                .setServerId(Ids.peer(parts.self))
+                .setGroup(RaftGroup.valueOf(Ids.group(group), Ids.peers(known)))
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .setStateMachine(new RaftEvents(this, parts.folder, parts.delivery))
+                .setProperties(RaftSettings.properties(parts.folder.raft().root()))
+                .setParameters(new LinkTransport(this, links).asParameters())
+                .build();
+        division = server.getDivision(Ids.group(group));
+        leadership = new Leadership(group, division, parts.delivery, executor);
+        takeover = new Takeover(this, parts.self, links, executor);
     }
 
-    void attach(RaftServer.Division started) {
-        leadership = new Leadership(group, started, delivery, executor);
-        division = started;
+    public void start() throws IOException {
+        server.start();
+        takeover.restartTimer();
     }
 
-    private RaftServer.Division division() {
-        return Objects.requireNonNull(division);
+    /** Called several times a second, on one thread. Never blocks. */
+    public void watch(boolean afterPause) {
+        if (afterPause) {
+            takeover.restartTimer();
+        }
+        leadership.watch();
+        takeover.watch();
+    }
+
+    /** Answers a peer's Ratis. May block. */
+    public MessageLite answer(Request.Incoming request) throws IOException {
+        Request.Body body = request.body();
+        return switch (request.kind()) {
+            case APPEND -> append(body.as(AppendEntriesRequestProto.parser()), request.argument(), request.link());
+            case VOTE -> requestVote(body.as(RequestVoteRequestProto.parser()));
+            case LEAD -> startElection(body.as(StartLeaderElectionRequestProto.parser()));
+            case TAKEOVER -> takeover.answer((int) request.argument(), body.as(TermIndexProto.parser()));
+            default -> throw new IllegalArgumentException(request.kind() + " is not for Ratis");
+        };
+    }
+
+    int group() {
+        return group;
     }
 
     public Leadership leadership() {
-        return Objects.requireNonNull(leadership);
+        return leadership;
     }
 
-    RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    private RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         requireAdmitted(request);
         synchronized (appendOrVote) {
-            RequestVoteReplyProto reply = ((RaftServerProtocol) division()).requestVote(request);
+            RequestVoteReplyProto reply = ((RaftServerProtocol) division).requestVote(request);
             gate.promise(new Progress(reply.getTerm(), LogEnd.EMPTY));
+            if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
+                takeover.restartTimer();
+            }
             return reply;
         }
     }
 
-    StartLeaderElectionReplyProto startElection(StartLeaderElectionRequestProto request) throws IOException {
+    private StartLeaderElectionReplyProto startElection(StartLeaderElectionRequestProto request) throws IOException {
         if (retiring || !gate.admits(end())) {
             throw new IOException("log " + group + " cannot be led from here now");
         }
         synchronized (appendOrVote) {
-            return ((RaftServerProtocol) division()).startLeaderElection(request);
+            return ((RaftServerProtocol) division).startLeaderElection(request);
         }
     }
 
-    CompletableFuture<AppendEntriesReplyProto> appendEntries(AppendEntriesRequestProto request) throws IOException {
-        CompletableFuture<AppendEntriesReplyProto> stored;
-        synchronized (appendOrVote) {
-            stored = ((RaftServerAsynchronousProtocol) division()).appendEntriesAsync(request);
-        }
-        return stored.thenApply(reply -> {
-            LogEnd end = LogEnd.EMPTY;
-            if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS && request.getEntriesCount() > 0) {
-                LogEntryProto last = request.getEntriesList().getLast();
-                end = new LogEnd(last.getTerm(), last.getIndex());
-                // Ratis confirms at once an entry that is sent again while its first copy waits for the disk.
-                if (log().getFlushIndex() < end.index()) {
-                    throw new UncheckedIOException(new IOException("entry " + end.index() + " is not yet on disk"));
-                }
+    /** Stands as if the lost leader had handed over. */
+    void stand(int leader, TermIndexProto end) throws IOException {
+        startElection(StartLeaderElectionRequestProto.newBuilder()
+                .setServerRequest(RaftRpcRequestProto.newBuilder()
+                        .setRequestorId(Ids.peer(leader).toByteString())
+                        .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(Ids.group(group))))
+                .setLeaderLastEntry(end)
+                .build());
+    }
+
+    /** Ratis takes a handover only from the term of the last entry. */
+    boolean canStandAtOnce() {
+        LogEnd end = end();
+        return !retiring && end.term() == term() && end.term() > 0 && gate.admits(end);
+    }
+
+    boolean wouldVoteFor(LogEnd candidate) {
+        return !candidate.isBefore(end()) && gate.admits(candidate);
+    }
+
+    boolean follows() {
+        return division.getInfo().isFollower();
+    }
+
+    private AppendEntriesReplyProto append(AppendEntriesRequestProto request, long leadersFirstIndex, Link link)
+            throws IOException {
+        takeover.beginAppend();
+        try {
+            CompletableFuture<AppendEntriesReplyProto> stored;
+            synchronized (appendOrVote) {
+                stored = ((RaftServerAsynchronousProtocol) division).appendEntriesAsync(request);
             }
-            promise(new Progress(reply.getTerm(), end));
+            AppendEntriesReplyProto reply = awaitDisk(stored, link);
+            LogEnd matched = reply.getResult() == AppendResult.SUCCESS ? lastOf(request) : LogEnd.EMPTY;
+            // Ratis confirms at once an entry that comes again while its first copy still waits for the disk.
+            if (log().getFlushIndex() < matched.index()) {
+                throw new IOException("entry " + matched.index() + " is not yet on disk");
+            }
+            promise(new Progress(reply.getTerm(), matched));
+            if (reply.getResult() != AppendResult.NOT_LEADER && commitIndex() < leadersFirstIndex) {
+                owner.onTooFarBehind(leadersFirstIndex);
+            }
             return reply;
-        });
+        } finally {
+            takeover.endAppend(link, request.getLeaderTerm() >= term());
+        }
     }
 
-    /** Whether the leader can carry on from the commit index. If not, a checkpoint is fetched. */
-    boolean canFollowFrom(long leadersFirstIndex) {
-        boolean can = leadersFirstIndex == 0 || commitIndex() >= leadersFirstIndex;
-        if (!can) {
-            owner.onTooFarBehind(leadersFirstIndex);
+    private AppendEntriesReplyProto awaitDisk(CompletableFuture<AppendEntriesReplyProto> stored, Link link)
+            throws IOException {
+        while (isAlive()) {
+            try {
+                return stored.get(100, TimeUnit.MILLISECONDS);
+            } catch (TimeoutException e) {
+                link.stillWorking();
+            } catch (ExecutionException | InterruptedException e) {
+                throw new IOException(e.getMessage(), e);
+            }
         }
-        return can;
+        throw new IOException("log " + group + " has closed");
+    }
+
+    private static LogEnd lastOf(AppendEntriesRequestProto request) {
+        if (request.getEntriesCount() == 0) {
+            return end(request.getPreviousLog());
+        }
+        LogEntryProto last = request.getEntriesList().getLast();
+        return new LogEnd(last.getTerm(), last.getIndex());
+    }
+
+    /** Ratis leaves the field out for an empty log. */
+    private static LogEnd end(TermIndexProto last) {
+        return last.getTerm() == 0 ? LogEnd.EMPTY : new LogEnd(last.getTerm(), last.getIndex());
     }
 
     void beforeStanding(RequestVoteRequestProto request) throws IOException {
@@ -153,8 +255,7 @@ public final class RaftMember {
     }
 
     private void requireAdmitted(RequestVoteRequestProto request) throws IOException {
-        TermIndexProto last = request.getCandidateLastEntry();
-        if (!gate.admits(last.getTerm() == 0 ? LogEnd.EMPTY : new LogEnd(last.getTerm(), last.getIndex()))) {
+        if (!gate.admits(end(request.getCandidateLastEntry()))) {
             throw new IOException("log " + group + " is gated: " + gate.waitingFor());
         }
     }
@@ -175,16 +276,16 @@ public final class RaftMember {
 
     /** Ratis closes itself after some failures, and when it is no longer a member. */
     public boolean isAlive() {
-        return division().getInfo().isAlive() && log().isOpened();
+        return division.getInfo().isAlive() && log().isOpened();
     }
 
     public long term() {
-        return division().getInfo().getCurrentTerm();
+        return division.getInfo().getCurrentTerm();
     }
 
     /** 0 if none is known. */
     public int leader() {
-        RaftPeerId leader = division().getInfo().getLeaderId();
+        RaftPeerId leader = division.getInfo().getLeaderId();
         return leader == null ? 0 : Ids.node(leader);
     }
 
@@ -194,7 +295,10 @@ public final class RaftMember {
 
     /** One set, or the new and the old. */
     public List<Set<Integer>> voters() {
-        RaftConfiguration members = division().getRaftConf();
+        RaftConfiguration members = division.getRaftConf();
+        if (members.getCurrentPeers().isEmpty()) {
+            return List.of(firstVoters);
+        }
         return Stream.of(members.getCurrentPeers(), members.getPreviousPeers())
                 .filter(peers -> !peers.isEmpty())
                 .map(Ids::nodes)
@@ -206,9 +310,9 @@ public final class RaftMember {
         return new Gate.Holdings(new Progress(term(), end), voters());
     }
 
-    private LogEnd end() {
+    LogEnd end() {
         TermIndex last = log().getLastEntryTermIndex();
-        TermIndex end = last != null ? last : division().getStateMachine().getLastAppliedTermIndex();
+        TermIndex end = last != null ? last : division.getStateMachine().getLastAppliedTermIndex();
         return new LogEnd(end.getTerm(), end.getIndex());
     }
 
@@ -222,11 +326,11 @@ public final class RaftMember {
         long last = commitIndex();
         long index = Math.max(0, fromIndex);
         if (index <= last) {
-            index -= Pieces.before(get(index));
+            index -= Pieces.before(entry(index));
         }
         Pieces pieces = new Pieces();
         for (long bytes = 0; index <= last && (bytes < maxBytes || entries.isEmpty()); index++) {
-            LogEntryProto piece = get(index);
+            LogEntryProto piece = entry(index);
             LogReader.Entry entry = piece.hasStateMachineLogEntry() ? pieces.add(piece) : null;
             if (entry != null) {
                 entries.add(entry);
@@ -236,7 +340,7 @@ public final class RaftMember {
         return entries;
     }
 
-    private LogEntryProto get(long index) throws IOException {
+    LogEntryProto entry(long index) throws IOException {
         try {
             LogEntryProto entry = log().get(index);
             if (entry != null) {
@@ -245,7 +349,7 @@ public final class RaftMember {
         } catch (IllegalArgumentException | IllegalStateException e) {
             throw new IOException("log " + group + " is being reopened", e);
         } catch (IOException e) {
-            if (index >= log().getStartIndex()) {
+            if (index >= log().getStartIndex() && !Thread.currentThread().isInterrupted()) {
                 fail(e);
                 throw e;
             }
@@ -254,6 +358,15 @@ public final class RaftMember {
     }
 
     private RaftLog log() {
-        return division().getRaftLog();
+        return division.getRaftLog();
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (server) {
+            // Unlike closing the server, this waits for a log that is already closing itself.
+            server.groupManagement(GroupManagementRequest.newRemove(
+                    ClientId.emptyClientId(), server.getId(), 0, Ids.group(group), false, false));
+        }
     }
 }

@@ -1,6 +1,9 @@
 package harborwatch.storage.raft;
 
+import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys.Log;
@@ -13,11 +16,17 @@ public final class RaftSettings {
 
     private RaftSettings() {}
 
-    static RaftProperties properties() {
+    static RaftProperties properties(Path folder) {
         RaftProperties p = new RaftProperties();
-        RaftServerConfigKeys.Rpc.setTimeoutMin(p, ms(300));
-        RaftServerConfigKeys.Rpc.setTimeoutMax(p, ms(450));
-        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(p, ms(600));
+        RaftConfigKeys.Rpc.setType(p, new LinkTransport.Type());
+        RaftServerConfigKeys.setStorageDir(p, List.of(folder.toFile()));
+
+        // Takeover replaces a lost leader sooner than this.
+        RaftServerConfigKeys.Rpc.setTimeoutMin(p, ms(800));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(p, ms(1200));
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(p, ms(200));
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(p, ms(600));
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(p, ms(1000));
         RaftServerConfigKeys.setCloseThreshold(p, TimeDuration.valueOf(36_500, TimeUnit.DAYS));
         RaftServerConfigKeys.RetryCache.setExpiryTime(p, ms(5000));
         // Ratis counts each waiting append as at least 1 MiB.
@@ -36,9 +45,6 @@ public final class RaftSettings {
         Log.setPurgeGap(p, 1);
         Log.Appender.setBufferByteLimit(p, SizeInBytes.valueOf(Pieces.BYTES + 1024));
         Log.setWriteBufferSize(p, SizeInBytes.valueOf(Pieces.BYTES + 2048));
-        Log.Appender.setWaitTimeMin(p, TimeDuration.ZERO);
-        Log.Appender.setRetryPolicy(p, "1ms,10, 100ms,2000000000");
-        Log.Appender.setInstallSnapshotEnabled(p, false);
         return p;
     }
 

@@ -1,0 +1,160 @@
+package harborwatch.storage.link;
+
+import java.io.BufferedOutputStream;
+import java.io.Closeable;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.channels.SocketChannel;
+import java.time.Duration;
+import java.util.Objects;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.thirdparty.com.google.protobuf.StringValue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One TLS connection, which carries one request and its answer at a time. The thread that uses it blocks; an interrupt
+ * or {@link #closeIfOverdue} frees it.
+ */
+public final class Link implements Closeable {
+    private static final int VERSION = 1;
+    private static final int MAX_BODY_BYTES = 8 << 20;
+    private static final int ANSWER = 0;
+    private static final int REFUSAL = 1;
+    private static final int STILL_WORKING = 2;
+
+    /** The other node is there, and says no. The link can be used again. */
+    static final class Refusal extends IOException {
+        Refusal(String message) {
+            super(message);
+        }
+    }
+
+    private final SocketChannel channel;
+    private volatile long deadlineNs;
+    private @Nullable DataInputStream in;
+    private @Nullable DataOutputStream out;
+
+    Link(SocketChannel channel, Duration patience) {
+        this.channel = channel;
+        allow(patience);
+    }
+
+    void connect(InetSocketAddress address, SSLContext tls) throws IOException {
+        channel.connect(address);
+        shakeHands(tls, true);
+    }
+
+    void shakeHands(SSLContext tls, boolean asClient) throws IOException {
+        channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
+        SSLSocket socket = (SSLSocket) tls.getSocketFactory()
+                .createSocket(channel.socket(), null, channel.socket().getPort(), true);
+        socket.setUseClientMode(asClient);
+        socket.setNeedClientAuth(true);
+        socket.setEnabledProtocols(new String[] {"TLSv1.3"});
+        socket.setEnabledCipherSuites(new String[] {"TLS_AES_128_GCM_SHA256"});
+        socket.startHandshake();
+        in = new DataInputStream(socket.getInputStream());
+        out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream(), 16 << 10));
+    }
+
+    /** The other side may be silent for {@code patience} at a time. {@code onAlive} hears that it is still working. */
+    Request.Body call(int node, Request request, Duration patience, Runnable onAlive) throws IOException {
+        allow(patience);
+        out().writeByte(VERSION);
+        out().writeInt(node);
+        out().writeByte(request.kind().ordinal());
+        out().writeInt(request.group());
+        out().writeLong(request.argument());
+        write(request.body());
+        int status = in().readUnsignedByte();
+        for (; status == STILL_WORKING; status = in().readUnsignedByte()) {
+            allow(patience);
+            onAlive.run();
+        }
+        Request.Body body = readBody();
+        if (status == REFUSAL) {
+            throw new Refusal(
+                    "node " + node + ": " + body.as(StringValue.parser()).getValue());
+        }
+        return body;
+    }
+
+    Request.Incoming receive(int self) throws IOException {
+        int version = in().readUnsignedByte();
+        int node = in().readInt();
+        int kind = in().readUnsignedByte();
+        if (version != VERSION || node != self || kind >= Request.Kind.values().length) {
+            throw new IOException("a request of version " + version + " for node " + node + " is not for this node");
+        }
+        return new Request.Incoming(Request.Kind.values()[kind], in().readInt(), in().readLong(), readBody(), this);
+    }
+
+    void answer(MessageLite body) throws IOException {
+        out().writeByte(ANSWER);
+        write(body);
+    }
+
+    void refuse(String why) throws IOException {
+        out().writeByte(REFUSAL);
+        write(StringValue.of(why));
+    }
+
+    /** Tells the caller that this node lives, although its answer takes time. */
+    public void stillWorking() throws IOException {
+        out().writeByte(STILL_WORKING);
+        out().flush();
+    }
+
+    private void write(MessageLite body) throws IOException {
+        out().writeInt(body.getSerializedSize());
+        body.writeTo(out());
+        out().flush();
+    }
+
+    private Request.Body readBody() throws IOException {
+        int length = in().readInt();
+        if (length < 0 || length > MAX_BODY_BYTES) {
+            throw new IOException("a message of " + length + " bytes is over the limit");
+        }
+        byte[] body = new byte[length];
+        in().readFully(body);
+        return new Request.Body(body);
+    }
+
+    private DataInputStream in() {
+        return Objects.requireNonNull(in);
+    }
+
+    private DataOutputStream out() {
+        return Objects.requireNonNull(out);
+    }
+
+    void allow(Duration time) {
+        deadlineNs = System.nanoTime() + time.toNanos();
+    }
+
+    void closeIfOverdue(long nowNs) {
+        if (nowNs - deadlineNs > 0) {
+            close();
+        }
+    }
+
+    public boolean isOpen() {
+        return channel.isOpen();
+    }
+
+    /** Closes beneath TLS, whose own goodbye would block on a frozen peer. */
+    @Override
+    public void close() {
+        try {
+            channel.close();
+        } catch (IOException e) {
+            // It is closed all the same.
+        }
+    }
+}

@@ -1,0 +1,163 @@
+package harborwatch.storage.link;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.time.Duration;
+import java.util.Deque;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntFunction;
+import javax.net.ssl.SSLContext;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Blocking calls between the nodes' log servers. Each call has a connection to itself, from a pool, and a thread at
+ * the other end, so a slow disk or a large copy delays no other log.
+ */
+public final class Links implements Closeable {
+    private static final Logger log = LoggerFactory.getLogger(Links.class);
+    private static final int MAX_LINKS = 2000;
+    private static final Duration HANDSHAKE = Duration.ofSeconds(5);
+    private static final Duration CALLER_KEEPS_IDLE = Duration.ofMinutes(5);
+    private static final Duration SERVER_KEEPS_IDLE = Duration.ofMinutes(6);
+
+    /** May block. An exception is sent back as a refusal. */
+    public interface Handler {
+        MessageLite answer(Request.Incoming request) throws IOException;
+    }
+
+    private final int self;
+    private final SSLContext tls;
+    private final IntFunction<@Nullable InetSocketAddress> addresses;
+    private final ServerSocketChannel listener;
+    private final Set<Link> open = ConcurrentHashMap.newKeySet();
+    private final Map<Integer, Deque<Link>> idle = new ConcurrentHashMap<>();
+
+    public Links(int self, InetSocketAddress listen, IntFunction<@Nullable InetSocketAddress> addresses, SSLContext tls)
+            throws IOException {
+        this.self = self;
+        this.tls = tls;
+        this.addresses = addresses;
+        listener = ServerSocketChannel.open().setOption(StandardSocketOptions.SO_REUSEADDR, true);
+        try {
+            listener.bind(listen, 256);
+        } catch (IOException e) {
+            listener.close();
+            throw new IOException("the logs cannot listen on " + listen + ": " + e.getMessage(), e);
+        }
+    }
+
+    public void serve(Handler handler) {
+        Thread.ofPlatform().name("log-accept").daemon().start(() -> {
+            while (listener.isOpen()) {
+                try {
+                    Link link = register(listener.accept(), HANDSHAKE);
+                    Thread.ofPlatform().name("log-link").daemon().start(() -> serve(link, handler));
+                } catch (IOException e) {
+                    log.debug("no link accepted", e);
+                    LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
+                }
+            }
+        });
+    }
+
+    private void serve(Link link, Handler handler) {
+        try (link) {
+            link.shakeHands(tls, false);
+            while (listener.isOpen()) {
+                link.allow(SERVER_KEEPS_IDLE);
+                Request.Incoming request = link.receive(self);
+                try {
+                    link.answer(handler.answer(request));
+                } catch (IOException | RuntimeException e) {
+                    link.refuse(String.valueOf(e.getMessage()));
+                }
+            }
+        } catch (IOException e) {
+            log.debug("link closed", e);
+        }
+    }
+
+    public Request.Body call(int node, Request request, Duration patience) throws IOException {
+        return call(node, request, patience, () -> {});
+    }
+
+    /** Fails if the node is silent for {@code patience}. {@code onAlive} hears that it is still working. */
+    public Request.Body call(int node, Request request, Duration patience, Runnable onAlive) throws IOException {
+        Deque<Link> pool = idle.computeIfAbsent(node, _ -> new ConcurrentLinkedDeque<>());
+        Link link = pool.pollFirst();
+        if (link == null || !link.isOpen()) {
+            link = connect(node, patience);
+        }
+        try {
+            Request.Body answer = link.call(node, request, patience, onAlive);
+            release(link, pool);
+            return answer;
+        } catch (Link.Refusal e) {
+            release(link, pool);
+            throw e;
+        } catch (IOException | RuntimeException e) {
+            link.close();
+            // The node has probably restarted or been cut off, and each idle link would find that out in turn.
+            while (!Thread.currentThread().isInterrupted() && (link = pool.pollFirst()) != null) {
+                link.close();
+            }
+            throw e;
+        }
+    }
+
+    private static void release(Link link, Deque<Link> pool) {
+        link.allow(CALLER_KEEPS_IDLE);
+        pool.addFirst(link);
+    }
+
+    private Link connect(int node, Duration patience) throws IOException {
+        InetSocketAddress address = addresses.apply(node);
+        if (address == null || address.isUnresolved()) {
+            throw new IOException("the address of node " + node + " is not known");
+        }
+        Link link = register(SocketChannel.open(), patience);
+        try {
+            link.connect(address, tls);
+            return link;
+        } catch (IOException e) {
+            link.close();
+            throw e;
+        }
+    }
+
+    private Link register(SocketChannel channel, Duration patience) throws IOException {
+        Link link = new Link(channel, patience);
+        open.add(link);
+        if (open.size() > MAX_LINKS || !listener.isOpen()) {
+            link.close();
+            throw new IOException("no more links are taken");
+        }
+        return link;
+    }
+
+    /** Must be called often: it is what ends a call whose time is up. */
+    public void closeOverdue() {
+        long nowNs = System.nanoTime();
+        open.forEach(link -> link.closeIfOverdue(nowNs));
+        if (open.removeIf(link -> !link.isOpen())) {
+            idle.values().forEach(pool -> pool.removeIf(link -> !link.isOpen()));
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        listener.close();
+        open.forEach(Link::close);
+    }
+}

@@ -1,0 +1,49 @@
+package harborwatch.storage.link;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.apache.ratis.thirdparty.com.google.protobuf.BytesValue;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.thirdparty.com.google.protobuf.Parser;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+
+/**
+ * A question from one replica of a log to another.
+ *
+ * @param argument a number whose meaning depends on the kind
+ */
+public record Request(Kind kind, int group, long argument, MessageLite body) {
+    /** The ordinals are sent. */
+    public enum Kind {
+        APPEND,
+        VOTE,
+        LEAD,
+        TAKEOVER,
+        REPORT,
+        COPY_BEGIN,
+        COPY_READ
+    }
+
+    /** A request as it arrives. Its link stays open for as long as the sender lives and has use for it. */
+    public record Incoming(Kind kind, int group, long argument, Body body, Link link) {}
+
+    /** A request's or an answer's bytes. What is made from them shares them. */
+    public record Body(byte[] encoded) {
+        public <T> T as(Parser<T> parser) throws IOException {
+            CodedInputStream in = UnsafeByteOperations.unsafeWrap(encoded).newCodedInput();
+            in.enableAliasing(true);
+            return parser.parseFrom(in);
+        }
+
+        /** The other half of {@link Request#bytes}. */
+        public ByteBuffer bytes() throws IOException {
+            return as(BytesValue.parser()).getValue().asReadOnlyByteBuffer();
+        }
+    }
+
+    /** A body in a format of our own. */
+    public static MessageLite bytes(ByteBuffer bytes) {
+        return BytesValue.of(UnsafeByteOperations.unsafeWrap(bytes));
+    }
+}

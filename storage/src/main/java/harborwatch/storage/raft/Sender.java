@@ -1,0 +1,163 @@
+package harborwatch.storage.raft;
+
+import harborwatch.storage.link.Links;
+import harborwatch.storage.link.Request;
+import harborwatch.stream.log.VoteGate.LogEnd;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The leader's thread for one follower. It has one request out at a time: all entries that the follower lacks, or news
+ * of a commit, or a heartbeat. After any failure it sends no entries until the follower's place is known again.
+ */
+final class Sender extends LogAppenderBase {
+    /** As a request's argument; any other value is the leader's first index, for a follower that is behind it. */
+    static final long IN_REACH = -1;
+
+    private static final Logger log = LoggerFactory.getLogger(Sender.class);
+    private static final Duration HEARTBEAT = Duration.ofMillis(100);
+    private static final Duration PATIENCE = Duration.ofSeconds(3);
+
+    private final RaftMember member;
+    private final Links links;
+    private final FollowerInfo follower;
+    private volatile @Nullable Thread thread;
+    private boolean placeKnown;
+    private boolean failing;
+    private long toldCommit = -1;
+    private long heartbeatDueNs;
+
+    Sender(RaftServer.Division division, LeaderState leader, FollowerInfo follower, RaftMember member, Links links) {
+        super(division, leader, follower);
+        this.member = member;
+        this.links = links;
+        this.follower = follower;
+    }
+
+    @Override
+    public void run() throws InterruptedException {
+        thread = Thread.currentThread();
+        follower.setAttemptedToInstallSnapshot();
+        while (isRunning()) {
+            try {
+                long waitNs = heartbeatDueNs - System.nanoTime();
+                if (placeKnown && waitNs > 0 && !hasNews()) {
+                    LockSupport.parkNanos(waitNs);
+                } else if (!exchange()) {
+                    Thread.sleep(HEARTBEAT);
+                }
+                failing = false;
+            } catch (IOException | RuntimeException e) {
+                if (!failing && isRunning()) {
+                    log.info(
+                            "follower lost group={} node={} cause=\"{}\"",
+                            member.group(),
+                            getFollowerId(),
+                            e.toString());
+                }
+                // The first failure may be only a link that had gone stale in the pool.
+                Thread.sleep(failing ? HEARTBEAT : Duration.ZERO);
+                failing = true;
+                placeKnown = false;
+            }
+        }
+    }
+
+    private boolean hasNews() {
+        return hasAppendEntries() || getRaftLog().getLastCommittedIndex() > toldCommit;
+    }
+
+    /** False if the follower can take nothing for now. */
+    private boolean exchange() throws IOException {
+        long next = follower.getNextIndex();
+        TermIndex previous = getPrevious(next);
+        boolean inReach = previous != null || (next == 0 && getRaftLog().getStartIndex() == 0);
+        List<LogEntryProto> entries = inReach && placeKnown ? entriesFrom(next) : List.of();
+        AppendEntriesRequestProto request =
+                getLeaderState().newAppendEntriesRequestProto(follower, entries, previous, 0);
+        // Without a previous entry to match, Ratis would have the follower commit whatever it holds at index 0.
+        if (previous == null && entries.isEmpty()) {
+            request = request.toBuilder().setLeaderCommit(-1).build();
+        }
+        TermIndex committed = getRaftLog().getTermIndex(request.getLeaderCommit());
+        if (committed != null) {
+            member.beforeRevealing(new LogEnd(committed.getTerm(), committed.getIndex()));
+        }
+        heartbeatDueNs = System.nanoTime() + HEARTBEAT.toNanos();
+        long argument = inReach ? IN_REACH : getRaftLog().getStartIndex();
+        AppendEntriesReplyProto reply = links.call(
+                        Ids.node(getFollowerId()),
+                        new Request(Request.Kind.APPEND, member.group(), argument, request),
+                        PATIENCE,
+                        follower::updateLastRpcResponseTime)
+                .as(AppendEntriesReplyProto.parser());
+        follower.updateLastRpcResponseTime();
+        toldCommit = request.getLeaderCommit();
+        placeKnown = inReach && reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS;
+        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
+            getLeaderState().onFollowerTerm(follower, reply.getTerm());
+            return false;
+        }
+        if (!placeKnown) {
+            return moveTo(inReach ? reply.getNextIndex() : reply.getFollowerCommit() + 1, reply.getFollowerCommit());
+        }
+        follower.setNextIndex(next + entries.size());
+        follower.updateCommitIndex(reply.getFollowerCommit());
+        if (follower.updateMatchIndex(next + entries.size() - 1) || request.getInitializing()) {
+            getLeaderState().onFollowerSuccessAppendEntries(follower);
+        }
+        return true;
+    }
+
+    private boolean moveTo(long next, long followerCommit) {
+        boolean moved = next != follower.getNextIndex();
+        if (next <= follower.getMatchIndex()) {
+            // It has lost entries that it acknowledged. Only this call of Ratis's lowers the match index.
+            follower.setSnapshotIndex(followerCommit);
+        }
+        follower.setNextIndex(next);
+        return moved;
+    }
+
+    private List<LogEntryProto> entriesFrom(long first) throws IOException {
+        List<LogEntryProto> entries = new ArrayList<>();
+        long end = getRaftLog().getNextIndex();
+        for (long index = first, bytes = 0; index < end && bytes < Pieces.BYTES; index++) {
+            LogEntryProto entry = member.entry(index);
+            entries.add(entry);
+            bytes += entry.getSerializedSize();
+        }
+        return entries;
+    }
+
+    /** Ratis's own signal is lost if it comes just before the wait. */
+    @Override
+    public void notifyLogAppender() {
+        LockSupport.unpark(thread);
+    }
+
+    @Override
+    public long getCallId() {
+        return 0;
+    }
+
+    @Override
+    public Comparator<Long> getCallIdComparator() {
+        return Comparator.naturalOrder();
+    }
+}
