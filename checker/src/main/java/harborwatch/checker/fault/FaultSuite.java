@@ -79,7 +79,7 @@ public final class FaultSuite {
             Report report = trial.finish(stage::isHealthy);
             stage.conclude();
             if (!stage.refusalsExpected() && report.tally().timelyUnsavedShare() > MOST_UNSAVED) {
-                report.findings().add(Breach.NO_SERVICE, () -> "over 1% of timely reports were not saved");
+                report.findings().add(Breach.TOO_MANY_REFUSED, report.tally()::toString);
             }
             Files.writeString(folder.resolve("timeline.csv"), report.timeline());
             out.accept(usage.text(report, plan.warmUpS()) + report.text(plan.warmUpS()));

@@ -1,0 +1,100 @@
+package harborwatch.checker.live;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import harborwatch.checker.promise.Breach;
+import harborwatch.checker.run.Clerk;
+import harborwatch.checker.run.Subject;
+import harborwatch.checker.run.Trial;
+import harborwatch.model.Bbox;
+import harborwatch.model.Observations;
+import harborwatch.model.Verdict;
+import harborwatch.simulator.scenario.Scenarios;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.InstantSource;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Plants faults in the view and the snapshot of a fake node. */
+class ReaderTest {
+    private static final String VIEW = """
+            {"track":"a1","version":7,"status":"live","lat":1,"lon":2}
+            {"frame":1}
+            {"track":"a1","gone":true}
+            {"track":"a1","version":%d,"status":"live","lat":1,"lon":2}
+            {"frame":2}
+            """;
+    private static final String SNAPSHOT = """
+            {"type":"FeatureCollection","features":[{"type":"Feature",
+            "geometry":{"type":"Point","coordinates":[2,1]},"properties":{"track":"a1","version":%d}}]}
+            """;
+
+    /** It is never sent anything, as its trial ends before the start. */
+    private static final class Idle implements Subject {
+        @Override
+        public void watch(Clerk clerk) {
+            clerk.swearIn("idle", Clerk.Role.FREE);
+        }
+
+        @Override
+        public CompletableFuture<IntFunction<@Nullable Verdict>> send(Observations rows) {
+            throw new AssertionError("nothing is due yet");
+        }
+
+        @Override
+        public void close() {}
+    }
+
+    @Test
+    void acceptsRisingVersions() throws Exception {
+        assertThat(breachesOf(8, 9)).isEmpty();
+    }
+
+    @Test
+    void catchesAViewThatGoesBackAfterATrackWasGone() throws Exception {
+        assertThat(breachesOf(6, 9)).containsExactly(Breach.VERSION_NOT_HIGHER);
+    }
+
+    @Test
+    void catchesASnapshotOlderThanAView() throws Exception {
+        assertThat(breachesOf(8, 6)).containsExactly(Breach.STALE_READ);
+    }
+
+    private static Set<Breach> breachesOf(int secondViewVersion, int snapshotVersion) throws Exception {
+        var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        serve(node, "/v1/view", VIEW.formatted(secondViewVersion));
+        serve(node, "/v1/tracks", SNAPSHOT.formatted(snapshotVersion));
+        node.start();
+        var address = URI.create("http://127.0.0.1:" + node.getAddress().getPort());
+        InstantSource clock = InstantSource.system();
+        long startMs = clock.millis() + 3_600_000;
+        try (var line = new Line(new Access(List.of(address), "token", SSLContext.getDefault()), 0);
+                var trial = new Trial(List.of(Scenarios.named("tessaly", 10)), new Idle(), false, startMs, clock)) {
+            new Reader("node 1", line, Bbox.WORLD, trial.clerk()).run();
+            var breaches = new HashSet<>(trial.finish(_ -> true).findings().breaches());
+            assertThat(breaches.remove(Breach.NO_SERVICE)).as("nothing was saved").isTrue();
+            return breaches;
+        } finally {
+            node.stop(0);
+        }
+    }
+
+    private static void serve(HttpServer node, String path, String body) {
+        node.createContext(path, exchange -> {
+            try (exchange) {
+                exchange.sendResponseHeaders(200, 0);
+                exchange.getResponseBody().write(body.getBytes(UTF_8));
+            }
+        });
+    }
+}

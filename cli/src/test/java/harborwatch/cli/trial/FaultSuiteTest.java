@@ -1,0 +1,41 @@
+package harborwatch.cli.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.checker.fault.FaultCase;
+import harborwatch.checker.fault.FaultSuite;
+import harborwatch.checker.fault.Plan;
+import harborwatch.checker.live.LiveCluster.Audience;
+import harborwatch.checker.live.LiveCluster.Scrutiny;
+import harborwatch.checker.promise.Breach;
+import harborwatch.checker.run.Report;
+import harborwatch.checker.run.Trial;
+import harborwatch.cli.cluster.FreePorts;
+import harborwatch.client.Format;
+import harborwatch.model.Verdict;
+import harborwatch.simulator.scenario.Scenario;
+import harborwatch.simulator.scenario.Scenarios;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Small forms of the fault cases that need no root, on real processes. */
+class FaultSuiteTest {
+    @ParameterizedTest
+    @CsvSource({"KILL, JSON", "KILL_ALL, BINARY", "PAUSE_1S, BINARY", "OLD_DISK_PEER_DOWN, BINARY"})
+    void aFaultCostsTimeButNoRightAnswer(FaultCase faultCase, Format format, @TempDir Path folder) throws Exception {
+        Scenario coast = Scenarios.named("tessaly", 300);
+        var audience = new Audience(format, Scrutiny.FULL, Trial.harborOf(coast), List.of());
+        var plan = new Plan(List.of(coast), audience, false, 3, 2, 0, 0, FreePorts.base());
+        var diary = new StringBuffer();
+
+        Report report = new FaultSuite(plan, new FaultsCommand(), line -> diary.append(line).append('\n'))
+                .run(faultCase, folder)
+                .report();
+
+        assertThat(report.findings().breaches()).as(diary::toString).isSubsetOf(Breach.TOO_SLOW, Breach.TOO_MANY_REFUSED);
+        assertThat(report.tally().count(Verdict.SAVED)).as(diary::toString).isGreaterThan(1_000);
+    }
+}
