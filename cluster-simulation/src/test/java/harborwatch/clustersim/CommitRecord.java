@@ -24,6 +24,8 @@ import java.util.stream.IntStream;
 
 /** Sees every commit the moment that any replica applies it, and holds it to the promises. */
 final class CommitRecord {
+    private static final long STALLED_MS = 2_000;
+
     record ObservationId(String sensor, long seq) {}
 
     private record Release(int shard, long sequence) {}
@@ -102,6 +104,13 @@ final class CommitRecord {
 
     CellMap cells() {
         return cells;
+    }
+
+    /** Whether some shard had then committed nothing for 2 s, as happens without a quorum. */
+    boolean wasStalledAt(long timeMs) {
+        return commits.stream()
+                .anyMatch(log -> log.stream()
+                        .noneMatch(commit -> commit.logTime() <= timeMs && commit.logTime() > timeMs - STALLED_MS));
     }
 
     int handoffs() {

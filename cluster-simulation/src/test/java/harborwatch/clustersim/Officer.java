@@ -20,7 +20,9 @@ final class Officer {
 
     private final SimulatedCluster cluster;
     private final StreamClient otherClient;
-    private final Map<Long, Long> newestSeen = new HashMap<>();
+    private final Map<Long, Long> everOnScreen = new HashMap<>();
+    private final Map<Long, Long> inSnapshots = new HashMap<>();
+    private Map<Long, Long> seenBeforeView = Map.of();
     private Map<Long, Long> onScreen = new HashMap<>();
     private @Nullable Connection connection;
     private boolean restless = true;
@@ -53,6 +55,7 @@ final class Officer {
             cluster.anyHost().run(process -> {
                 if (connection == null || connection.isClosed()) {
                     onScreen = new HashMap<>();
+                    seenBeforeView = seenByAnyone();
                     connection = new Connection(cluster, this::readView);
                     process.picture.subscribe(new ViewQuery(Bbox.WORLD, false, false), connection);
                 }
@@ -72,16 +75,27 @@ final class Officer {
             long version = Long.parseLong(line.group(2));
             Long shown = onScreen.put(id, version);
             require(
-                    (shown == null || shown < version) && newestSeen.merge(id, version, Math::max) == version,
+                    shown == null
+                            ? version
+                                    >= Math.max(seenBeforeView.getOrDefault(id, 0L), everOnScreen.getOrDefault(id, 0L))
+                            : version > shown,
                     Promise.VERSIONS_RISE,
                     "a view showed track %x going back to %d",
                     id,
                     version);
+            everOnScreen.put(id, version);
         }
     }
 
+    private Map<Long, Long> seenByAnyone() {
+        var seen = new HashMap<>(otherClient.versions);
+        everOnScreen.forEach((id, version) -> seen.merge(id, version, Math::max));
+        inSnapshots.forEach((id, version) -> seen.merge(id, version, Math::max));
+        return seen;
+    }
+
     private void readSnapshot() {
-        Map<Long, Long> seen = Map.copyOf(otherClient.versions);
+        Map<Long, Long> seen = seenByAnyone();
         TrackRows committed = cluster.record.tracks.rows().copy();
         cluster.anyHost().run(process -> {
             var _ = process.picture
@@ -97,6 +111,7 @@ final class Officer {
             long version = list.rows().version(row);
             require(listed.put(id, version) == null, Promise.FRESH_READS, "a snapshot lists track %x twice", id);
             require(version >= seen.getOrDefault(id, 0L), Promise.FRESH_READS, "a snapshot has an old track %x", id);
+            inSnapshots.merge(id, version, Math::max);
         }
         for (int row = 0; row < committed.size(); row++) {
             long id = committed.id(row);

@@ -30,6 +30,7 @@ final class SensorClients {
     private final Simulation simulation;
     private final Set<ObservationId> acknowledged = new HashSet<>();
     private final Map<ObservationId, Integer> attemptsNotRefused = new HashMap<>();
+    private final Map<ObservationId, Long> firstSentAtMs = new HashMap<>();
     private final List<AssertionError> failures = new ArrayList<>();
     private boolean sending = true;
     private int unanswered;
@@ -104,12 +105,14 @@ final class SensorClients {
     private final class Attempt {
         private final Observations batch;
         private final Set<ObservationId> savedBefore = new HashSet<>();
+        private final long sentAtMs = cluster.scheduler.nowMs();
         private boolean over;
 
         Attempt(Observations batch) {
             this.batch = batch;
             for (int row = 0; row < batch.size(); row++) {
                 attemptsNotRefused.merge(id(row), 1, Integer::sum);
+                firstSentAtMs.putIfAbsent(id(row), sentAtMs);
                 if (acknowledged.contains(id(row))) {
                     savedBefore.add(id(row));
                 }
@@ -147,6 +150,13 @@ final class SensorClients {
                 long ageMs = cluster.scheduler.nowMs() - batch.time[refusal.row()];
                 refused.add(refusal.row());
                 attemptsNotRefused.merge(id, -1, Integer::sum);
+                boolean isTrue = switch (refusal.verdict()) {
+                    case LATE -> ageMs > Verdict.LATE_AFTER_MS - CLOCK_ERROR_MS;
+                    case FUTURE -> batch.time[refusal.row()] - sentAtMs > Verdict.FUTURE_AFTER_MS - CLOCK_ERROR_MS;
+                    // The load is light, and every report is valid.
+                    case SAVED, INVALID, FORBIDDEN, OVERLOAD -> false;
+                };
+                require(isTrue, Promise.TRUE_ANSWERS, "%s was %s at an age of %d ms", id, refusal.verdict(), ageMs);
                 require(
                         !savedBefore.contains(id) || ageMs > Verdict.REPEAT_WINDOW_MS - CLOCK_ERROR_MS,
                         Promise.TRUE_ANSWERS,
@@ -158,6 +168,14 @@ final class SensorClients {
                 if (!refused.contains(row)) {
                     require(cluster.record.isSaved(batch, row), Promise.DURABLE, "%s was not yet committed", id(row));
                     acknowledged.add(id(row));
+                    long firstAgeMs = firstSentAtMs.getOrDefault(id(row), sentAtMs) - batch.time[row];
+                    long aheadMs = batch.time[row] - cluster.scheduler.nowMs();
+                    require(
+                            firstAgeMs < Verdict.LATE_AFTER_MS + CLOCK_ERROR_MS
+                                    && aheadMs < Verdict.FUTURE_AFTER_MS + CLOCK_ERROR_MS,
+                            Promise.TRUE_ANSWERS,
+                            "%s was saved out of its time",
+                            id(row));
                 }
             }
         }

@@ -13,11 +13,12 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** A whole cluster in one thread. The seed decides its shape, its traffic, its faults and every delay. */
 final class SimulatedCluster {
     private static final long FAULTS_MS = 20_000;
-    private static final long RECOVERY_MS = 14_000;
+    private static final long RECOVERY_MS = 20_000;
     private static final long QUIET_MS = 7_000;
     private static final List<String> SCENARIOS = List.of("edges", "edges", "antimeridian", "arctic", "cube-corner");
 
@@ -80,9 +81,10 @@ final class SimulatedCluster {
         require(wholeStream.applied.equals(record.applied), Promise.EXACTLY_ONCE, "the stream lacks observations");
         require(!narrowStream.applied.isEmpty(), Promise.RECOVERS, "a narrowed stream stayed empty");
         for (Score.Spell spell : scorer.score().spells()) {
-            // The faults often leave a shard without a quorum, and views then mark its tracks as stale.
-            long secondsAfterFaults = spell.seconds() - Math.max(0, FAULTS_MS - spell.startMs()) / 1000;
-            require(secondsAfterFaults <= 10, Promise.SHOWN_ONCE, "%s", spell);
+            long healthySeconds = LongStream.range(0, spell.seconds())
+                    .filter(second -> !record.wasStalledAt(Scheduler.START_MS + spell.startMs() + 1000 * second))
+                    .count();
+            require(healthySeconds <= 10, Promise.SHOWN_ONCE, "%s", spell);
         }
         for (long leaf : sensors.leaves) {
             List<Integer> owners = record.ownersOf(leaf);
