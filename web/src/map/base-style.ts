@@ -50,7 +50,7 @@ function baseLayers(paletteName: PaletteName, tiled: boolean): LayerSpecificatio
       id: 'places',
       type: 'symbol',
       source: 'own',
-      filter: isPoint,
+      filter: ['all', isPoint, ['any', ['!=', ['get', 'kind'], 'radar'], ['>=', ['zoom'], 10]]],
       layout: {
         'text-field': ['to-string', ['get', 'name']],
         'text-font': ['sans-serif'],

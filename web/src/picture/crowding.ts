@@ -1,6 +1,6 @@
 import type { OnScreen } from './labels';
 
-const SMALLEST_PX = 5;
+const SMALLEST_PX = 3;
 const LARGEST_PX = 24;
 const PATCH_PX = 64;
 /** Symbols keep their size through smaller changes than this, so that they do not breathe. */
@@ -12,6 +12,6 @@ export function symbolSize(symbols: readonly OnScreen[], widthPx: number, previo
   const patches = new Set<number>();
   for (const { xPx, yPx } of symbols) patches.add(Math.floor(yPx / PATCH_PX) * columns + Math.floor(xPx / PATCH_PX));
   const roomPx = PATCH_PX * Math.sqrt((patches.size + 1) / (symbols.length + 1));
-  const wantedPx = Math.max(SMALLEST_PX, Math.min(LARGEST_PX, 2 + 0.65 * roomPx));
+  const wantedPx = Math.max(SMALLEST_PX, Math.min(LARGEST_PX, 1.5 + 0.7 * roomPx));
   return Math.abs(wantedPx / previousPx - 1) < TOLERANCE ? previousPx : wantedPx;
 }

@@ -1,6 +1,7 @@
 import { lonNear, worldPx, type Bbox, type LonLat } from '../geo/mercator';
 import { exportTracks, type ExportFormat } from '../playback/export';
-import { NO_RECORDING, Recording, type Period, type Summary } from '../playback/recording';
+import { fetchRecording, type Period, type Summary } from '../playback/history';
+import { NO_RECORDING } from '../playback/recording';
 import { explain, isBadToken, request } from '../server/request';
 import type { History } from '../server/shapes';
 import { areaFor, bboxParameter } from './coverage';
@@ -146,7 +147,7 @@ export class Engine {
     const loading = (this.loading = new AbortController());
     this.recording = NO_RECORDING;
     try {
-      const { recording, summary } = await Recording.fetch(ask, area, period, this.picture.size);
+      const { recording, summary } = await fetchRecording(ask, area, period, this.picture.size);
       this.recording = recording;
       this.sceneChanged();
       return summary;

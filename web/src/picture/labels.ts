@@ -99,7 +99,8 @@ export class LabelLayout {
     for (const symbol of symbols) {
       const { id, name, state } = symbol.track;
       if (state === 'plot') continue;
-      occupancy.take(symbol.xPx - inkPx / 2, symbol.yPx - inkPx / 2, inkPx, inkPx);
+      const takenPx = id === space.selectedId ? SELECTED_GAP_PX * 1.5 : inkPx;
+      occupancy.take(symbol.xPx - takenPx / 2, symbol.yPx - takenPx / 2, takenPx, takenPx);
       byPriority[id === space.selectedId ? 0 : this.sides.has(id) ? 1 : name ? 2 : 3].push(symbol);
     }
     const labels = new Map<T, Label>();

@@ -4,7 +4,8 @@ const collator = new Intl.Collator('en', { numeric: true });
 const namedFirst = (track: Track) => (track.name ? 0 : track.identity ? 1 : 2);
 
 const ORDERS = {
-  name: (a: Track, b: Track) => namedFirst(a) - namedFirst(b) || collator.compare(titleOf(a), titleOf(b)),
+  name: (a: Track, b: Track) =>
+    namedFirst(a) - namedFirst(b) || collator.compare(a.name, b.name) || (titleOf(a) < titleOf(b) ? -1 : 1),
   speed: (a: Track, b: Track) => speedMps(b) - speedMps(a),
   age: (a: Track, b: Track) => a.timeMs - b.timeMs,
 };

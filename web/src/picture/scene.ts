@@ -15,6 +15,8 @@ export const VERTEX_FLOATS = 12;
 /** Vectors of aircraft and drones cover this share of a vessel's time. */
 export const AIR_VECTOR_SHARE = 1 / 6;
 const MIN_VECTOR_PX = 8;
+/** In a denser crowd a label could belong to any of a dozen symbols. */
+const MIN_LABELLED_PX = 6;
 const VECTOR_STEPS_S = [6, 12, 30, 60];
 /** Symbols this far outside the screen are drawn too, so that a pan shows no bare edge. */
 const MARGIN = 0.25;
@@ -158,7 +160,8 @@ export class SceneBuilder {
       movesForS(mover, timeMs),
     ];
     const space = { ...camera, symbolPx, selectedId: selected?.track.id ?? '', nowMs: timeMs };
-    const labelled = look.labels ? shown : shown.filter(({ mover }) => mover === selected);
+    const labelled =
+      look.labels && symbolPx >= MIN_LABELLED_PX ? shown : shown.filter(({ mover }) => mover === selected);
     const labels = [...this.layout.place(labelled, space)];
     return {
       timeMs,

@@ -1,29 +1,10 @@
-import type { Bbox, LonLat } from '../geo/mercator';
-import { dateText } from '../geo/units';
-import { bboxParameter } from '../picture/coverage';
+import type { LonLat } from '../geo/mercator';
 import { Mover } from '../picture/mover';
-import type { History, RecordedTrack } from '../server/shapes';
+import type { RecordedTrack } from '../server/shapes';
 import { trackOf } from '../server/updates';
 
-/** A node cuts its reply short at about 500,000 positions. */
-const WANTED_POSITIONS = 300_000;
-const FINEST_STEP_MS = 2000;
 /** Ships at anchor report every three minutes. Over a longer gap nobody knows where the object was. */
 const LONGEST_GAP_MS = 200_000;
-
-export interface Period {
-  fromMs: number;
-  toMs: number;
-}
-
-export interface Summary extends Period {
-  tracks: number;
-  stepMs: number;
-  /** What the cluster keeps. */
-  retained: Period;
-  /** What was asked for but did not fit. */
-  rest?: Period;
-}
 
 /** An area's past, which can be shown at any moment of its period. */
 export class Recording {
@@ -31,24 +12,6 @@ export class Recording {
     readonly tracks: RecordedTrack[],
     private readonly stepMs: number,
   ) {}
-
-  /** Fetches the kept part of a period, as finely as the number of tracks expected allows. */
-  static async fetch(ask: (query: string) => Promise<History>, area: Bbox, period: Period, expectedTracks: number) {
-    const { oldest, newest } = await ask(`${bboxParameter(area)}&from=0&to=0`);
-    if (oldest === undefined || newest === undefined) throw new Error('The cluster has no history yet.');
-    const fromMs = Math.max(period.fromMs, oldest);
-    const toMs = Math.min(period.toMs, newest);
-    const retained = { fromMs: oldest, toMs: newest };
-    if (fromMs >= toMs) {
-      throw new Error(`Nothing is kept for that period. History runs from ${dateText(oldest)} to ${dateText(newest)}.`);
-    }
-    const seconds = Math.ceil(((toMs - fromMs) * expectedTracks) / WANTED_POSITIONS / 1000);
-    const stepMs = Math.max(FINEST_STEP_MS, seconds * 1000);
-    const { tracks, to, next } = await ask(`${bboxParameter(area)}&from=${fromMs}&to=${toMs}&step_ms=${stepMs}`);
-    const rest = next === undefined ? undefined : { fromMs: next, toMs };
-    const summary: Summary = { tracks: tracks.length, fromMs, toMs: to, stepMs, retained, rest };
-    return { recording: new Recording(tracks, stepMs), summary };
-  }
 
   /** Each track between two of its positions, or for one step after its last. */
   moversAt(timeMs: number): Mover[] {
@@ -85,4 +48,4 @@ export class Recording {
   }
 }
 
-export const NO_RECORDING = new Recording([], FINEST_STEP_MS);
+export const NO_RECORDING = new Recording([], 0);

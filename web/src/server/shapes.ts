@@ -72,9 +72,8 @@ export interface RecordedTrack extends Pick<TrackUpdate, 'track' | 'into' | 'kin
 }
 
 export interface History {
-  oldest?: number;
-  newest?: number;
-  to: number;
+  oldest: number;
+  newest: number;
   /** Where to go on from, if the reply was cut short. */
   next?: number;
   tracks: RecordedTrack[];

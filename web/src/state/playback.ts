@@ -2,7 +2,7 @@
 import { batch, signal } from '@preact/signals';
 import { bboxOf } from '../geo/mercator';
 import type { ExportFormat } from '../playback/export';
-import type { Period } from '../playback/recording';
+import type { Period } from '../playback/history';
 import { engine } from './engine';
 import { camera, change, playheadMs, playRate, settings } from './store';
 

@@ -2,7 +2,7 @@
 import type { PaletteName } from '../map/palette';
 import { NO_FILTER, type Filter } from '../picture/filter';
 import { KINDS } from '../picture/track';
-import type { Period } from '../playback/recording';
+import type { Period } from '../playback/history';
 
 export const PAGES = ['live', 'playback', 'health'] as const;
 export type Page = (typeof PAGES)[number];

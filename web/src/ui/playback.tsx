@@ -1,7 +1,7 @@
 import { computed, useSignal, useSignalEffect } from '@preact/signals';
 import { useEffect } from 'preact/hooks';
 import { clockText, countOf, dateText, durationText } from '../geo/units';
-import type { Period, Summary } from '../playback/recording';
+import type { Period, Summary } from '../playback/history';
 import { download, load, loaded, play } from '../state/playback';
 import { camera, playheadMs, playRate, settings, status } from '../state/store';
 
@@ -91,12 +91,12 @@ function Transport({ fromMs, toMs }: Summary) {
   );
 }
 
-function Contents({ tracks, stepMs, retained, rest }: Summary) {
+function Contents({ tracks, stepMs, keptFromMs, rest }: Summary) {
   return (
     <div>
       <p role="status">
         {countOf(tracks, 'track')}, one position in {durationText(stepMs)} at most.{' '}
-        <span class="quiet">History is kept from {dateText(retained.fromMs)}.</span>
+        <span class="quiet">History is kept from {dateText(keptFromMs)}.</span>
       </p>
       {rest && (
         <button class="problem" onClick={() => void load(rest)}>

@@ -35,13 +35,13 @@ export function TopBar() {
 
 function LinkState() {
   const { node, nowMs } = status.value;
-  const { level } = trustOf(status.value);
+  const shown = page.value === 'playback' ? 'playback' : trustOf(status.value).level;
   const nodes = cluster.value.reply?.nodes ?? [];
   const id = nodes.find(({ url }) => url === node.replace('//localhost:', '//127.0.0.1:'))?.id;
   const down = nodes.filter(({ up }) => !up).length;
   return (
-    <p class="link" data-level={level}>
-      <strong>{level}</strong>
+    <p class="link" data-level={shown}>
+      <strong>{shown}</strong>
       <span class="node">{id === undefined ? new URL(node).host : `node ${id}`}</span>
       {down > 0 && <span class="problem">{down} down</span>}
       {nowMs > 0 && <time>{clockText(nowMs)}</time>}

@@ -154,8 +154,7 @@ test('the page outlives a frozen node and a killed one, and its track never goes
 
 test('playback shows the past, and exports it with names as text', async () => {
   await page.evaluate((view) => (location.hash = `page=playback&${view}`), FLEET_VIEW);
-  const reload = page.getByRole('button', { name: 'Last 10 min' });
-  await soon(async () => (await reload.click(), textOf('.playback [role]')())).toMatch(/^\d tracks/);
+  await soon(textOf('.playback [role]')).toMatch(/^\d tracks/);
   await page.getByRole('button', { name: 'Play', exact: true }).click();
   await soon(textOf('.tags')).toContain('ARGO');
 

@@ -6,7 +6,7 @@ import { tmpdir } from 'node:os';
 import { join, resolve } from 'node:path';
 import { createInterface } from 'node:readline';
 
-export const LAUNCHER = resolve(import.meta.dirname, '../../../harbor-watch');
+const LAUNCHER = resolve(import.meta.dirname, '../../../harbor-watch');
 export const NODES = [1, 2, 3];
 
 /** Below the ports that the system gives to outgoing connections. */
@@ -31,10 +31,10 @@ export class Cluster {
   private basePort = 0;
   token = '';
 
-  async start(...options: string[]): Promise<void> {
+  async start(): Promise<void> {
     this.basePort = await freeBasePort();
     const ports = ['--base-port', String(this.basePort)];
-    const { stdout, stderr } = this.run('cluster', '--nodes', '3', '--data', this.data, ...ports, ...options);
+    const { stdout, stderr } = this.run('cluster', '--nodes', '3', '--data', this.data, ...ports);
     let complaints = '';
     stderr.on('data', (text: Buffer) => (complaints += text.toString()));
     for await (const line of createInterface(stdout)) {
@@ -60,10 +60,6 @@ export class Cluster {
 
   signal(node: number, signal: 'SIGKILL' | 'SIGSTOP' | 'SIGCONT'): void {
     process.kill(Number(readFileSync(join(this.data, `node-${node}.pid`), 'utf8')), signal);
-  }
-
-  restart(node: number): void {
-    this.run('node', join(this.data, `node-${node}.yaml`));
   }
 
   /** Posts to the first node that takes it. */

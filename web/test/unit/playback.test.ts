@@ -1,6 +1,7 @@
 import { expect, test } from 'vitest';
 import { lonOf } from '../../src/geo/mercator';
 import { exportTracks } from '../../src/playback/export';
+import { fetchRecording } from '../../src/playback/history';
 import { Recording } from '../../src/playback/recording';
 import type { History, RecordedTrack, TrailPoint } from '../../src/server/shapes';
 
@@ -19,14 +20,30 @@ test('the selection follows a merge when the playhead reaches it', () => {
   expect([15_000, 25_000].map((timeMs) => recording.survivorOf('a', timeMs))).toEqual(['a', 'b']);
 });
 
-test('a crowded period is asked for more coarsely, within what is kept, and its rest is offered', async () => {
+/** Keeps seconds 100 to 900, and answers with 200 s at a time, each with so many positions. */
+function fetchFrom(positions: number, toMs: number, queries: string[] = []) {
+  const ask = (query: string): Promise<History> => {
+    queries.push(query);
+    const fromS = Number(new URLSearchParams(query).get('from')) / 1000;
+    const points = Array.from({ length: positions }, (_, index) => at(fromS + 5 + index / positions, 23));
+    const next = (fromS + 200) * 1000;
+    const tracks = [{ track: 'a', points }];
+    return Promise.resolve({ oldest: 100_000, newest: 900_000, next: next < toMs ? next : undefined, tracks });
+  };
+  return fetchRecording(ask, [1, 2, 3, 4], { fromMs: 0, toMs }, 5000);
+}
+
+test('a crowded period is asked for more coarsely, within what is kept, and its parts are joined', async () => {
   const queries: string[] = [];
-  const history: History = { oldest: 100_000, newest: 900_000, to: 400_000, next: 400_001, tracks: [] };
-  const ask = (query: string) => Promise.resolve(queries.push(query)).then(() => history);
-  const { summary } = await Recording.fetch(ask, [1, 2, 3, 4], { fromMs: 0, toMs: 700_000 }, 5000);
+  const { summary, recording } = await fetchFrom(1, 700_000, queries);
   expect(queries[1]).toContain('&from=100000&to=700000&step_ms=10000');
-  expect(summary).toMatchObject({ toMs: 400_000, rest: { fromMs: 400_001, toMs: 700_000 } });
-  await expect(Recording.fetch(ask, [1, 2, 3, 4], { fromMs: 0, toMs: 9 }, 1)).rejects.toThrow('History runs from');
+  expect(recording.tracks).toEqual([{ track: 'a', points: [at(105, 23), at(305, 23), at(505, 23)] }]);
+  expect(summary).toMatchObject({ fromMs: 105_000, toMs: 700_000, rest: undefined });
+});
+
+test('what does not fit is offered, and what is not kept is explained', async () => {
+  expect((await fetchFrom(450_000, 700_000)).summary.rest).toEqual({ fromMs: 500_000, toMs: 700_000 });
+  await expect(fetchFrom(1, 9)).rejects.toThrow('History runs from');
 });
 
 test.each(['=1+1', '+A', '-A', '@A', '\tA', ' =A'])('the name %j stays text in a spreadsheet', async (name) => {

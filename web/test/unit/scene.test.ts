@@ -56,7 +56,7 @@ test('a track is placed to centimetres, and picked, across the antimeridian', ()
 
 test('symbols shrink in a crowd', () => {
   const crowd = Array.from({ length: 3000 }, (_, index) => track(String(index)));
-  expect([build(MIXED).scene.symbolPx, build(crowd).scene.symbolPx]).toEqual([24, 5]);
+  expect([build(MIXED).scene.symbolPx, build(crowd).scene.symbolPx]).toEqual([24, 3]);
 });
 
 test('labels cover no label and no symbol, and stay put when others arrive', () => {
