@@ -2,6 +2,7 @@ package harborwatch.control;
 
 import harborwatch.control.plan.Health;
 import harborwatch.control.plan.Placer;
+import harborwatch.control.plan.Probation;
 import harborwatch.control.plan.WorkerSpread;
 import harborwatch.control.state.Change;
 import harborwatch.control.state.ClusterState;
@@ -124,6 +125,7 @@ public final class Controller implements LogMachine {
     private final class Reign {
         private final long term;
         private final Queue<Waiting> waiting = new ArrayDeque<>();
+        private final Probation probation = new Probation();
         private final CellKeeper cellKeeper;
         private @Nullable Appended appended;
         private long placedAtMs;
@@ -185,7 +187,10 @@ public final class Controller implements LogMachine {
             }
             if (nowMs - spreadAtMs >= SPREAD_EVERY_MS) {
                 spreadAtMs = nowMs;
-                WorkerSpread.plan(next, context.health().get()).forEach(context.workers()::handOver);
+                Health health = context.health().get();
+                var handovers = WorkerSpread.plan(next, health, probation.review(health, nowMs));
+                probation.expect(handovers);
+                handovers.forEach(context.workers()::handOver);
             }
             return next;
         }

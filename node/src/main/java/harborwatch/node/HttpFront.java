@@ -40,14 +40,15 @@ import org.jspecify.annotations.Nullable;
 /** A node's client port, with every endpoint on it. */
 final class HttpFront implements AutoCloseable {
     private final Vertx vertx = Vertx.vertx();
-    private final PrometheusRegistry metrics = new PrometheusRegistry();
+    private final PrometheusRegistry metrics;
     private final Limits limits = Limits.forHeap(Runtime.getRuntime().maxMemory());
     private final NodeConfig config;
     private final ClusterView cluster;
     private final Tokens tokens;
     private final List<Endpoints> endpoints;
 
-    HttpFront(NodeConfig config, ClusterView cluster, DataPath data) throws IOException {
+    HttpFront(NodeConfig config, ClusterView cluster, DataPath data, PrometheusRegistry metrics) throws IOException {
+        this.metrics = metrics;
         this.config = config;
         this.cluster = cluster;
         tokens = new Tokens(config.adminTokenSha256(), cluster.controller());

@@ -1,5 +1,6 @@
 package harborwatch.node;
 
+import harborwatch.api.monitoring.PromiseWatch;
 import harborwatch.api.standards.NameDirectory;
 import harborwatch.control.Controller;
 import harborwatch.control.ControllerClient;
@@ -19,6 +20,7 @@ import harborwatch.storage.Credentials;
 import harborwatch.storage.LogServer;
 import harborwatch.storage.Retention;
 import harborwatch.stream.gateway.Router;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -84,6 +86,7 @@ public final class Node implements Closeable {
         var workers = new RemoteWorkers(links, gossip.directory(), shards);
         logs = startLogs(onFatal);
         long rebuildAfterMs = config.tuning().rebuildAfter().toMillis();
+        var metrics = new PrometheusRegistry();
         var machines = new NodeMachines(
                 logs,
                 new Controller.Context(founding, rebuildAfterMs, copy, gossip::health, workers, Timers::monotonicMs),
@@ -93,12 +96,13 @@ public final class Node implements Closeable {
                         data.network(),
                         data.picture(),
                         data.history(),
+                        new PromiseWatch(metrics),
                         config.tuning().tickMs()));
         hosting = new Hosting(config.id(), logs, machines, shards);
         ControllerClient.serve(links, machines::decide);
         ClusterView.serveVouching(links, logs::vouch);
         startTimers();
-        http = new HttpFront(config, new ClusterView(links, copy, gossip, controller, workers), data);
+        http = new HttpFront(config, new ClusterView(links, copy, gossip, controller, workers), data, metrics);
     }
 
     /** Serves clients, and returns only if the node is removed from the cluster. */
@@ -139,7 +143,7 @@ public final class Node implements Closeable {
                 membership::logAddress,
                 new Credentials(own.key(), own.certificate(), own.authority()),
                 Retention.DEFAULT);
-        return LogServer.start(settings, links, new LogServer.Listener() {
+        return LogServer.start(config.id(), settings, new LogServer.Listener() {
             @Override
             public void onLeader(int group, int node, long term) {
                 gossip.onElected(group, node, term);

@@ -1,7 +1,5 @@
 package harborwatch.cli.cluster;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import harborwatch.cli.UserError;
 import harborwatch.cli.feed.FeedRun;
 import harborwatch.cli.feed.FormatOptions;
@@ -114,7 +112,7 @@ final class DemoCommand implements Callable<Integer> {
     private static void discard(LocalCluster cluster, Path path) {
         cluster.close();
         try {
-            MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
+            new ClusterFolder(path).delete();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

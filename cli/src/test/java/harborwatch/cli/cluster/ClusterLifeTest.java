@@ -42,11 +42,15 @@ final class ClusterLifeTest {
     }
 
     @AfterEach
-    void stopAll() {
+    void stopAll() throws IOException {
         for (Process process : processes) {
-            process.descendants().forEach(ProcessHandle::destroyForcibly);
+            process.descendants().forEach(node -> {
+                node.destroyForcibly();
+                node.onExit().join();
+            });
             process.destroyForcibly().onExit().join();
         }
+        folder.delete();
     }
 
     @Test

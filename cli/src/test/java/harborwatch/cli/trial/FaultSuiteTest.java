@@ -31,11 +31,14 @@ class FaultSuiteTest {
         var plan = new Plan(List.of(coast), audience, false, 3, 2, 0, 0, FreePorts.base());
         var diary = new StringBuffer();
 
-        Report report = new FaultSuite(plan, new FaultsCommand(), line -> diary.append(line).append('\n'))
+        Report report = new FaultSuite(
+                        plan, new FaultsCommand(), line -> diary.append(line).append('\n'))
                 .run(faultCase, folder)
                 .report();
 
-        assertThat(report.findings().breaches()).as(diary::toString).isSubsetOf(Breach.TOO_SLOW, Breach.TOO_MANY_REFUSED);
+        assertThat(report.findings().breaches())
+                .as(diary::toString)
+                .isSubsetOf(Breach.TOO_SLOW, Breach.TOO_MANY_REFUSED);
         assertThat(report.tally().count(Verdict.SAVED)).as(diary::toString).isGreaterThan(1_000);
     }
 }

@@ -19,12 +19,14 @@ public final class WorkerSpread {
 
     private final Topology topology;
     private final Health health;
+    private final Set<Integer> barred;
     private final Map<Integer, List<GroupReport>> workers = new TreeMap<>();
     // A node takes part in one chain of handovers at a time, so that a round never disturbs much of it.
     private final Set<Integer> busy = new HashSet<>();
     private final List<Handover> handovers = new ArrayList<>();
 
-    private WorkerSpread(Topology topology, Health health) {
+    private WorkerSpread(Topology topology, Health health, Set<Integer> barred) {
+        this.barred = barred;
         this.topology = topology;
         this.health = health;
         new TreeMap<>(health.reports())
@@ -34,8 +36,9 @@ public final class WorkerSpread {
                         .add(report));
     }
 
-    public static List<Handover> plan(Topology topology, Health health) {
-        var spread = new WorkerSpread(topology, health);
+    /** {@code barred} nodes get no workers. */
+    public static List<Handover> plan(Topology topology, Health health, Set<Integer> barred) {
+        var spread = new WorkerSpread(topology, health, barred);
         spread.workers.keySet().stream()
                 .sorted(Comparator.comparingInt(spread::workersOn).reversed())
                 .forEachOrdered(spread::relieve);
@@ -77,6 +80,7 @@ public final class WorkerSpread {
     private boolean canTake(int node, int group) {
         Placement placement = topology.groups().get(group);
         return !busy.contains(node)
+                && !barred.contains(node)
                 && topology.is(node, Standing.ACTIVE)
                 && placement != null
                 && placement.target().contains(node)

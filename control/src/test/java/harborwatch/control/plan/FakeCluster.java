@@ -42,7 +42,7 @@ final class FakeCluster {
                     .forEach(placement -> copiesMade += placement.joining().size());
             boolean placed = next.equals(topology);
             topology = next;
-            var planned = WorkerSpread.plan(topology, health());
+            var planned = WorkerSpread.plan(topology, health(), Set.of());
             planned.forEach(handover -> leaders.put(handover.group(), handover.to()));
             handovers += planned.size();
             if (placed && planned.isEmpty()) {

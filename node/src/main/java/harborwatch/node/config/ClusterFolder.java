@@ -1,5 +1,7 @@
 package harborwatch.node.config;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import harborwatch.api.access.Tokens;
 import harborwatch.control.topology.Member;
 import harborwatch.model.FormatException;
@@ -7,6 +9,7 @@ import harborwatch.node.link.Address;
 import harborwatch.node.tls.Authority;
 import harborwatch.node.tls.Credentials;
 import harborwatch.node.tls.Pem;
+import harborwatch.storage.LogServer;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -103,6 +106,18 @@ public record ClusterFolder(Path path) {
     public void retire(int node) throws IOException {
         if (Files.exists(nodeFile(node))) {
             Files.move(nodeFile(node), path.resolve("node-" + node + ".yaml.removed"));
+        }
+    }
+
+    /** Deletes a stopped cluster: this folder, and what its nodes on this machine kept in memory. */
+    public void delete() throws IOException {
+        var folders = new ArrayList<Path>();
+        for (int node : nodes()) {
+            folders.add(LogServer.markFolder(config(node).clusterId(), node));
+        }
+        folders.add(path);
+        for (Path folder : folders.stream().filter(Files::exists).toList()) {
+            MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
         }
     }
 

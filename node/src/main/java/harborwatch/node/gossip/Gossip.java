@@ -69,8 +69,8 @@ public final class Gossip {
     /** A replica here has seen an election. If it won, all nodes hear at once: routers are waiting for that. */
     public void onElected(int group, int node, long epoch) {
         if (directory.note(group, node, epoch) && node == peers.self()) {
-            log.info("leading group={} epoch={}", group, epoch);
             beat();
+            log.info("leading group={} epoch={}", group, epoch);
         }
     }
 
@@ -94,6 +94,11 @@ public final class Gossip {
         onHeartbeat(peers.self(), heartbeat);
         ByteBuffer bytes = heartbeat.encode();
         nodes.forEach(node -> peers.send(node, Lane.HEARTBEAT.channel(), bytes));
+    }
+
+    /** Whether this node is the newest leader that it knows the group to have had. */
+    public boolean leads(int group) {
+        return directory.leader(group).node() == peers.self();
     }
 
     public boolean isUp(int node) {

@@ -1,5 +1,6 @@
 package harborwatch.node.hosting;
 
+import harborwatch.api.monitoring.PromiseWatch;
 import harborwatch.control.Controller;
 import harborwatch.control.Request;
 import harborwatch.control.topology.Topology;
@@ -28,7 +29,13 @@ import org.jspecify.annotations.Nullable;
 public final class NodeMachines implements Hosting.Machines {
     /** What every shard on a node shares. */
     public record ShardParts(
-            HostedShards shards, Gossip gossip, Network network, CommitListener picture, History history, int tickMs) {}
+            HostedShards shards,
+            Gossip gossip,
+            Network network,
+            CommitListener picture,
+            History history,
+            PromiseWatch promises,
+            int tickMs) {}
 
     private final LogServer logs;
     private final Controller.Context controllerContext;
@@ -51,7 +58,9 @@ public final class NodeMachines implements Hosting.Machines {
         var shard = new CompletableFuture<ShardReplica>();
         Replica<?> replica = logs.host(group, members, (log, store) -> {
             ShardHistory history = parts.history().open(group, store);
-            shard.complete(shard(group, log, new Both(parts.picture(), history)));
+            CommitListener promises =
+                    parts.promises().forReplica(() -> parts.gossip().leads(group));
+            shard.complete(shard(group, log, new Listeners(List.of(parts.picture(), history, promises))));
             return history.around(shard.resultNow());
         });
         parts.shards().add(group, replica, shard.resultNow());
@@ -90,17 +99,15 @@ public final class NodeMachines implements Hosting.Machines {
         return new ShardReplica(new ShardConfig(shard, founding, parts.tickMs()), log, context, listener);
     }
 
-    private record Both(CommitListener first, CommitListener second) implements CommitListener {
+    private record Listeners(List<CommitListener> inOrder) implements CommitListener {
         @Override
         public void onCommit(Commit commit) {
-            first.onCommit(commit);
-            second.onCommit(commit);
+            inOrder.forEach(listener -> listener.onCommit(commit));
         }
 
         @Override
         public void onRestore(Position position) {
-            first.onRestore(position);
-            second.onRestore(position);
+            inOrder.forEach(listener -> listener.onRestore(position));
         }
     }
 }

@@ -7,6 +7,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
@@ -28,6 +29,7 @@ import org.slf4j.LoggerFactory;
 final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private static final Logger log = LoggerFactory.getLogger(Connection.class);
     private static final int MAX_QUEUED_BYTES = 32 << 20;
+    private static final int MAX_FRAMES_PER_FLUSH = 64;
     private static final int PING_AFTER_S = 1;
     // After a partition TCP's own retries can be minutes apart, whereas a new connection is up at once.
     private static final int CLOSE_AFTER_S = 4;
@@ -61,6 +63,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
                 .addLast(
                         new IdleStateHandler(CLOSE_AFTER_S, PING_AFTER_S, 0),
                         tls,
+                        // Small messages that are queued together then share one TLS record and one system call.
+                        new FlushConsolidationHandler(MAX_FRAMES_PER_FLUSH, true),
                         new LengthFieldBasedFrameDecoder(Frame.MAX_BYTES, 0, Integer.BYTES, 0, Integer.BYTES),
                         new Connection(channel, tls, owner));
     }

@@ -1,0 +1,185 @@
+paths:
+  /v1/cluster:
+    get:
+      operationId: getCluster
+      summary: The nodes and shards, as this node hears them
+      responses:
+        '200': {$ref: '#/components/responses/Cluster'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/routes:
+    get:
+      operationId: getRoutes
+      summary: Which node works on each position, for clients that want to save a hop
+      responses:
+        '200':
+          description: A hint; any node takes any observation.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [cell_map, nodes, workers]
+                properties:
+                  cell_map: {type: string, contentEncoding: base64, description: As the Java client's CellMap reads it.}
+                  nodes:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, url, up]
+                      properties: {id: {type: integer}, url: {type: string}, up: {type: boolean}}
+                  workers: {type: array, items: {type: integer}, description: 'A node for each shard, or 0.'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/cells:
+    get:
+      operationId: listCells
+      summary: The cells that have traffic, hottest first
+      responses:
+        '200':
+          description: Estimates from each worker's sample of its last second.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [cells]
+                properties:
+                  cells: {type: array, items: {$ref: '#/components/schemas/Cell'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/map:
+    get:
+      operationId: getMap
+      summary: What the map draws under the tracks
+      responses:
+        '200':
+          description: This node's `map` settings.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  geojson: {type: [object, 'null']}
+                  tiles: {type: [string, 'null'], description: 'A URL with {z}, {x} and {y}.'}
+                  attribution: {type: [string, 'null']}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/nodes/{id}:
+    delete:
+      operationId: removeNode
+      summary: Start to drain a node, and remove it when it holds nothing
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: integer}}
+      responses:
+        '200': {$ref: '#/components/responses/Cluster'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/nodes/{id}/drain:
+    post:
+      operationId: drainNode
+      summary: Start to move every copy off a node
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: integer}}
+      responses:
+        '200': {$ref: '#/components/responses/Cluster'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/nodes/{id}/activate:
+    post:
+      operationId: activateNode
+      summary: Call off a drain or a removal
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: integer}}
+      responses:
+        '200': {$ref: '#/components/responses/Cluster'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/nodes/{id}/vouch:
+    post:
+      operationId: vouchForNode
+      summary: Give your word that a waiting node's disk has lost nothing
+      description: If it has, saved observations are lost.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: integer}}
+      responses:
+        '200':
+          description: How many replicas were waiting.
+          content:
+            application/json:
+              schema: {type: object, required: [released], properties: {released: {type: integer}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/balancer:
+    post:
+      operationId: switchBalancer
+      summary: Switch the automatic moving of cells on or off
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: ['on'], properties: {'on': {type: boolean}}}
+      responses:
+        '200': {$ref: '#/components/responses/Cluster'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/cells/{cell}/move:
+    post:
+      operationId: moveCell
+      summary: Give a cell to a shard, and answer once it has it
+      parameters:
+        - {name: cell, in: path, required: true, description: An S2 token., schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [shard], properties: {shard: {type: integer}}}
+      responses:
+        '200': {$ref: '#/components/responses/Cluster'}
+        default: {$ref: '#/components/responses/Error'}
+components:
+  responses:
+    Cluster:
+      description: The cluster's status.
+      content: {application/json: {schema: {$ref: '#/components/schemas/Cluster'}}}
+  schemas:
+    Cluster:
+      type: object
+      required: [node, nodes, shards, controller]
+      properties:
+        node: {type: integer, description: The one that answers.}
+        nodes:
+          type: array
+          items:
+            type: object
+            required: [id, up, url, zone, standing, clock_offset_ms]
+            properties:
+              id: {type: integer}
+              up: {type: boolean}
+              url: {type: string}
+              zone: {type: string}
+              standing: {type: string, enum: [active, draining, leaving]}
+              clock_offset_ms: {type: integer, format: int64, description: Its clock less the answering node's.}
+              waiting: {type: string, description: Why some of its replicas may not vote yet.}
+        shards:
+          type: array
+          items:
+            type: object
+            required: [id, worker, epoch, cells, tracks, lag_ms, load, replicas]
+            properties:
+              id: {type: integer}
+              worker: {type: integer, description: 'A node, or 0 while there is none.'}
+              epoch: {type: integer, format: int64}
+              cells: {type: integer, description: Those with observations in the worker's last second.}
+              tracks: {type: integer}
+              lag_ms: {type: integer, format: int64, description: The longest wait for a commit in that second.}
+              load: {type: integer, description: Observations a second.}
+              replicas: {type: array, items: {type: integer}}
+              moving_to: {type: array, items: {type: integer}, description: The nodes that are to hold it.}
+        controller:
+          type: object
+          required: [leader, balancing, replicas]
+          properties:
+            leader: {type: integer, description: 'A node, or 0 while there is none.'}
+            balancing: {type: boolean}
+            replicas: {type: array, items: {type: integer}}
+            moving_to: {type: array, items: {type: integer}}
+    Cell:
+      type: object
+      required: [cell, level, shard, worker, load, ring]
+      properties:
+        cell: {type: string, description: An S2 token.}
+        level: {type: integer}
+        shard: {type: integer}
+        worker: {type: integer}
+        load: {type: integer, format: int64, description: Observations a second.}
+        ring: {type: array, items: {type: array, items: {type: number}}, description: 'Corners, as [lon, lat].'}

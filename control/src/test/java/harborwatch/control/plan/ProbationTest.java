@@ -1,0 +1,45 @@
+package harborwatch.control.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+final class ProbationTest {
+    private static final long ROUND_MS = 1500;
+
+    private final FakeCluster cluster = new FakeCluster(3, 1);
+    private final Probation probation = new Probation();
+    private long nowMs;
+
+    @Test
+    void aNodeThatCannotKeepWorkersIsTriedEverMoreRarely() {
+        int tries = 0;
+        for (round(); nowMs < 3_600_000; round()) {
+            tries += cluster.workersOn(3) > 0 ? 1 : 0;
+            cluster.leaders.replaceAll((_, leader) -> leader == 3 ? 1 : leader);
+        }
+
+        assertThat(tries).isBetween(5, 15);
+    }
+
+    @Test
+    void aNodeThatWasMerelyDownGetsItsShareBackAtOnce() {
+        round();
+        cluster.down.add(3);
+        round();
+        round();
+        cluster.down.clear();
+        round();
+        round();
+
+        assertThat(cluster.workersOn(3)).isEqualTo(2);
+    }
+
+    private void round() {
+        nowMs += ROUND_MS;
+        Health health = cluster.health();
+        var handovers = WorkerSpread.plan(cluster.topology, health, probation.review(health, nowMs));
+        probation.expect(handovers);
+        handovers.forEach(handover -> cluster.leaders.put(handover.group(), handover.to()));
+    }
+}
