@@ -170,4 +170,14 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <profile>
+      <!-- Kept out of ordinary builds, which then never fetch Kafka. -->
+      <id>peer</id>
+      <modules>
+        <module>kafka-peer</module>
+      </modules>
+    </profile>
+  </profiles>
 </project>

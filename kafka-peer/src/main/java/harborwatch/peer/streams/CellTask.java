@@ -1,0 +1,93 @@
+package harborwatch.peer.streams;
+
+import harborwatch.model.ByteWriter;
+import harborwatch.model.CellMap;
+import harborwatch.model.Observations;
+import harborwatch.model.UpdateFrame;
+import harborwatch.tracking.Parcel;
+import harborwatch.tracking.Step;
+import harborwatch.tracking.Territory;
+import harborwatch.tracking.Tracker;
+import harborwatch.tracking.Tracking;
+import org.apache.kafka.streams.processor.api.ProcessorContext;
+import org.apache.kafka.streams.processor.api.Record;
+import org.apache.kafka.streams.state.KeyValueStore;
+
+/**
+ * One partition's tracker. It gathers input and steps once for each commit. Streams may also commit between steps,
+ * so the input waits in a store, whose cache normally absorbs both the write and the delete.
+ */
+final class CellTask {
+    private static final int PARTITION_BITS = 16;
+
+    private final ProcessorContext<Integer, byte[]> context;
+    private final int partition;
+    private final KeyValueStore<Long, byte[]> waiting;
+    private final TrackStore store;
+    private final Repeats repeats;
+    private final Tracking tracker;
+    private final Observations admitted = new Observations();
+    private final ByteWriter scratch = new ByteWriter();
+    private long waitingCount;
+
+    private record Share(CellMap cells, int self) implements Territory {
+        @Override
+        public int ownerAt(int latE7, int lonE7) {
+            return cells.ownerAt(latE7, lonE7);
+        }
+
+        @Override
+        public boolean isReachable(int neighbour) {
+            return true;
+        }
+
+        @Override
+        public long revision() {
+            return 0;
+        }
+    }
+
+    CellTask(ProcessorContext<Integer, byte[]> context, CellMap cells) {
+        this.context = context;
+        partition = context.taskId().partition();
+        waiting = context.getStateStore(TrackingApp.WAITING);
+        while (waiting.get(waitingCount) != null) {
+            waitingCount++;
+        }
+        repeats = new Repeats(context.getStateStore(TrackingApp.IDS));
+        store = new TrackStore(context.getStateStore(TrackingApp.TRACKS));
+        tracker = new Tracker(new Share(cells, partition), () -> store.nextTrackNumber() << PARTITION_BITS | partition);
+        tracker.restore(store.tracks().copy(), store.lastStepMs());
+    }
+
+    void take(byte[] input) {
+        waiting.put(waitingCount++, input);
+    }
+
+    void step(long clockMs) {
+        long nowMs = Math.max(clockMs, store.lastStepMs() + 1);
+        admitted.clear();
+        for (long key = 0; key < waitingCount; key++) {
+            switch (Input.of(waiting.delete(key))) {
+                case Input.Reports(Observations rows) -> repeats.copyNew(rows, admitted);
+                case Input.Handoff(int from, Parcel parcel) -> tracker.acceptParcel(from, parcel, nowMs);
+                case Input.Ghosts(int from, byte[] ghosts) -> tracker.acceptGhosts(from, ghosts, nowMs);
+            }
+        }
+        waitingCount = 0;
+        tracker.observe(admitted, nowMs);
+        Step step = tracker.finishStep(nowMs);
+
+        step.parcels().forEach((to, parcel) -> tell(to, new Input.Handoff(partition, parcel), nowMs));
+        step.ghosts().forEach((to, ghosts) -> tell(to, new Input.Ghosts(partition, ghosts), nowMs));
+        byte[] updates = new UpdateFrame.Updates(partition, 0, step.changes(), step.lineage()).toBytes();
+        context.forward(new Record<>(partition, updates, nowMs), TrackingApp.UPDATES);
+        store.save(step, nowMs);
+        repeats.save(nowMs);
+        context.commit();
+    }
+
+    private void tell(int neighbour, Input input, long nowMs) {
+        context.forward(new Record<>(neighbour, input.toBytes(scratch), nowMs), TrackingApp.HANDOFFS);
+    }
+}

@@ -1,0 +1,55 @@
+package harborwatch.peer.streams;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.Observations;
+import harborwatch.model.Verdict;
+import harborwatch.stream.commit.IdSet;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import org.apache.kafka.streams.state.KeyValueStore;
+
+/** Removes the reports that a sensor sent twice, which Kafka's exactly-once knows nothing about. */
+final class Repeats {
+    private static final long KEPT_MS = Verdict.REPEAT_WINDOW_MS + Verdict.FUTURE_AFTER_MS;
+
+    private final KeyValueStore<Long, byte[]> idsByTime;
+    private final LongArrayFIFOQueue storedTimes = new LongArrayFIFOQueue();
+    private final IdSet seen = new IdSet();
+    private IdSet unsaved = new IdSet();
+    private long savedAtMs;
+
+    Repeats(KeyValueStore<Long, byte[]> idsByTime) {
+        this.idsByTime = idsByTime;
+        try (var steps = idsByTime.all()) {
+            steps.forEachRemaining(step -> {
+                seen.addAll(IdSet.read(new ByteReader(step.value)));
+                storedTimes.enqueue((long) step.key);
+            });
+        }
+    }
+
+    void copyNew(Observations rows, Observations into) {
+        for (int row = 0; row < rows.size(); row++) {
+            // Cells never move here, so ids need no grouping by cell.
+            var group = new IdSet.Group(0, IdSet.Group.sliceOf(rows.time[row]), rows.sensor[row]);
+            if (!seen.contains(group, rows.seq[row])) {
+                seen.addNew(group, rows.seq[row]);
+                unsaved.addNew(group, rows.seq[row]);
+                into.add(rows, row);
+            }
+        }
+    }
+
+    void save(long timeMs) {
+        var out = new ByteWriter();
+        unsaved.write(out);
+        unsaved = new IdSet();
+        idsByTime.put(timeMs, out.toBytes());
+        storedTimes.enqueue(timeMs);
+        while (storedTimes.firstLong() < timeMs - KEPT_MS) {
+            idsByTime.delete(storedTimes.dequeueLong());
+        }
+        seen.expire(savedAtMs, timeMs);
+        savedAtMs = timeMs;
+    }
+}

@@ -1,0 +1,82 @@
+package harborwatch.peer.streams;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.TrackRows;
+import harborwatch.model.TrackTable;
+import harborwatch.tracking.Step;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.apache.kafka.streams.state.KeyValueStore;
+
+/**
+ * A task's tracks, stored as a snapshot and the steps since. A key for each track would be the usual way, and would
+ * cost a changelog record for nearly every observation.
+ */
+final class TrackStore {
+    private static final long SNAPSHOT_EVERY_MS = 10_000;
+
+    private final KeyValueStore<Long, byte[]> stepsByTime;
+    private final LongArrayList storedTimes = new LongArrayList();
+    private final TrackTable tracks = new TrackTable();
+    private final ByteWriter out = new ByteWriter();
+    private long tracksBorn;
+
+    TrackStore(KeyValueStore<Long, byte[]> stepsByTime) {
+        this.stepsByTime = stepsByTime;
+        try (var steps = stepsByTime.all()) {
+            steps.forEachRemaining(step -> {
+                var in = new ByteReader(step.value);
+                tracksBorn = in.getVarint();
+                TrackRows changes = TrackRows.read(in);
+                long[] released = new long[in.getCount()];
+                in.getLongs(released, released.length);
+                apply(changes, LongArrayList.wrap(released));
+                storedTimes.add((long) step.key);
+            });
+        }
+    }
+
+    TrackRows tracks() {
+        return tracks.rows();
+    }
+
+    long lastStepMs() {
+        return storedTimes.isEmpty() ? 0 : storedTimes.getLong(storedTimes.size() - 1);
+    }
+
+    long nextTrackNumber() {
+        return ++tracksBorn;
+    }
+
+    /** Each step's time is later than the last. */
+    void save(Step step, long timeMs) {
+        var released = new LongArrayList();
+        step.parcels().values().forEach(parcel -> {
+            for (int row = 0; row < parcel.tracks().size(); row++) {
+                released.add(parcel.tracks().id(row));
+            }
+        });
+        apply(step.changes(), released);
+        boolean snapshot = !storedTimes.isEmpty() && timeMs - storedTimes.getLong(0) >= SNAPSHOT_EVERY_MS;
+        if (snapshot) {
+            storedTimes.forEach(stepsByTime::delete);
+            storedTimes.clear();
+        }
+        out.clear();
+        (snapshot ? tracks.rows() : step.changes()).write(out.putVarint(tracksBorn));
+        out.putVarint(released.size()).putLongs(released.elements(), released.size());
+        stepsByTime.put(timeMs, out.toBytes());
+        storedTimes.add(timeMs);
+    }
+
+    private void apply(TrackRows changes, LongArrayList released) {
+        for (int row = 0; row < changes.size(); row++) {
+            if (changes.status(row).isFinal()) {
+                tracks.remove(changes.id(row));
+            } else {
+                tracks.put(changes, row);
+            }
+        }
+        released.forEach(tracks::remove);
+    }
+}
