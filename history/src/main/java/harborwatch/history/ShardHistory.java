@@ -34,8 +34,8 @@ public final class ShardHistory implements CommitListener {
     private boolean archiveLoaded;
     private boolean leading;
 
-    /** {@code oldestEraToKeep} takes the log time. */
-    ShardHistory(int shard, KeyValueStore store, LongToIntFunction oldestEraToKeep) {
+    /** {@link History#open} makes one that also answers questions. {@code oldestEraToKeep} takes the log time. */
+    public ShardHistory(int shard, KeyValueStore store, LongToIntFunction oldestEraToKeep) {
         this.shard = shard;
         this.oldestEraToKeep = oldestEraToKeep;
         archive = new Archive(store);
@@ -99,7 +99,9 @@ public final class ShardHistory implements CommitListener {
             if (!writer.writeUpTo(sinceFinal / WRITING_MS)) {
                 return;
             }
-            archive.onWritten(minute.number, writer.bytesWritten());
+            if (minute.rows().size() > 0) {
+                archive.onWritten(minute.number, writer.bytesWritten());
+            }
             writer = null;
             synchronized (lock) {
                 open.removeOldest();

@@ -6,6 +6,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.vertx.core.Deployable;
 import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.ext.web.Router;
 import java.io.IOException;
@@ -55,7 +56,11 @@ public final class ApiServer implements AutoCloseable {
         var routes = new Routes(router, tokens, subscriptions);
         endpoints.forEach(group -> group.addTo(routes));
         routes.describeAt("/v1/openapi.json");
-        router.getWithRegex("/(?!v1/).*").handler(policy::applyToPage).handler(new Page()::serve);
+        router.routeWithRegex("/(?!v1/).*")
+                .method(HttpMethod.GET)
+                .method(HttpMethod.HEAD)
+                .handler(policy::applyToPage)
+                .handler(new Page()::serve);
         for (int status : new int[] {400, 404, 405}) {
             router.errorHandler(status, Replies::error);
         }

@@ -80,7 +80,8 @@ public final class Replies {
 
     private static ApiException explain(RoutingContext request, @Nullable Throwable failure) {
         return switch (failure) {
-            case null -> unrouted(request, request.statusCode());
+            // A path that cannot be decoded comes with neither a cause nor a status.
+            case null -> unrouted(request, request.statusCode() < 0 ? 400 : request.statusCode());
             case HttpException e -> unrouted(request, e.getStatusCode());
             case ApiException e -> e;
             case CompletionException e -> explain(request, e.getCause());

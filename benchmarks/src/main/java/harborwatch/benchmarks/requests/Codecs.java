@@ -1,0 +1,77 @@
+package harborwatch.benchmarks.requests;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.ObservationCodec;
+import harborwatch.model.ObservationJson;
+import harborwatch.model.ObservationLines;
+import harborwatch.model.ObservationRules;
+import harborwatch.model.Observations;
+import harborwatch.simulator.Simulation;
+import harborwatch.simulator.scenario.Scenarios;
+import java.io.ByteArrayOutputStream;
+import java.lang.management.ManagementFactory;
+import java.util.Arrays;
+import java.util.function.IntSupplier;
+
+/** The CPU that it takes to read and check a simulated observation, in each form, on one thread. */
+public final class Codecs {
+    private static final int ROWS = 10_000;
+    private static final int ROUNDS = 600;
+
+    private Codecs() {}
+
+    public static void main(String[] args) {
+        var batch = new Observations();
+        new Simulation(Scenarios.named("tessaly").withSeed(System.nanoTime() % 1000), 1_800_000_000_000L)
+                .advanceTo(1_800_000_003_000L, packet -> batch.addAll(packet.rows()), truth -> {});
+        var sample = new Observations();
+        for (int row = batch.size() - ROWS; row < batch.size(); row++) {
+            sample.add(batch, row);
+        }
+        var text = new ByteArrayOutputStream();
+        ObservationJson.write(sample, text);
+        byte[] json = text.toByteArray();
+        var out = new ByteWriter();
+        ObservationCodec.write(out, sample);
+        byte[] binary = out.toBytes();
+        time("JSON Lines", json.length, () -> readJson(json));
+        time("binary", binary.length, () -> readBinary(binary));
+    }
+
+    private static int readJson(byte[] json) {
+        var batch = new Observations();
+        new ObservationLines(batch, new ObservationLines.Listener() {
+                    @Override
+                    public void onObservation(long line) {}
+
+                    @Override
+                    public void onInvalid(long line, String detail) {
+                        throw new IllegalStateException(detail);
+                    }
+                })
+                .feed(json, 0, json.length);
+        return batch.size();
+    }
+
+    private static int readBinary(byte[] binary) {
+        Observations batch = ObservationCodec.read(new ByteReader(binary));
+        for (int row = 0; row < batch.size(); row++) {
+            ObservationRules.enforce(batch, row);
+        }
+        return batch.size();
+    }
+
+    private static void time(String form, int bytes, IntSupplier read) {
+        long[] nanos = new long[ROUNDS];
+        for (int round = 0; round < ROUNDS; round++) {
+            long start = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+            if (read.getAsInt() != ROWS) {
+                throw new IllegalStateException(form + " lost rows");
+            }
+            nanos[round] = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - start;
+        }
+        double meanNs = Arrays.stream(nanos, ROUNDS / 2, ROUNDS).average().orElseThrow() / ROWS;
+        System.out.printf("%s: %d bytes and %.0f ns an observation%n", form, bytes / ROWS, meanNs);
+    }
+}
