@@ -62,9 +62,12 @@ public final class AnyFormat {
             blank &= Character.isWhitespace(head[at]);
         }
         if (!blank) {
-            throw new FormatException("cannot tell the format. Text must be UTF-8, and a table needs a header row with"
-                    + " latitude and longitude columns. Otherwise give --format with one of "
-                    + Arrays.stream(Format.values()).map(Format::toString).collect(Collectors.joining(", ")));
+            throw new FormatException(
+                    "cannot tell the format. Text must be UTF-8, JSON must have one object a line, and a"
+                            + " table needs a header row with latitude and longitude columns. Otherwise give --format with one of "
+                            + Arrays.stream(Format.values())
+                                    .map(Format::toString)
+                                    .collect(Collectors.joining(", ")));
         }
     }
 }

@@ -107,6 +107,7 @@ final class AsterixComparison {
         }
         boolean doubtful = number(record, "090_V") == 1 || number(record, "090_G") == 1;
         double flightLevel = doubtful ? Double.NaN : number(record, "090_FL", "136_VALUE", "145_VALUE");
+        flightLevel = Double.isNaN(flightLevel) ? number(record, "110_3DH") / 100 : flightLevel;
         facts.add(fact(
                 source(record),
                 category.equals("021")

@@ -38,20 +38,20 @@ public final class Compare {
         Format format = Format.detect(recording, Math.min(recording.length, 1 << 16));
         String name = String.valueOf(file.getFileName());
         if (format == Format.AIS) {
-            compareAis(name + ", gpsdecode", recording, AisComparison.gpsdecode(recording));
+            var gpsdecode = new AisComparison(recording, AisComparison.gpsdecode(recording));
+            report(name + ", gpsdecode, positions", gpsdecode.positions());
+            report(name + ", gpsdecode, names", gpsdecode.names());
             Path expected = file.resolveSibling(name.replaceFirst("\\.[^.]*$", "") + ".unscaled.jsonl");
             if (Files.exists(expected)) {
-                compareAis(name + ", expected values", recording, Files.readAllLines(expected));
+                var comparison = new AisComparison(recording, Files.readAllLines(expected));
+                Agreement names = comparison.names();
+                report(name + ", expected values, positions", comparison.positions());
+                // Expected values leave out a class B name or callsign whose other half is not in the file.
+                report(name + ", expected values, names", new Agreement(names.same(), List.of(), names.onlyTheirs()));
             }
         } else if (format == Format.ASTERIX || format == Format.ASTERIX_FRAMED || format == Format.PCAP) {
             report(name + ", tshark, reports", AsterixComparison.compare(recording, format));
         }
-    }
-
-    private void compareAis(String title, byte[] recording, List<String> theirs) throws IOException {
-        var comparison = new AisComparison(recording, theirs);
-        report(title + ", positions", comparison.positions());
-        report(title + ", names", comparison.names());
     }
 
     private void report(String title, Agreement agreement) {

@@ -57,8 +57,8 @@ final class Encodings {
 
     /** In a final format frame. */
     static byte[] cat062(Fix fix) {
-        var frame = ByteBuffer.allocate(63).putShort((short) 63).put(new byte[6]);
-        frame.put((byte) 62).putShort((short) 51);
+        var frame = ByteBuffer.allocate(60).putShort((short) 60).put(new byte[6]);
+        frame.put((byte) 62).putShort((short) 48);
         // Items 010, 070, 105, 185, 060, 380, 040, 080, 290 and 136.
         frame.put(HexFormat.of().parseHex("9b5f20" + "0702"));
         putThreeBytes(frame, (int) (fix.timeMs() % Units.DAY / 1000 * 128));

@@ -77,7 +77,7 @@ public final class SbsDecoder extends LineDecoder {
         double lon = fields.number(LON);
         if (fields.isEmpty(LAT) && fields.isEmpty(LON)) {
             skip(Aircraft.NO_POSITION);
-        } else if (Double.isNaN(lat + lon)) {
+        } else if (Double.isNaN(lat + lon) || fields.count() == LON + 1) {
             skip(BAD_POSITION);
         } else {
             sender.reportPosition(out, sensor, timeMs, lat, lon, fields.number(ALTITUDE), place);

@@ -14,6 +14,7 @@ import harborwatch.feeds.text.Timestamps;
 import harborwatch.model.FormatException;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
+import java.io.ByteArrayOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Tables of AIS positions with a header row, such as MarineCadastre's and the Danish Maritime Authority's. */
@@ -25,6 +26,7 @@ public final class AisCsvDecoder extends LineDecoder {
     private static final Skip NO_POSITION = Skip.noPosition("a row without a position");
     private static final Skip OPEN_QUOTE = Skip.damaged("a quote is not closed");
     private static final Skip SHIFTED = Skip.damaged("the row has more fields than the header");
+    private static final Skip CUT_SHORT = Skip.damaged("the file ends in the middle of a row");
     private static final Skip BAD_POSITION = Skip.damaged("the latitude or longitude is not a number");
     private static final Skip BAD_TIME = Skip.damaged("the time is not a date with a time of day");
     private static final Skip BAD_MMSI = Skip.damaged("the MMSI is not a whole number of up to nine digits");
@@ -34,6 +36,9 @@ public final class AisCsvDecoder extends LineDecoder {
     private final Sensor sensor = out.sensor("ais", "");
     private @Nullable CsvColumns columns;
     private double knotsPerUnit;
+    // The lines so far of a row whose quoted field goes on.
+    private final ByteArrayOutputStream unclosed = new ByteArrayOutputStream();
+    private String unclosedPlace = "";
 
     public AisCsvDecoder(Decoding out) {
         super(out);
@@ -54,15 +59,47 @@ public final class AisCsvDecoder extends LineDecoder {
             }
             return;
         }
-        boolean closed = fields.split(bytes, from, to, header.separator());
+        if (unclosed.size() > 0 && (unclosed.size() > MAX_LINE_BYTES || isWholeRow(header, bytes, from, to))) {
+            abandonUnclosed();
+        }
+        if (unclosed.size() > 0) {
+            unclosed.write(' ');
+            unclosed.write(bytes, from, to - from);
+            byte[] joined = unclosed.toByteArray();
+            if (fields.split(joined, 0, joined.length, header.separator())) {
+                unclosed.reset();
+                onFields(header, joined, 0, joined.length);
+            }
+        } else if (fields.split(bytes, from, to, header.separator())) {
+            onFields(header, bytes, from, to);
+        } else {
+            unclosedPlace = place.get();
+            unclosed.write(bytes, from, to - from);
+        }
+    }
+
+    /** Tells a stray quote, which must cost only its own row, from a line break inside a quoted field. */
+    private boolean isWholeRow(CsvColumns header, byte[] bytes, int from, int to) {
+        return fields.split(bytes, from, to, header.separator())
+                && Math.abs(fields.number(header.field(Column.LAT))) <= 91
+                && Math.abs(fields.number(header.field(Column.LON))) <= 181
+                && fields.count() >= header.headings().size();
+    }
+
+    private void abandonUnclosed() {
+        unclosed.reset();
+        out.skip(OPEN_QUOTE, () -> unclosedPlace);
+    }
+
+    private void onFields(CsvColumns header, byte[] bytes, int from, int to) {
         double lat = fields.number(header.field(Column.LAT));
         double lon = fields.number(header.field(Column.LON));
         if (Double.isNaN(lat + lon)) {
             onRowWithoutPosition(header, bytes, from, to);
-        } else if (!closed) {
-            skip(OPEN_QUOTE);
         } else if (!fields.isEmpty(header.headings().size())) {
             skip(SHIFTED);
+        } else if (!isLineEnded() && header.isCutInsideAValue(fields.count())) {
+            skip(CUT_SHORT);
         } else {
             onRow(header, bytes, lat, lon);
         }
@@ -70,6 +107,9 @@ public final class AisCsvDecoder extends LineDecoder {
 
     @Override
     public void finish() {
+        if (unclosed.size() > 0) {
+            abandonUnclosed();
+        }
         if (columns == null) {
             throw new FormatException(
                     "found no header row with a latitude and a longitude column, such as LAT and LON");

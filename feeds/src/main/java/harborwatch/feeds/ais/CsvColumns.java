@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Which field of an AIS export holds what, as its header row says. */
@@ -85,6 +86,13 @@ final class CsvColumns {
     /** -1 if the file has no such column. */
     int field(Column column) {
         return fieldOf[column.ordinal()];
+    }
+
+    /** True if a row with this many fields lacks some, and its last is one whose first digits could mislead. */
+    boolean isCutInsideAValue(int fields) {
+        return fields < headings.size()
+                && Stream.of(Column.LAT, Column.LON, Column.MMSI, Column.TIME)
+                        .anyMatch(column -> field(column) >= fields - 1);
     }
 
     /** What the speed column's values are multiplied by to give knots. */

@@ -14,6 +14,7 @@ import java.util.function.Supplier;
  */
 public final class AsterixDecoder implements Decoder {
     private static final int BLOCK_HEADER = 3;
+    private static final int NAMES_SOURCE = 0x80;
     private static final int FRAME_HEADER = 8;
     private static final int FRAME_TRAILER = 4;
     /** Longer than senders make them. It bounds how long a damaged length can hold up a live stream. */
@@ -147,30 +148,33 @@ public final class AsterixDecoder implements Decoder {
             return false;
         }
         int end = from + lengthAt(bytes, from + 1);
-        int source = 0;
-        for (int at = from + BLOCK_HEADER; at < end; ) {
+        for (int at = from + BLOCK_HEADER; !isPadding(bytes, at, end); ) {
             at = record.locate(category, bytes, at, end);
-            source = record.has(10) ? record.unsigned(10, 0, 2) : source;
-            reports.decode(record, source);
+            reports.decode(record);
         }
         return true;
     }
 
-    /** The first record must name its source. Later ones may leave that out. */
+    /** Every record must name its source. Without that rule, almost any bytes would pass for short records. */
     private static boolean isSoundBlock(DataRecord record, byte[] bytes, int from, int limit) {
         Category category = limit - from > BLOCK_HEADER ? Category.of(bytes[from] & 0xff) : null;
-        if (category == null || (bytes[from + BLOCK_HEADER] & 0x80) == 0) {
+        if (category == null) {
             return false;
         }
         int end = from + lengthAt(bytes, from + 1);
         int at = from + BLOCK_HEADER;
-        if (end <= at || end > limit) {
-            return false;
-        }
-        while (at != Item.DAMAGED && at < end) {
+        do {
+            if (at >= end || end > limit || (bytes[at] & NAMES_SOURCE) == 0) {
+                return false;
+            }
             at = record.locate(category, bytes, at, end);
-        }
-        return at == end;
+        } while (at != Item.DAMAGED && !isPadding(bytes, at, end));
+        return at != Item.DAMAGED;
+    }
+
+    /** True at a block's end, or at the one zero with which some radars make its length even. */
+    private static boolean isPadding(byte[] bytes, int at, int end) {
+        return at == end || (at == end - 1 && bytes[at] == 0);
     }
 
     private static int lengthAt(byte[] bytes, int at) {

@@ -39,7 +39,8 @@ final class Reports {
         this.targets = new Targets(out);
     }
 
-    void decode(DataRecord record, int sourceCode) {
+    void decode(DataRecord record) {
+        int sourceCode = record.unsigned(10, 0, 2);
         long timeMs = time(record);
         if (timeMs == NO_TIME) {
             out.skip(record.category() == Category.CAT034 ? SERVICE_MESSAGE : BAD_TIME, place);

@@ -37,7 +37,8 @@ public final class SiteFrame {
     }
 
     /** The point below a target at a height above the ellipsoid. */
-    public Position locate(double rangeM, double azimuthDeg, double heightM) {
+    public Position locate(double rangeM, double azimuthDeg, double statedHeightM) {
+        double heightM = Math.clamp(statedHeightM, site.heightM() - rangeM, site.heightM() + rangeM);
         double sinAzimuth = Math.sin(Math.toRadians(azimuthDeg));
         double cosAzimuth = Math.cos(Math.toRadians(azimuthDeg));
         // The triangle of antenna, target and the centre of the Earth's curvature along the beam.

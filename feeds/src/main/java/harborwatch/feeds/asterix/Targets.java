@@ -55,7 +55,8 @@ final class Targets {
     private void placePlot(DataRecord record, Source radar, SiteFrame frame, long timeMs, Supplier<String> place) {
         double range = record.unsigned(40, 0, 2) * RANGE_UNIT_M;
         double azimuth = record.unsigned(40, 2, 2) * DEGREES_16;
-        float height = record.has(110) ? low14Bits(record, 110) : flightLevel(record);
+        float level = flightLevel(record);
+        float height = Float.isNaN(level) && record.has(110) ? low14Bits(record, 110) : level;
         Position position = frame.locate(range, azimuth, Float.isNaN(height) ? 0 : height);
         boolean transponder = record.has(70) || record.has(90) || record.has(220);
         Kind kind = transponder ? Kind.AIRCRAFT : Kind.UNKNOWN;

@@ -73,7 +73,7 @@ public record Endpoint(String scheme, String host, int port) {
                 retryMs = FIRST_RETRY_MS;
             } catch (IOException e) {
                 if (retryMs <= 2 * FIRST_RETRY_MS) {
-                    log.warn("cannot-connect to={} detail=\"{}; trying again\"", this, e);
+                    log.warn("cannot-connect to={} detail=\"{}; trying again\"", this, e.toString());
                 }
                 retryMs = Math.min(LAST_RETRY_MS, 3 * retryMs);
             }

@@ -12,7 +12,8 @@ import java.util.function.Supplier;
 
 /** The base of formats with one message a line. Lines end in LF, CR or both; blank lines are passed over. */
 public abstract class LineDecoder implements Decoder {
-    private static final int MAX_LINE_BYTES = 16 << 10;
+    protected static final int MAX_LINE_BYTES = 16 << 10;
+
     private static final int SHOWN_CHARS = 160;
     private static final Skip TOO_LONG = Skip.damaged("the line is longer than 16 KiB");
 
@@ -48,10 +49,19 @@ public abstract class LineDecoder implements Decoder {
             } else {
                 trimAndDecode(window.bytes(), window.start(), window.start() + lineLength);
             }
-            afterReturn = lineLength < window.available() && window.at(lineLength) == '\r';
+            afterReturn = isLineEnded() && window.at(lineLength) == '\r';
             window.advance(Math.min(lineLength + 1, window.available()));
         }
         lineLength = 0;
+    }
+
+    /** False for a last line with no line break, which may have been cut short. */
+    protected final boolean isLineEnded() {
+        return lineLength < window.available();
+    }
+
+    protected final long lineNumber() {
+        return lineNumber;
     }
 
     protected final void skip(Skip skip) {

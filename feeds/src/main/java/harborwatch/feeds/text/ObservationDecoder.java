@@ -18,7 +18,7 @@ public final class ObservationDecoder extends LineDecoder {
         try {
             ObservationJson.read(bytes, from, to, out.batch());
         } catch (FormatException e) {
-            out.skip(INVALID, () -> place.get() + " (" + e.getMessage() + ")");
+            out.skip(INVALID, () -> "line " + lineNumber() + ": " + e.getMessage());
             return;
         }
         out.commit(place);

@@ -81,10 +81,10 @@ public final class Timestamps {
 
     /** Like {@link #parse}, but a time with no zone is always taken as UTC. */
     public long parseAsUtc(byte[] bytes, int from, int to) {
-        if (to - from > MAX_LENGTH || !tokenize(bytes, from, to) || numbers == 0) {
+        if (from >= to || to - from > MAX_LENGTH) {
             return NO_TIME;
         }
-        if (numbers <= 2 && namedMonth == 0 && widths[0] != 8 && widths[0] != 14) {
+        if (!tokenize(bytes, from, to) || numbers == 0 || (numbers <= 2 && widths[0] != 8 && widths[0] != 14)) {
             return fromNumber(Ascii.decimal(bytes, from, to));
         }
         try {

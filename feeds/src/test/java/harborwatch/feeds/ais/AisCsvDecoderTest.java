@@ -1,0 +1,100 @@
+package harborwatch.feeds.ais;
+
+import static harborwatch.feeds.Heard.NOON;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import harborwatch.feeds.Heard;
+import harborwatch.feeds.decode.DecodeOptions;
+import harborwatch.feeds.decode.DecodeOptions.DateOrder;
+import harborwatch.model.Name;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class AisCsvDecoderTest {
+    private static final String HEADER = "MMSI,BaseDateTime,LAT,LON,SOG,COG,VesselName\n";
+    private static final String ROW = "240000123,2024-03-15T12:00:00,39.5,-23.25,10.0,90.0,SEA LARK\n";
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                HEADER + ROW,
+                """
+                \ufeffVessel report\r
+                \r
+                mmsi;timestamp;Latitude;Longitude;sog;cog;Ship name\r
+                ;;;;;;\r
+                240000123;15.03.2024 12:00;39,5;-23,25;10;90;SEA LARK\r
+                """,
+                "Name\tLon (deg)\tLat (deg)\tDate\tTime\tMMSI\tSpeed [km/h]\tCourse\r"
+                        + "SEA LARK\t-23.25\t39.5\t3/15/2024\t12:00:00 PM\t240000123.0\t18.52\t90\r",
+                HEADER + "\"240000123\", \"1710504000\", \"39.5\", \"-2.325E1\", \"10\", \"90\", \"SEA LARK\",,",
+                HEADER + "240000123,45366.5,39.5,-23.25,10.0,90.0,\"SEA\nLARK\"\n" + HEADER,
+            })
+    void aTableGivesTheSameHoweverItWasSaved(String file) {
+        Heard heard = Heard.in(file);
+
+        assertThat(heard.identities()).containsExactly("mmsi:240000123");
+        assertThat(heard.times()).containsExactly(NOON);
+        assertThat(List.of(heard.lat(0), heard.lon(0))).containsExactly(39.5, -23.25);
+        assertThat(heard.rows.speedMps[0]).isCloseTo(5.144f, within(0.001f));
+        assertThat(heard.rows.courseDeg[0]).isEqualTo(90);
+        assertThat(heard.names).containsExactly(new Name("mmsi:240000123", "SEA LARK", null));
+        assertThat(heard.damage()).isEmpty();
+    }
+
+    @Test
+    void aCourseThatWasExportedAsSignedIsUnwrapped() {
+        Heard heard = Heard.in(HEADER + ROW.replace("90.0", "-60.6") + ROW.replace("10.0,90.0", "102.3,-49.6"));
+
+        assertThat(heard.rows.courseDeg[0]).isCloseTo(349f, within(0.001f));
+        assertThat(heard.rows.courseDeg[1]).isNaN();
+        assertThat(heard.rows.speedMps[1]).isNaN();
+    }
+
+    @Test
+    void theDanishExportIsDayFirstAndItsBaseStationsAreNoShips() {
+        Heard heard = Heard.in("""
+                # Timestamp,Type of mobile,MMSI,Latitude,Longitude
+                05/03/2024 12:00:00,Base Station,2190064,56.7,11.5
+                05/03/2024 12:00:00,Class A,219000001,56.1,11.1
+                """);
+
+        assertThat(heard.times()).containsExactly(NOON - 10 * 86_400_000);
+    }
+
+    @Test
+    void anAmbiguousDateStopsWithTheLineAndTheOption() {
+        String file = HEADER + ROW.replace("2024-03-15T", "03/05/2024 ");
+        var monthFirstInOslo = new DecodeOptions(null, null, ZoneId.of("Europe/Oslo"), DateOrder.MDY, Map.of());
+
+        assertThatThrownBy(() -> Heard.in(file)).hasMessageContainingAll("03/05/2024", "--date-order", "line 2");
+        assertThat(Heard.in(monthFirstInOslo, file).times()).containsExactly(NOON - 10 * 86_400_000 - 3_600_000);
+    }
+
+    @Test
+    void aMissingTimeColumnIsNamed() {
+        assertThatThrownBy(() -> Heard.in("MMSI,LAT,LON\n1,2,3\n")).hasMessageContaining("no time column");
+    }
+
+    @Test
+    void eachDamagedRowCostsOnlyItself() {
+        Heard heard = Heard.in(HEADER
+                + ROW.replace("SEA", "\"SEA")
+                + ROW
+                + ROW.replace("39.5", "n/a")
+                + ROW.replace("39.5", "39,5")
+                + ROW.replace("03-15", "02-30")
+                + ROW.replace("240000123", "24000012x")
+                + ROW
+                + ROW.substring(0, ROW.indexOf("3.25")));
+
+        assertThat(heard.rows.size()).isEqualTo(2);
+        assertThat(heard.damage()).hasSize(6).doesNotHaveDuplicates();
+    }
+}

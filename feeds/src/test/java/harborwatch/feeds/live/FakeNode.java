@@ -1,0 +1,77 @@
+package harborwatch.feeds.live;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import harborwatch.model.ByteReader;
+import harborwatch.model.ObservationCodec;
+import harborwatch.model.Observations;
+import harborwatch.model.Verdict;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntFunction;
+
+/** Saves observations by id, as a cluster does. Tests tell reports apart by their latitudes. */
+final class FakeNode implements AutoCloseable {
+    final Map<String, Integer> latitudeById = new ConcurrentHashMap<>();
+    final Map<Integer, Long> timeByLatitude = new ConcurrentHashMap<>();
+    final List<String> nameBodies = new CopyOnWriteArrayList<>();
+
+    /** With 503, rows are saved but the sender is not told. */
+    volatile int status = 200;
+
+    volatile IntFunction<Verdict> verdictByLatitude = _ -> Verdict.SAVED;
+
+    private final HttpServer server;
+
+    FakeNode() throws IOException {
+        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/v1/observations", this::observations);
+        server.createContext("/v1/names", exchange -> {
+            nameBodies.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+            reply(exchange, 200, "{}");
+        });
+        server.start();
+    }
+
+    URI address() {
+        return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    }
+
+    @Override
+    public void close() {
+        server.stop(0);
+    }
+
+    private void observations(HttpExchange exchange) throws IOException {
+        Observations rows =
+                ObservationCodec.read(new ByteReader(exchange.getRequestBody().readAllBytes()));
+        int answer = status;
+        List<String> refused = new ArrayList<>();
+        for (int row = 0; row < rows.size(); row++) {
+            Verdict verdict = verdictByLatitude.apply(rows.latE7[row]);
+            if (verdict == Verdict.SAVED) {
+                timeByLatitude.put(rows.latE7[row], rows.time[row]);
+                latitudeById.put(rows.sensor[row] + "/" + rows.seq[row], rows.latE7[row]);
+            } else {
+                refused.add("{\"line\":%d,\"reason\":\"%s\",\"detail\":\"why\"}".formatted(row + 1, verdict.label()));
+            }
+        }
+        reply(exchange, answer, "{\"saved\":" + (rows.size() - refused.size()) + ",\"refused\":" + refused + "}");
+    }
+
+    private static void reply(HttpExchange exchange, int status, String body) throws IOException {
+        try (exchange) {
+            exchange.sendResponseHeaders(status, 0);
+            exchange.getResponseBody().write(body.getBytes(UTF_8));
+        }
+    }
+}

@@ -1,0 +1,210 @@
+package harborwatch.feeds.live;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import harborwatch.client.HarborClient;
+import harborwatch.client.RefusedException;
+import harborwatch.feeds.ais.AisSentences;
+import harborwatch.feeds.decode.DecodeOptions;
+import harborwatch.feeds.recording.Recording;
+import harborwatch.feeds.recording.Timeline;
+import harborwatch.model.Verdict;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+final class FeedTest {
+    private static final LiveInputs LIVE = new LiveInputs(null, DecodeOptions.NONE);
+    private static final int DEGREE = 10_000_000;
+
+    private final FakeNode node = new FakeNode();
+    private final Path spool;
+
+    FeedTest(@TempDir Path folder) throws IOException {
+        spool = folder;
+    }
+
+    @AfterEach
+    void stopNode() {
+        node.close();
+    }
+
+    @Test
+    void aRestartSendsWhatWasUnansweredUnderTheSameIdsAndReusesNone() throws Exception {
+        node.status = 503;
+        node.verdictByLatitude = latitude -> latitude <= 5 * DEGREE ? Verdict.SAVED : Verdict.OVERLOAD;
+        runUntil(() -> node.latitudeById.size() == 5, input(ships(1, 10)));
+        node.status = 200;
+        node.verdictByLatitude = _ -> Verdict.SAVED;
+        runToEnd(input(ships(11, 20)));
+        runToEnd(input(ships(21, 30)));
+
+        assertEachSavedOnce(30);
+        assertThat(spool).isDirectoryNotContaining("glob:**.waiting");
+    }
+
+    @Test
+    void aReplayIsShiftedToThePresentAndResumesWhereItStopped() throws Exception {
+        String rows = IntStream.rangeClosed(1, 40)
+                .mapToObj(ship -> (1_500_000_000_000L + ship * 50L) + "," + ship + ",20," + ship + ",LARK\n")
+                .collect(Collectors.joining());
+        var recording = new Recording(
+                Files.writeString(spool.resolve("old.csv"), "time,lat,lon,mmsi,name\n" + rows),
+                null,
+                DecodeOptions.NONE);
+        long startMs = System.currentTimeMillis();
+        try (Timeline first = Timeline.of(recording, _ -> {});
+                Timeline second = Timeline.of(recording, _ -> {})) {
+            runUntil(() -> node.latitudeById.size() >= 3, new Replay(first));
+            runToEnd(new Replay(second));
+        }
+
+        assertEachSavedOnce(40);
+        assertThat(node.timeByLatitude.values()).allMatch(time -> time >= startMs);
+        assertThat(node.timeByLatitude.values().stream().map(time -> time % 50))
+                .containsOnly(node.timeByLatitude.getOrDefault(DEGREE, 0L) % 50);
+        assertThat(String.join("", node.nameBodies)).contains("\"identity\":\"mmsi:000000040\",\"name\":\"LARK\"");
+    }
+
+    @Test
+    void overloadIsRetriedAndEveryOtherRefusalIsLoggedWithItsReport() throws Exception {
+        var attempts = new AtomicInteger();
+        node.verdictByLatitude = latitude -> switch (latitude / DEGREE) {
+            case 1 -> attempts.incrementAndGet() < 3 ? Verdict.OVERLOAD : Verdict.SAVED;
+            case 2 -> Verdict.SAVED;
+            default -> Verdict.FORBIDDEN;
+        };
+        runToEnd(input(ships(1, 3) + "!AIVDM,1,1,,A,torn\n"));
+
+        assertEachSavedOnce(2);
+        assertThat(Files.readAllLines(spool.resolve("refused.jsonl")))
+                .satisfiesExactlyInAnyOrder(
+                        line -> assertThat(line).contains("\"undecodable\"", "checksum", "line 4: !AIVDM,1,1,,A,torn"),
+                        line -> assertThat(line).contains("\"forbidden\"", "\"why\"", "\"lat\":3.0"));
+    }
+
+    @Test
+    void aRevokedTokenStopsTheFeedAndKeepsItsReports() {
+        node.status = 401;
+
+        assertThatThrownBy(() -> runToEnd(input(ships(1, 3)))).isInstanceOf(RefusedException.class);
+        assertThat(spool).isDirectoryContaining("glob:**.waiting");
+    }
+
+    @Test
+    void aDamagedSpoolFileIsNamedAndNeverSent() throws Exception {
+        node.status = 503;
+        runUntil(() -> !node.latitudeById.isEmpty(), input(ships(1, 1)));
+        Path batch = spool.resolve("0000000000000001.waiting");
+        byte[] bytes = Files.readAllBytes(batch);
+        bytes[bytes.length - 12] ^= 1;
+        Files.write(batch, bytes);
+
+        assertThatThrownBy(() -> runToEnd(input(""))).hasMessageContaining(batch.toString());
+    }
+
+    @Test
+    void aClientConnectsAgainAndPassesOnAReportWithoutWaitingForTheNext() throws Exception {
+        try (var receiver = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            Thread.startVirtualThread(new FutureTask<>(() -> {
+                try (Socket first = receiver.accept()) {
+                    first.getOutputStream().write(ships(1, 2).getBytes(UTF_8));
+                }
+                try (Socket second = receiver.accept()) {
+                    second.getOutputStream().write(ships(3, 3).getBytes(UTF_8));
+                    return second.getInputStream().read();
+                }
+            }));
+            runUntil(
+                    () -> node.latitudeById.size() == 3,
+                    LIVE.at(new Endpoint("tcp", "127.0.0.1", receiver.getLocalPort())));
+        }
+
+        assertEachSavedOnce(3);
+    }
+
+    @Test
+    void oneFeedListensOnTcpAndUdp() throws Exception {
+        int port;
+        try (var tcp = new ServerSocket(0);
+                var udp = new DatagramSocket(tcp.getLocalPort())) {
+            port = udp.getLocalPort();
+        }
+        var listening = Endpoint.parse("tcp-listen://127.0.0.1:" + port);
+        var datagrams = Endpoint.parse("udp://127.0.0.1:" + port);
+        try (var overTcp = new Outlet(Endpoint.parse("tcp://127.0.0.1:" + port));
+                var overUdp = new Outlet(datagrams)) {
+            Feed.Input sensors = _ -> {
+                while (true) {
+                    overTcp.send(ships(1, 1).getBytes(UTF_8));
+                    overUdp.send(ships(2, 2).getBytes(UTF_8));
+                    Thread.sleep(20);
+                }
+            };
+            runUntil(() -> node.timeByLatitude.size() == 2, LIVE.at(listening), LIVE.at(datagrams), sensors);
+        }
+
+        assertThat(node.timeByLatitude).containsOnlyKeys(DEGREE, 2 * DEGREE);
+    }
+
+    private void assertEachSavedOnce(int ships) {
+        assertThat(node.latitudeById.values())
+                .containsExactlyInAnyOrderElementsOf(IntStream.rangeClosed(1, ships)
+                        .mapToObj(ship -> ship * DEGREE)
+                        .toList());
+    }
+
+    private void runToEnd(Feed.Input input) throws Exception {
+        runUntil(() -> false, input);
+    }
+
+    private void runUntil(BooleanSupplier condition, Feed.Input... inputs) throws Exception {
+        try (var client = new HarborClient(List.of(node.address()), "token");
+                var feed = new Feed(client, spool, "source", InstantSource.system(), new SplittableRandom())) {
+            Thread watcher = Thread.startVirtualThread(new FutureTask<>(() -> {
+                while (!condition.getAsBoolean()) {
+                    Thread.sleep(5);
+                }
+                feed.stop();
+                return true;
+            }));
+            try {
+                feed.run(List.of(inputs));
+            } finally {
+                watcher.interrupt();
+            }
+        }
+    }
+
+    private static Feed.Input input(String text) {
+        return LIVE.stream("test", new ByteArrayInputStream(text.getBytes(UTF_8)));
+    }
+
+    /** Each ship is at the latitude of its number. */
+    private static String ships(int first, int last) {
+        return IntStream.rangeClosed(first, last)
+                .mapToObj(ship -> AisSentences.position(ship, System.currentTimeMillis(), ship, 20, 0, 0))
+                .map(message -> AisSentences.sentences(message, 'A', 0))
+                .collect(Collectors.joining());
+    }
+}
