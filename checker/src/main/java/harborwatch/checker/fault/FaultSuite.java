@@ -50,18 +50,13 @@ public final class FaultSuite {
     /** The nodes' logs and the run's timeline stay in {@code folder}. Their data is deleted. */
     public Outcome run(FaultCase faultCase, Path folder) throws IOException, InterruptedException {
         out.accept("== " + faultCase + ", in " + folder);
-        var rig = new Rig(folder, faultCase.nodes(), plan.basePort(), installer);
-        try (rig) {
+        try (var rig = new Rig(folder, faultCase.nodes(), plan.basePort(), installer)) {
             rig.install(faultCase.gear());
             for (int node : rig.nodes()) {
                 rig.start(node, List.of());
             }
             Stage.awaitReady(rig, rig.nodes());
             return underLoad(faultCase, rig, folder);
-        } finally {
-            for (int node : rig.nodes()) {
-                rig.data(node).discard();
-            }
         }
     }
 

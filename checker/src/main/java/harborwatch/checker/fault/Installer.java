@@ -10,5 +10,8 @@ public interface Installer {
     /** Writes the files that {@code harbor-watch init} writes, and returns the nodes' addresses. */
     List<URI> install(Path folder, List<String> hosts, int basePort) throws IOException;
 
-    List<String> nodeCommand(Path nodeFile) throws IOException;
+    /** Where a node keeps what only a reboot clears. */
+Path volatileFolder(Path nodeFile) throws IOException;
+
+List<String> nodeCommand(Path nodeFile) throws IOException;
 }

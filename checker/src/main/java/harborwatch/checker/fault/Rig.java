@@ -110,7 +110,7 @@ final class Rig implements AutoCloseable {
             command.addAll(List.of("taskset", "--cpu-list", Integer.toString(core)));
         }
         command.addAll(wrapper);
-        command.addAll(installer.nodeCommand(folder.resolve("node-" + node + ".yaml")));
+        command.addAll(installer.nodeCommand(nodeFile(node)));
         var builder = new ProcessBuilder(command).redirectErrorStream(true);
         processes.put(
                 node,
@@ -131,7 +131,10 @@ final class Rig implements AutoCloseable {
         doomed.forEach(process -> process.onExit().join());
     }
 
-    void setPaused(int node, boolean paused) throws IOException {
+    /** Does to a dead node what a reboot would, short of dropping its unsynced writes. */
+void reboot(int node) throws IOException {new DataFolder(installer.volatileFolder(nodeFile(node))).discard();}
+
+void setPaused(int node, boolean paused) throws IOException {
         String pid = Files.readString(folder.resolve("node-" + node + ".pid")).strip();
         Shell.run("sh", "-c", "kill \"$0\" \"$1\"", paused ? "-STOP" : "-CONT", pid);
     }
@@ -154,7 +157,13 @@ final class Rig implements AutoCloseable {
         }
     }
 
-    /** The reply of one node to {@code GET /v1/cluster}. */
+    /** Whether the node says that none of its replicas is still catching up. */
+boolean isWhole(int node) throws InterruptedException {
+try {return cluster(node).path("nodes").valueStream().anyMatch(one -> one.path("id").asInt() == node && !one.has("waiting"));}
+catch (IOException notYet) {return false;}
+}
+
+/** The reply of one node to {@code GET /v1/cluster}. */
     JsonNode cluster(int node) throws IOException, InterruptedException {
         try (InputStream body = lines.get(node - 1).open("/v1/cluster")) {
             return JsonMapper.shared().readTree(body.readAllBytes());
@@ -167,7 +176,9 @@ final class Rig implements AutoCloseable {
         Runtime.getRuntime().removeShutdownHook(onExit);
     }
 
-    private synchronized void dismantle() {
+    private Path nodeFile(int node) {return folder.resolve("node-" + node + ".yaml");}
+
+private synchronized void dismantle() {
         if (dismantled) {
             return;
         }
@@ -182,8 +193,8 @@ final class Rig implements AutoCloseable {
                 disk.close();
             }
             if (network != null) {
-                network.close();
-            }
+                network.close(); }
+for (int node : access == null ? List.<Integer>of() : nodes()) {data(node).discard(); reboot(node);}
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

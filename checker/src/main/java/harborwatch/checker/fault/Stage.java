@@ -40,7 +40,9 @@ final class Stage {
         void run() throws IOException, InterruptedException;
     }
 
-    interface Reading {
+    private interface Condition {boolean holds(int node) throws InterruptedException;}
+
+interface Reading {
         Object take() throws IOException, InterruptedException;
     }
 
@@ -63,14 +65,18 @@ final class Stage {
     }
 
     static void awaitReady(Rig rig, List<Integer> nodes) throws Stuck, InterruptedException {
+await(rig, nodes, rig::isReady, "ready");
+}
+
+private static void await(Rig rig, List<Integer> nodes, Condition condition, String state) throws Stuck, InterruptedException {
         long deadline = System.nanoTime() + READY_DUE_MS * 1_000_000;
         for (int node : nodes) {
-            while (!rig.isReady(node)) {
+            while (!condition.holds(node)) {
                 if (!rig.isRunning(node)) {
                     throw new Stuck("node " + node + " has exited; see " + rig.log(node));
                 }
                 if (System.nanoTime() > deadline) {
-                    throw new Stuck("node " + node + " was not ready within two minutes; see " + rig.log(node));
+                    throw new Stuck("node " + node + " was not " + state + " within two minutes; see " + rig.log(node));
                 }
                 Thread.sleep(50);
             }
@@ -136,7 +142,9 @@ final class Stage {
     void awaitServing(List<Integer> nodes) throws IOException, InterruptedException {
         long fromMs = trial.elapsedMs();
         awaitReady(rig, nodes);
-        note("nodes " + nodes + " serve, after " + Judge.moment(trial.elapsedMs() - fromMs));
+        long servingMs = trial.elapsedMs() - fromMs;
+await(rig, nodes, rig::isWhole, "caught up");
+note("nodes %s served after %s, and had caught up after %s".formatted(nodes, Judge.moment(servingMs), Judge.moment(trial.elapsedMs() - fromMs)));
     }
 
     /** An act during which no majority is healthy, so the promise on latency does not hold. */

@@ -1,5 +1,9 @@
 package harborwatch.cli.trial;
 
+import harborwatch.node.config.NodeConfig;
+import harborwatch.node.config.NodeFile;
+import harborwatch.storage.LogServer;
+
 import harborwatch.checker.fault.FaultCase;
 import harborwatch.checker.fault.FaultSuite;
 import harborwatch.checker.fault.FaultSuite.Outcome;
@@ -108,7 +112,12 @@ final class FaultsCommand implements Callable<Integer>, Installer {
     }
 
     @Override
-    public List<String> nodeCommand(Path nodeFile) throws IOException {
+public Path volatileFolder(Path nodeFile) throws IOException {
+NodeConfig node = NodeFile.read(nodeFile);
+return LogServer.markFolder(node.clusterId(), node.id());
+}
+
+@Override public List<String> nodeCommand(Path nodeFile) throws IOException {
         return NodeProcess.command(nodeFile);
     }
 }
