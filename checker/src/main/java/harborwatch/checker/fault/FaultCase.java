@@ -15,7 +15,7 @@ public enum FaultCase {
     KILL(Faults::kill),
     KILL_ALL((stage, _) -> Faults.killAll(stage)),
     REBOOT_ALL((stage, _) -> Faults.rebootAll(stage)),
-PAUSE_1S((stage, node) -> Faults.pause(stage, node, 1_000)),
+    PAUSE_1S((stage, node) -> Faults.pause(stage, node, 1_000)),
     PAUSE_10S((stage, node) -> Faults.pause(stage, node, 10_000)),
     PAUSE_2MIN((stage, node) -> Faults.pause(stage, node, 120_000)),
     PARTITION(Faults::partition, Gear.NETWORK),
@@ -83,7 +83,10 @@ PAUSE_1S((stage, node) -> Faults.pause(stage, node, 1_000)),
 
     private static void drawFaults(Stage stage) throws IOException, InterruptedException {
         List<FaultCase> choice = List.of(
-                KILL, KILL, KILL_ALL, REBOOT_ALL,
+                KILL,
+                KILL,
+                KILL_ALL,
+                REBOOT_ALL,
                 PAUSE_1S,
                 PAUSE_10S,
                 PARTITION,

@@ -36,13 +36,16 @@ final class Faults {
     }
 
     static void rebootAll(Stage stage) throws IOException, InterruptedException {
-stage.outage(() -> {
-stage.kill(stage.rig.nodes());
-for (int node : stage.rig.nodes()) {stage.rig.reboot(node);}
-stage.restart(stage.rig.nodes());
-});}
+        stage.outage(() -> {
+            stage.kill(stage.rig.nodes());
+            for (int node : stage.rig.nodes()) {
+                stage.rig.reboot(node);
+            }
+            stage.restart(stage.rig.nodes());
+        });
+    }
 
-static void killTwo(Stage stage, int node) throws IOException, InterruptedException {
+    static void killTwo(Stage stage, int node) throws IOException, InterruptedException {
         List<Integer> both = List.of(node, node % stage.rig.nodes().size() + 1);
         stage.kill(both);
         stage.hold();
@@ -171,7 +174,7 @@ static void killTwo(Stage stage, int node) throws IOException, InterruptedExcept
         stage.outage(() -> {
             stage.kill(List.of(node, current));
             forget.apply(stage, stage.rig.data(node));
-stage.rig.reboot(node);
+            stage.rig.reboot(node);
             stage.start(node);
             stage.start(stale);
             Thread.sleep(12_000);

@@ -11,7 +11,7 @@ public interface Installer {
     List<URI> install(Path folder, List<String> hosts, int basePort) throws IOException;
 
     /** Where a node keeps what only a reboot clears. */
-Path volatileFolder(Path nodeFile) throws IOException;
+    Path volatileFolder(Path nodeFile) throws IOException;
 
-List<String> nodeCommand(Path nodeFile) throws IOException;
+    List<String> nodeCommand(Path nodeFile) throws IOException;
 }

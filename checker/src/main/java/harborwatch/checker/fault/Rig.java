@@ -132,9 +132,11 @@ final class Rig implements AutoCloseable {
     }
 
     /** Does to a dead node what a reboot would, short of dropping its unsynced writes. */
-void reboot(int node) throws IOException {new DataFolder(installer.volatileFolder(nodeFile(node))).discard();}
+    void reboot(int node) throws IOException {
+        new DataFolder(installer.volatileFolder(nodeFile(node))).discard();
+    }
 
-void setPaused(int node, boolean paused) throws IOException {
+    void setPaused(int node, boolean paused) throws IOException {
         String pid = Files.readString(folder.resolve("node-" + node + ".pid")).strip();
         Shell.run("sh", "-c", "kill \"$0\" \"$1\"", paused ? "-STOP" : "-CONT", pid);
     }
@@ -158,12 +160,18 @@ void setPaused(int node, boolean paused) throws IOException {
     }
 
     /** Whether the node says that none of its replicas is still catching up. */
-boolean isWhole(int node) throws InterruptedException {
-try {return cluster(node).path("nodes").valueStream().anyMatch(one -> one.path("id").asInt() == node && !one.has("waiting"));}
-catch (IOException notYet) {return false;}
-}
+    boolean isWhole(int node) throws InterruptedException {
+        try {
+            return cluster(node)
+                    .path("nodes")
+                    .valueStream()
+                    .anyMatch(one -> one.path("id").asInt() == node && !one.has("waiting"));
+        } catch (IOException notYet) {
+            return false;
+        }
+    }
 
-/** The reply of one node to {@code GET /v1/cluster}. */
+    /** The reply of one node to {@code GET /v1/cluster}. */
     JsonNode cluster(int node) throws IOException, InterruptedException {
         try (InputStream body = lines.get(node - 1).open("/v1/cluster")) {
             return JsonMapper.shared().readTree(body.readAllBytes());
@@ -176,9 +184,11 @@ catch (IOException notYet) {return false;}
         Runtime.getRuntime().removeShutdownHook(onExit);
     }
 
-    private Path nodeFile(int node) {return folder.resolve("node-" + node + ".yaml");}
+    private Path nodeFile(int node) {
+        return folder.resolve("node-" + node + ".yaml");
+    }
 
-private synchronized void dismantle() {
+    private synchronized void dismantle() {
         if (dismantled) {
             return;
         }
@@ -193,8 +203,12 @@ private synchronized void dismantle() {
                 disk.close();
             }
             if (network != null) {
-                network.close(); }
-for (int node : access == null ? List.<Integer>of() : nodes()) {data(node).discard(); reboot(node);}
+                network.close();
+            }
+            for (int node : access == null ? List.<Integer>of() : nodes()) {
+                data(node).discard();
+                reboot(node);
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

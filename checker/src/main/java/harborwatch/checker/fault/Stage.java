@@ -40,9 +40,11 @@ final class Stage {
         void run() throws IOException, InterruptedException;
     }
 
-    private interface Condition {boolean holds(int node) throws InterruptedException;}
+    private interface Condition {
+        boolean holds(int node) throws InterruptedException;
+    }
 
-interface Reading {
+    interface Reading {
         Object take() throws IOException, InterruptedException;
     }
 
@@ -65,10 +67,11 @@ interface Reading {
     }
 
     static void awaitReady(Rig rig, List<Integer> nodes) throws Stuck, InterruptedException {
-await(rig, nodes, rig::isReady, "ready");
-}
+        await(rig, nodes, rig::isReady, "ready");
+    }
 
-private static void await(Rig rig, List<Integer> nodes, Condition condition, String state) throws Stuck, InterruptedException {
+    private static void await(Rig rig, List<Integer> nodes, Condition condition, String state)
+            throws Stuck, InterruptedException {
         long deadline = System.nanoTime() + READY_DUE_MS * 1_000_000;
         for (int node : nodes) {
             while (!condition.holds(node)) {
@@ -143,8 +146,9 @@ private static void await(Rig rig, List<Integer> nodes, Condition condition, Str
         long fromMs = trial.elapsedMs();
         awaitReady(rig, nodes);
         long servingMs = trial.elapsedMs() - fromMs;
-await(rig, nodes, rig::isWhole, "caught up");
-note("nodes %s served after %s, and had caught up after %s".formatted(nodes, Judge.moment(servingMs), Judge.moment(trial.elapsedMs() - fromMs)));
+        await(rig, nodes, rig::isWhole, "caught up");
+        note("nodes %s served after %s, and had caught up after %s"
+                .formatted(nodes, Judge.moment(servingMs), Judge.moment(trial.elapsedMs() - fromMs)));
     }
 
     /** An act during which no majority is healthy, so the promise on latency does not hold. */

@@ -16,7 +16,7 @@ public enum Breach {
     STALE_READ("a read was older than what a client had seen"),
     TOO_SLOW("under 99% of saved observations were published within 3 s"),
     TOO_MANY_REFUSED("over 1% of timely reports were not saved"),
-SHOWN_TWICE("an object was shown as two live tracks for over 10 s"),
+    SHOWN_TWICE("an object was shown as two live tracks for over 10 s"),
     NO_SERVICE("the cluster did not do its job");
 
     private final String meaning;

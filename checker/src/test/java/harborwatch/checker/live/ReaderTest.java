@@ -27,17 +27,6 @@ import org.junit.jupiter.api.Test;
 
 /** Plants faults in the view and the snapshot of a fake node. */
 class ReaderTest {
-    private static final String VIEW = """
-            {"track":"a1","version":7,"status":"live","lat":1,"lon":2}
-            {"frame":1}
-            {"track":"a1","gone":true}
-            {"track":"a1","version":%d,"status":"live","lat":1,"lon":2}
-            {"frame":2}
-            """;
-    private static final String SNAPSHOT = """
-            {"type":"FeatureCollection","features":[{"type":"Feature",
-            "geometry":{"type":"Point","coordinates":[2,1]},"properties":{"track":"a1","version":%d}}]}
-            """;
 
     /** It is never sent anything, as its trial ends before the start. */
     private static final class Idle implements Subject {
@@ -72,8 +61,17 @@ class ReaderTest {
 
     private static Set<Breach> breachesOf(int secondViewVersion, int snapshotVersion) throws Exception {
         var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        serve(node, "/v1/view", VIEW.formatted(secondViewVersion));
-        serve(node, "/v1/tracks", SNAPSHOT.formatted(snapshotVersion));
+        serve(node, "/v1/view", """
+            {"track":"a1","version":7,"status":"live","lat":1,"lon":2}
+            {"frame":1}
+            {"track":"a1","gone":true}
+            {"track":"a1","version":%d,"status":"live","lat":1,"lon":2}
+            {"frame":2}
+            """.formatted(secondViewVersion));
+        serve(node, "/v1/tracks", """
+            {"type":"FeatureCollection","features":[{"type":"Feature",
+            "geometry":{"type":"Point","coordinates":[2,1]},"properties":{"track":"a1","version":%d}}]}
+            """.formatted(snapshotVersion));
         node.start();
         var address = URI.create("http://127.0.0.1:" + node.getAddress().getPort());
         InstantSource clock = InstantSource.system();
@@ -82,7 +80,9 @@ class ReaderTest {
                 var trial = new Trial(List.of(Scenarios.named("tessaly", 10)), new Idle(), false, startMs, clock)) {
             new Reader("node 1", line, Bbox.WORLD, trial.clerk()).run();
             var breaches = new HashSet<>(trial.finish(_ -> true).findings().breaches());
-            assertThat(breaches.remove(Breach.NO_SERVICE)).as("nothing was saved").isTrue();
+            assertThat(breaches.remove(Breach.NO_SERVICE))
+                    .as("nothing was saved")
+                    .isTrue();
             return breaches;
         } finally {
             node.stop(0);

@@ -1,9 +1,5 @@
 package harborwatch.cli.trial;
 
-import harborwatch.node.config.NodeConfig;
-import harborwatch.node.config.NodeFile;
-import harborwatch.storage.LogServer;
-
 import harborwatch.checker.fault.FaultCase;
 import harborwatch.checker.fault.FaultSuite;
 import harborwatch.checker.fault.FaultSuite.Outcome;
@@ -12,7 +8,10 @@ import harborwatch.checker.fault.Plan;
 import harborwatch.cli.cluster.NodeProcess;
 import harborwatch.node.config.ClusterFolder;
 import harborwatch.node.config.ClusterFolder.Host;
+import harborwatch.node.config.NodeConfig;
+import harborwatch.node.config.NodeFile;
 import harborwatch.simulator.scenario.Scenario;
+import harborwatch.storage.LogServer;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
@@ -112,12 +111,13 @@ final class FaultsCommand implements Callable<Integer>, Installer {
     }
 
     @Override
-public Path volatileFolder(Path nodeFile) throws IOException {
-NodeConfig node = NodeFile.read(nodeFile);
-return LogServer.markFolder(node.clusterId(), node.id());
-}
+    public Path volatileFolder(Path nodeFile) throws IOException {
+        NodeConfig node = NodeFile.read(nodeFile);
+        return LogServer.markFolder(node.clusterId(), node.id());
+    }
 
-@Override public List<String> nodeCommand(Path nodeFile) throws IOException {
+    @Override
+    public List<String> nodeCommand(Path nodeFile) throws IOException {
         return NodeProcess.command(nodeFile);
     }
 }

@@ -29,7 +29,7 @@ class FaultSuiteTest {
         Scenario coast = Scenarios.named("tessaly", 300);
         var audience = new Audience(format, Scrutiny.FULL, Trial.harborOf(coast), List.of());
         var plan = new Plan(List.of(coast), audience, false, 3, 2, 0, 0, FreePorts.base());
-        var diary = new StringBuffer();
+        var diary = new StringBuilder();
 
         Report report = new FaultSuite(
                         plan, new FaultsCommand(), line -> diary.append(line).append('\n'))

@@ -1,6 +1,5 @@
 package harborwatch.simulator.sensor;
 
-import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.simulator.scenario.Scenario;
@@ -20,7 +19,6 @@ final class Transponders implements Sensor {
     private static final double RECEPTION = 0.92;
     private static final double FIX_ERROR_M = 5;
     private static final float ALTITUDE_ERROR_M = 15;
-    private static final int IDENTITIES_PER_COAST = 500_000;
 
     private final Scenario scenario;
     private final Plane plane;
@@ -107,7 +105,7 @@ final class Transponders implements Sensor {
         return new Fix(timeMs, x, y, wild ? Double.NaN : errorM, speedMps, plane.bearingDeg(x, y, vx, vy), altM);
     }
 
-    private void transmit(Craft craft, int identityNumber, Fix fix) {
+    private void transmit(Craft craft, int namedAfter, Fix fix) {
         double dy = fix.y() - Coast.NEAR_SIDE_Y;
         for (Receiver receiver : receivers) {
             double dx = fix.x() - receiver.x();
@@ -115,20 +113,20 @@ final class Transponders implements Sensor {
                 Feed feed = receiver.feed();
                 int row = feed.report(fix.timeMs(), fix.x(), fix.y(), craft.id(), fix.errorM());
                 feed.stateError(row, FIX_ERROR_M);
-                describe(feed.rows(), row, craft.kind(), identityNumber, fix);
+                describe(feed.rows(), row, craft.kind(), namedAfter, fix);
             }
         }
     }
 
-    private void describe(Observations rows, int row, Kind kind, int identityNumber, Fix fix) {
-        int number = scenario.coast() * IDENTITIES_PER_COAST + identityNumber;
+    private void describe(Observations rows, int row, Kind kind, int namedAfter, Fix fix) {
+
         rows.speedMps[row] = fix.speedMps();
         rows.courseDeg[row] = fix.courseDeg();
         rows.kind[row] = kind.code();
         switch (kind) {
-            case AIRCRAFT -> rows.identity[row] = Identity.icao((0x460000 + number) & 0xffffff);
-            case DRONE -> rows.setIdentity(row, "uas:TSL" + number);
-            case VESSEL, UNKNOWN -> rows.identity[row] = Identity.mmsi(240_000_000 + number);
+            case AIRCRAFT -> rows.identity[row] = Identities.aircraft(scenario.coast(), namedAfter);
+            case DRONE -> rows.setIdentity(row, Identities.drone(scenario.coast(), namedAfter));
+            case VESSEL, UNKNOWN -> rows.identity[row] = Identities.vessel(scenario.coast(), namedAfter);
         }
         if (kind != Kind.VESSEL) {
             rows.altM[row] = fix.altM();
