@@ -48,9 +48,7 @@ final class Associator {
     }
 
     void associate(List<Report> look) {
-        if (tracks.index.isCrowded()) {
-            tracks.reindex(clock.nowMs());
-        }
+
         plots.clear();
         for (int i = 0; i < look.size(); i++) {
             Report report = look.get(i);
@@ -96,11 +94,11 @@ final class Associator {
         double newTrackCost = newTrackCost(plot);
         for (int i = 0; i < slots.size(); i++) {
             Track track = tracks.at(slots.getInt(i));
-            if (track == null || !edges.mayTake(track, plot)) {
+            if (track == null) {
                 continue;
             }
             double cost = gate.cost(track, plot, GATE_SQUARED) + Lifecycle.doubt(track);
-            if (cost < newTrackCost && !tracks.looks.isTaken(track, plot)) {
+            if (cost < newTrackCost && edges.mayTake(track, plot) && !tracks.looks.isTaken(track, plot)) {
                 count = keepIfAmongNearest(count, track, cost);
             }
         }
@@ -123,10 +121,7 @@ final class Associator {
     private int keepIfAmongNearest(int count, Track track, double cost) {
         int place = count;
         if (count == MOST_EDGES) {
-            place = 0;
-            for (int i = 1; i < count; i++) {
-                place = nearestCosts[i] > nearestCosts[place] ? i : place;
-            }
+            place = Numbers.indexOfLargest(nearestCosts);
             if (cost >= nearestCosts[place]) {
                 return count;
             }
@@ -198,6 +193,9 @@ final class Associator {
                 holder = holder.nextWithIdentity) {
             if (edges.mayTake(holder, report)) {
                 double cost = gate.cost(holder, report, IDENTITY_GATE_SQUARED) + Lifecycle.doubt(holder);
+                if (cost == Gate.NO_FIT && gate.couldHaveSailedTo(holder, report)) {
+                    cost = IDENTITY_GATE_SQUARED / 2;
+                }
                 if (cost < least) {
                     if (gate.distanceSquared < 6 && holder.isLive()) {
                         return holder;

@@ -3,57 +3,61 @@ package harborwatch.tracking;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /** Which neighbours a track is near, from a cache of who owns each tile. */
 final class Borders {
+    static final int[] NOBODY = {};
 
+    /** How far from a track its plots can fall. */
+    private static final double PLOT_SCATTER_M = 120;
     /** How far past an edge a track must be, so that one which loiters there is not passed to and fro. */
     private static final double WELL_PAST_M = 30;
+    /** A settled track's neighbours are found this far ahead, and kept that long. */
+    private static final long FORESIGHT_MS = 4_000;
 
+    private static final int SETTLED_HITS = 10;
     private static final int MOST_CACHED_TILES = 500_000;
-    private static final int[] NOBODY = {};
 
     private final Territory territory;
-    private final Long2ObjectOpenHashMap<int[]> neighboursByTile = new Long2ObjectOpenHashMap<>();
     private final Trails trails;
+    private final AwakeClock clock;
+    private final Long2ObjectOpenHashMap<int[]> neighboursByTile = new Long2ObjectOpenHashMap<>();
     private final Trails.Chord chord = new Trails.Chord();
     private final Sweep sweep = new Sweep();
+    private final LongArrayList tiles = new LongArrayList();
     private final Position position = new Position();
     private final IntSet found = new IntArraySet();
     private long revision;
+    private long revisedMs = Long.MIN_VALUE;
 
-    Borders(Territory territory, Trails trails) {
-        this.trails = trails;
+    Borders(Territory territory, Trails trails, AwakeClock clock) {
         this.territory = territory;
+        this.trails = trails;
+        this.clock = clock;
     }
 
-    /** The neighbours in whose cells a report of the track could fall; valid until the next call. */
-    IntSet neighboursNear(Track track, long nowMs, double marginM) {
-        if (revision != territory.revision() || neighboursByTile.size() > MOST_CACHED_TILES) {
-            revision = territory.revision();
-            neighboursByTile.clear();
+    /** The neighbours in whose cells a report of the track could fall. */
+    int[] neighboursOf(Track track) {
+        forgetIfRevised();
+        long nowMs = clock.nowMs();
+        if (track.hits < SETTLED_HITS || track.surveyedMs <= Math.max(revisedMs, nowMs - FORESIGHT_MS)) {
+            found.clear();
+            addNeighbours(sweep.present(track, nowMs).widened(PLOT_SCATTER_M, track.isLive() ? FORESIGHT_MS : 0));
+            if (track.wasEverLive && track.speedSquared() > 1) {
+                addNeighbours(sweep.past(track, trails.chord(track, nowMs, chord), nowMs));
+            }
+            track.neighbours = found.isEmpty() ? NOBODY : found.toIntArray();
+            track.surveyedMs = nowMs;
         }
+        return track.neighbours;
+    }
+
+    int[] neighboursWithin(Track track, double distanceM) {
+        forgetIfRevised();
         found.clear();
-        addNeighbours(sweep.present(track, nowMs, marginM));
-        if (track.wasEverLive && track.speedSquared() > 1) {
-            addNeighbours(sweep.past(track, trails.chord(track, nowMs, chord), nowMs, 0));
-        }
-        return found;
-    }
-
-    private void addNeighbours(Sweep sweep) {
-        for (int i = 0; i < sweep.tiles.size(); i++) {
-            long tile = sweep.tiles.getLong(i);
-            long key = sweep.isFine() ? tile : ~tile;
-            int[] neighbours = neighboursByTile.get(key);
-            if (neighbours == null) {
-                neighbours = survey(sweep.tiling(), tile, sweep.isFine() ? 1 : 8);
-                neighboursByTile.put(key, neighbours);
-            }
-            for (int neighbour : neighbours) {
-                found.add(neighbour);
-            }
-        }
+        addNeighbours(sweep.present(track, clock.nowMs()).widened(distanceM, 0));
+        return found.toIntArray();
     }
 
     int ownerAt(Track track, long timeMs) {
@@ -70,6 +74,30 @@ final class Borders {
             }
         }
         return true;
+    }
+
+    private void forgetIfRevised() {
+        if (revision != territory.revision() || neighboursByTile.size() > MOST_CACHED_TILES) {
+            revision = territory.revision();
+            revisedMs = clock.nowMs();
+            neighboursByTile.clear();
+        }
+    }
+
+    private void addNeighbours(Sweep region) {
+        Tiling tiling = region.cover(tiles, position);
+        for (int i = 0; i < tiles.size(); i++) {
+            long tile = tiles.getLong(i);
+            long key = tiling == Sweep.FINE ? tile : ~tile;
+            int[] neighbours = neighboursByTile.get(key);
+            if (neighbours == null) {
+                neighbours = survey(tiling, tile, tiling == Sweep.FINE ? 1 : 4);
+                neighboursByTile.put(key, neighbours);
+            }
+            for (int neighbour : neighbours) {
+                found.add(neighbour);
+            }
+        }
     }
 
     private int[] survey(Tiling tiling, long tile, int steps) {

@@ -17,16 +17,16 @@ final class Changes {
     private final Tracks tracks;
     private final Observations observations;
     private final LongSupplier newTrackIds;
-    private final AwakeClock clock;
+
     private final RowCodec codec;
     private final List<Track> changed = new ArrayList<>();
     private boolean sealed;
 
-    Changes(Tracks tracks, Observations observations, LongSupplier newTrackIds, AwakeClock clock) {
+    Changes(Tracks tracks, Observations observations, LongSupplier newTrackIds) {
         this.tracks = tracks;
         this.observations = observations;
         this.newTrackIds = newTrackIds;
-        this.clock = clock;
+
         codec = new RowCodec(tracks);
     }
 
@@ -94,7 +94,7 @@ final class Changes {
         survivor.heardAwakeMs = Math.max(survivor.heardAwakeMs, merged.heardAwakeMs);
         survivor.status = merged.isLive() ? Status.LIVE : survivor.status;
         touch(survivor);
-        tracks.index.insert(survivor, clock.nowMs());
+        tracks.index.follow(survivor);
         finish(merged, Status.MERGED, survivor.id);
     }
 

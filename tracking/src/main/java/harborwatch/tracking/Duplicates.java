@@ -84,7 +84,8 @@ final class Duplicates {
     }
 
     private IntArrayList neighbours(Track track, double extraM) {
-        double radius = 3.5 * (MARGIN_M + track.errM + MARGIN_S * track.speedMps()) + extraM;
+        double radius = 3.5 * Math.sqrt(square(MARGIN_M) + square(track.errM) + square(MARGIN_S) * track.speedSquared())
+                + extraM;
         gap.spread(radius * radius, 0, radius * radius);
         return tracks.index.near(centre.set(track.latE7, track.lonE7), track.timeMs, gap, 1);
     }
@@ -162,7 +163,7 @@ final class Duplicates {
         IntArrayList slots = neighbours(track, LOST_SEARCH_M + 8 * track.speedMps());
         for (int i = 0; i < slots.size(); i++) {
             Track other = tracks.at(slots.getInt(i));
-            if (other != null && (other.missesInARow > 1 || !other.isLive()) && !areKnownApart(track, other)) {
+            if (other != null && !reportsItself(other, track.timeMs) && !areKnownApart(track, other)) {
                 double share = shareOfReach(track, other);
                 if (share < nearest) {
                     nearest = share;
@@ -171,6 +172,11 @@ final class Duplicates {
             }
         }
         return best;
+    }
+
+    /** Silence is normal for a track that only its own transponder feeds. */
+    private static boolean reportsItself(Track track, long timeMs) {
+        return track.identityTimeMs >= track.timeMs && track.missesInARow == 0 && Identities.isFresh(track, timeMs);
     }
 
     private double shareOfReach(Track track, Track lost) {

@@ -7,7 +7,6 @@ import harborwatch.model.ObservationCodec;
 import harborwatch.model.Observations;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
-import it.unimi.dsi.fastutil.ints.IntIterator;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.SortedMap;
@@ -25,10 +24,9 @@ import java.util.TreeMap;
 final class Edges {
     private static final int FORMAT = 1;
     private static final int MOST_HOPS = 2;
-    /** How far from a track its plots can fall. */
-    private static final double PLOT_SCATTER_M = 120;
+    private static final long NAMESAKE_SEARCH_MS = 12_000;
 
-    private static final double NAMESAKE_SEARCH_M = 10_000;
+    private static final double NAMESAKE_SEARCH_M = 8_000;
     private static final long GHOST_LIFE_MS = 2_600;
     /** A track that has just come is not sent straight back, in case the two trackers' maps differ. */
     private static final long SHORTEST_STAY_MS = 1_500;
@@ -64,7 +62,7 @@ final class Edges {
         this.inbox = inbox;
         this.changes = changes;
         this.clock = clock;
-        borders = new Borders(territory, tracks.trails);
+        borders = new Borders(territory, tracks.trails, clock);
         codec = new RowCodec(tracks);
     }
 
@@ -85,7 +83,7 @@ final class Edges {
 
     /** False for a track that has strayed into the cells of a neighbour that is down: its reports cannot reach us. */
     boolean hearsReportsOf(Track track) {
-        if (!track.isNearEdge) {
+        if (track.neighbours.length == 0) {
             return true;
         }
         int owner = borders.ownerAt(track, clock.nowMs());
@@ -97,9 +95,9 @@ final class Edges {
         announced.add(track);
     }
 
-    /** A wild fix can fall far from its ship, in another tracker's cell. Whoever has its identity sends a ghost back. */
-    void askForNamesakes(Track track) {
-        sendGhosts(track, NAMESAKE_SEARCH_M);
+    /** Returns false if there is nobody to ask. A neighbour that has the identity too sends a ghost back. */
+    boolean askForNamesakes(Track track) {
+        return sendGhosts(track);
     }
 
     void expireIfStale(Track ghost) {
@@ -110,10 +108,8 @@ final class Edges {
 
     /** Hands one of our tracks over if it has left, and otherwise renews its ghosts. */
     void review(Track track) {
-        boolean mayHaveNamesake =
-                track.hasIdentity() && (!track.isLive() || (track.flags & TrackRows.FLAG_IDENTITY_CONFLICT) != 0);
-        sendGhosts(track, mayHaveNamesake ? NAMESAKE_SEARCH_M : PLOT_SCATTER_M);
-        if (!track.isNearEdge || track.hits < 2 || clock.awakeMs() < track.stayAwakeMs) {
+        sendGhosts(track);
+        if (track.neighbours.length == 0 || track.hits < 2 || clock.awakeMs() < track.stayAwakeMs) {
             return;
         }
         long timeMs = Math.min(clock.nowMs(), track.timeMs + 3_000);
@@ -198,8 +194,8 @@ final class Edges {
 
     SortedMap<Integer, byte[]> takeGhosts() {
         for (Track track : announced) {
-            if (tracks.holds(track) && !track.isGhost() && !(track.hasIdentity() && track.hits == 1)) {
-                sendGhosts(track, PLOT_SCATTER_M);
+            if (tracks.holds(track) && !track.isGhost()) {
+                sendGhosts(track);
             }
         }
         announced.clear();
@@ -215,14 +211,19 @@ final class Edges {
         return taken;
     }
 
-    private void sendGhosts(Track track, double marginM) {
-        track.isNearEdge = false;
-        for (IntIterator near =
-                        borders.neighboursNear(track, clock.nowMs(), marginM).iterator();
-                near.hasNext(); ) {
-            sendGhost(track, near.nextInt());
-            track.isNearEdge = true;
+    /** A fix that may be wild, or a ship that shares its identity, is shown much further than its reports can fall. */
+    private boolean sendGhosts(Track track) {
+        boolean mayHaveNamesake = track.hasIdentity()
+                && (track.hits == 1 || !track.isLive() || (track.flags & TrackRows.FLAG_IDENTITY_CONFLICT) != 0)
+                && clock.awakeMs() - track.heardAwakeMs < NAMESAKE_SEARCH_MS;
+        int[] near = borders.neighboursOf(track);
+        int[] told = mayHaveNamesake && track.timeMs - track.identityTimeMs < NAMESAKE_SEARCH_MS
+                ? borders.neighboursWithin(track, NAMESAKE_SEARCH_M)
+                : near;
+        for (int neighbour : told) {
+            sendGhost(track, neighbour);
         }
+        return told.length > 0;
     }
 
     private void sendGhost(Track track, int neighbour) {
@@ -234,7 +235,7 @@ final class Edges {
     /** Shows a neighbour our track with the identity of one of its own, wherever the two are. */
     private void answerNamesake(Track ghost) {
         Track namesake = tracks.identities.namesake(ghost);
-        if (namesake != null && !namesake.isGhost() && namesake.isLive() && !ghost.isLive()) {
+        if (namesake != null && !namesake.isGhost() && namesake.isLive() && (!ghost.isLive() || ghost.hits == 1)) {
             sendGhost(namesake, ghost.ghostOf);
         }
     }

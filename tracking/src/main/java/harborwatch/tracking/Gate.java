@@ -14,6 +14,7 @@ final class Gate {
     private static final double TAIL_SLOPE = 0.5;
     private static final double MANOEUVRE_SQUARED = 80;
     private static final double MANOEUVRE_COST = 2;
+    private static final double LONG_SILENCE_S = 15;
     private static final double WRONG_KIND_COST = 6;
     private static final double WRONG_HEIGHT_COST = 8;
     private static final double HEIGHT_TOLERANCE_M = 150;
@@ -56,7 +57,7 @@ final class Gate {
         Measurement error = report.error;
         residual.at(offset.east - predicted.x, offset.north - predicted.y)
                 .spread(predicted.xx + error.ee, predicted.xy + error.en, predicted.yy + error.nn)
-                .widenAlong(predicted.u, predicted.v, report.sensor.clockVariance());
+                .widenAlong(predicted.u, predicted.v, report.timeVariance);
         distanceSquared = residual.distanceSquared();
     }
 
@@ -75,6 +76,15 @@ final class Gate {
             cost = Math.min(cost, costWithin(report, widestSquared) + MANOEUVRE_COST);
         }
         return cost + natureCost(track, report);
+    }
+
+    /** True if a track that has long been silent could have got to the report, by any course at its speeds. */
+    boolean couldHaveSailedTo(Track track, Report report) {
+        double seconds = (report.timeMs - track.timeMs) * 1e-3;
+        double speedMps = Math.max(track.speedMps(), Math.hypot(report.velocity.east, report.velocity.north));
+        double distanceM = offset.between(track.latE7, track.lonE7, report.position.latE7, report.position.lonE7)
+                .length();
+        return seconds > LONG_SILENCE_S && distanceM < (1.5 * speedMps + 1) * seconds;
     }
 
     private double costWithin(Report report, double widestSquared) {

@@ -35,8 +35,12 @@ final class Lifecycle {
     private static final long QUIET_TO_COAST_MS = 8_000;
     /** With no look to say that an object has gone, its track outlasts the longest storm silence. */
     private static final long QUIET_TO_END_MS = 75_000;
-    /** A ship at anchor reports every three minutes, and may lose a report. */
-    private static final long ANCHORED_QUIET_TO_END_MS = 400_000;
+    /** A ship at anchor reports every three minutes, and may lose two reports. */
+    private static final long ANCHORED_QUIET_TO_HIDE_MS = 600_000;
+    /** A transponder can drop out for many minutes. Its track waits, hidden, so that the ship keeps its id. */
+    private static final long SHIP_QUIET_TO_END_MS = 1_800_000;
+
+    private static final double PLOTS_DUE_TO_END = 6;
 
     private static final double ANCHORED_MPS = 1.5;
     private static final long GUESS_LIFE_MS = 25_000;
@@ -65,13 +69,13 @@ final class Lifecycle {
     }
 
     void welcome(Track track) {
-        edges.announce(track);
-        if (track.hasIdentity()) {
-            track.score = (float) LONE_FIX_SCORE;
-            edges.askForNamesakes(track);
-            if (!track.isNearEdge) {
-                ready.add(track);
-            }
+        if (!track.hasIdentity()) {
+            edges.announce(track);
+            return;
+        }
+        track.score = (float) LONE_FIX_SCORE;
+        if (!edges.askForNamesakes(track)) {
+            ready.add(track);
         }
     }
 
@@ -140,6 +144,8 @@ final class Lifecycle {
                 track.firstPatch.countStray(clock.awakeMs());
             }
             changes.finish(track, Status.ENDED, 0);
+        } else if (track.isLive() && quietMs > longestShownQuietMs(track)) {
+            setStatus(track, Status.TENTATIVE);
         } else if (track.hasIdentity() && track.hits == 1) {
             reviewLoneFix(track, quietMs);
         } else if (track.isLive()) {
@@ -149,7 +155,9 @@ final class Lifecycle {
                 setStatus(track, Status.TENTATIVE);
             } else {
                 flag(track, quietMs);
-                duplicates.review(track);
+                if (track.score < TOP_SCORE - 1 || (track.reviews + track.slot) % 3 == 0) {
+                    duplicates.review(track);
+                }
             }
         }
     }
@@ -180,19 +188,24 @@ final class Lifecycle {
         if (track.score < (track.wasEverLive ? END_SCORE : END_UNPROVEN_SCORE)) {
             return !(track.wasEverLive && Identities.isFresh(track, track.timeMs + quietMs));
         }
+        if (!track.wasEverLive && track.firstPatch != null && track.missesInARow > 0) {
+            return quietMs * 1e-3 * track.firstPatch.plotsPerSecond > PLOTS_DUE_TO_END || quietMs > QUIET_TO_END_MS;
+        }
         if (track.hits == 1 && !track.isLive() && tracks.size() > CROWDED_TRACKS) {
             return quietMs > 3_000;
         }
+        boolean ship = track.hasIdentity() && track.wasEverLive && track.speedMps() < Motion.FASTEST_VESSEL_MPS;
+        return quietMs > (ship ? SHIP_QUIET_TO_END_MS : longestShownQuietMs(track));
+    }
+
+    private static long longestShownQuietMs(Track track) {
         if (!track.hasIdentity()) {
-            return quietMs > QUIET_TO_END_MS;
+            return QUIET_TO_END_MS;
         }
-        boolean maybeAnchored = track.speedMps() < ANCHORED_MPS + track.errMps;
-        return quietMs
-                > (maybeAnchored
-                        ? ANCHORED_QUIET_TO_END_MS
-                        : Math.max(
-                                QUIET_TO_END_MS,
-                                (track.identityIntervalS > 0 ? track.identityIntervalS : 60) * 3_500.0));
+        if (track.speedMps() < ANCHORED_MPS + track.errMps) {
+            return ANCHORED_QUIET_TO_HIDE_MS;
+        }
+        return Math.max(QUIET_TO_END_MS, (long) (3_500 * (track.identityIntervalS > 0 ? track.identityIntervalS : 60)));
     }
 
     private void flag(Track track, long quietMs) {

@@ -38,4 +38,12 @@ final class Numbers {
     static double cosineOfDegrees(double degrees) {
         return sineOfDegrees(degrees + 90);
     }
+
+    static int indexOfLargest(double[] values) {
+        int largest = 0;
+        for (int i = 1; i < values.length; i++) {
+            largest = values[i] > values[largest] ? i : largest;
+        }
+        return largest;
+    }
 }

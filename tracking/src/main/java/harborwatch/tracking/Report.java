@@ -16,6 +16,9 @@ final class Report {
     private static final double SPEED_ERROR_MPS = 0.4;
     private static final double COURSE_ERROR_RADIANS = 0.04;
     private static final double FASTEST_MPS = 1_500;
+    /** Many feeds cut their times to whole seconds. */
+    private static final double WHOLE_SECOND_VARIANCE = 0.12;
+
     private static final long OVERTAKEN_MS = 4_000;
     private static final double AIRBORNE_M = 120;
     /** Closer to a pole, the report's north is not the track's. */
@@ -28,6 +31,9 @@ final class Report {
 
     long sensorTimeMs;
     long timeMs;
+    /** In s2. */
+    double timeVariance;
+
     long scan;
     final Position position = new Position();
     final Measurement error = new Measurement();
@@ -55,6 +61,7 @@ final class Report {
         patch = sourcePatch;
         sensorTimeMs = batch.time[row];
         timeMs = sensorTimeMs - (long) (sensor.clockS.value() * 1000);
+        timeVariance = sensor.clockVariance() + (sensorTimeMs % 1000 == 0 ? WHOLE_SECOND_VARIANCE : 0);
         scan = batch.scan[row];
         altM = batch.altM[row];
         kind = Kind.of(batch.kind[row]);

@@ -1,5 +1,6 @@
 package harborwatch.tracking;
 
+import harborwatch.model.FormatException;
 import harborwatch.model.Kind;
 import harborwatch.model.TrackRows;
 
@@ -69,6 +70,10 @@ final class RowCodec {
 
     /** Makes or overwrites the track that a row describes, and indexes it. */
     Track read(TrackRows rows, int row, AwakeClock clock) {
+        if ((rows.memo(row, 3) & 0xf) != FORMAT) {
+            throw new FormatException("track %s has format version %d; this program reads version %d"
+                    .formatted(TrackRows.idText(rows.id(row)), rows.memo(row, 3) & 0xf, FORMAT));
+        }
         Track known = tracks.withId(rows.id(row));
         Track track = known == null ? tracks.add() : known;
         if (known != null) {
@@ -94,12 +99,10 @@ final class RowCodec {
         track.identityIntervalS = octet(counts, 5);
         track.identityTimeMs = track.timeMs - (counts >>> 48) * IDENTITY_AGE_UNIT_MS;
         tracks.filters.start(track, readBelief(rows, row), octet(counts, 1) / 255.0, (octet(counts, 0) >> 4) / 15.0);
+        tracks.index.follow(track);
         if (known == null) {
             tracks.name(track, rows.id(row));
-            tracks.index.insert(track, clock.nowMs());
-            tracks.index.insertTrail(track, clock.nowMs());
-        } else {
-            tracks.index.update(track, clock.nowMs());
+            tracks.index.followTrail(track);
         }
         return track;
     }

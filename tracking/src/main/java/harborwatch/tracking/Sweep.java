@@ -1,61 +1,105 @@
 package harborwatch.tracking;
 
+import static harborwatch.tracking.Numbers.square;
+
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
-/** The tiles in which a report of a track could lie: a box around its course over a span of time. Reused. */
+/** Where reports of a track could lie: within a reach of a straight course, over a span of time. */
 final class Sweep {
     static final Tiling FINE = new Tiling(15);
-    static final Tiling COARSE = new Tiling(19);
+    static final Tiling COARSE = new Tiling(18);
 
     private static final long OLDEST_REPORT_MS = 31_000;
-    private static final long AHEAD_MS = 2_000;
-    private static final double LARGEST_FINE_M = 900;
-    private static final double LARGEST_M = 20_000;
-    private static final double LARGEST_UNCERTAINTY_M = 4_000;
-    /** A transponder's own reports find its track wherever it is, and at anchor they are minutes apart. */
-    private static final double LARGEST_ANCHORED_UNCERTAINTY_M = 200;
+    private static final long RECENT_MS = 4_000;
+    private static final long AHEAD_MS = 1_500;
+    private static final double SIGMAS = 3;
+    private static final double LARGEST_FINE_M = 800;
+    private static final double LARGEST_M = 15_000;
+    private static final double LARGEST_REACH_M = 4_000;
+    /** A transponder's own reports find its track wherever it is, and they can be minutes apart. */
+    private static final double LARGEST_TRANSPONDER_REACH_M = 250;
 
-    final LongArrayList tiles = new LongArrayList();
-    private final Position centre = new Position();
-    private boolean fine;
+    int latE7;
+    int lonE7;
+    long timeMs;
+    float eastMps;
+    float northMps;
+    float reachM;
+    private long fromMs;
+    private long toMs;
 
     /** How fast the region that a track may be in grows. A fast object can turn, or be timed by a wrong clock. */
     static double spreadMps(Track track) {
-        return 3 * track.errMps + 0.4 * track.speedMps() + 0.3;
+        return 2.5 * track.errMps + 0.35 * track.speedMps();
     }
 
-    /** From just before the track's own time, or the oldest admissible report's, to just after now. */
-    Sweep present(Track track, long nowMs, double marginM) {
-        double from = Math.max(-Trails.PAST_MS, nowMs - OLDEST_REPORT_MS - track.timeMs) * 1e-3;
-        double to = (Math.max(nowMs - track.timeMs, 0) + AHEAD_MS) * 1e-3;
-        boolean anchored = track.hasIdentity() && track.speedSquared() < 1;
-        double uncertainty = Numbers.clamp(
-                3 * track.errM + spreadMps(track) * to,
-                0,
-                anchored ? LARGEST_ANCHORED_UNCERTAINTY_M : LARGEST_UNCERTAINTY_M);
-        return along(track, track.eastMps, track.northMps, from, to, marginM + uncertainty);
+    /** From just before the track's own time, or from the oldest admissible report's, to just after now. */
+    Sweep present(Track track, long nowMs) {
+        long aheadMs = Math.max(nowMs - track.timeMs, 0) + AHEAD_MS;
+        boolean silentShip = track.hasIdentity() && track.speedMps() < Motion.FASTEST_VESSEL_MPS;
+        double growthM =
+                Math.min(spreadMps(track) * aheadMs * 1e-3, silentShip ? LARGEST_TRANSPONDER_REACH_M : LARGEST_REACH_M);
+        fromMs = Math.max(track.timeMs - RECENT_MS, nowMs - OLDEST_REPORT_MS);
+        toMs = track.timeMs + aheadMs;
+        return along(track, track.eastMps, track.northMps, SIGMAS * track.errM + growthM);
     }
 
     /** From the oldest admissible report's time to the track's own. */
-    Sweep past(Track track, Trails.Chord chord, long nowMs, double marginM) {
-        double from = Math.min(0, nowMs - OLDEST_REPORT_MS - track.timeMs) * 1e-3;
-        return along(track, chord.eastMps, chord.northMps, from, 0, marginM + chord.strayM);
+    Sweep past(Track track, Trails.Chord chord, long nowMs) {
+        fromMs = Math.min(nowMs - OLDEST_REPORT_MS, track.timeMs);
+        toMs = track.timeMs;
+        return along(track, chord.eastMps, chord.northMps, chord.strayM);
     }
 
-    boolean isFine() {
-        return fine;
+    /** A copy that reaches further and lasts longer. */
+    Sweep widened(double extraM, long extraMs) {
+        var wider = new Sweep();
+        wider.latE7 = latE7;
+        wider.lonE7 = lonE7;
+        wider.timeMs = timeMs;
+        wider.eastMps = eastMps;
+        wider.northMps = northMps;
+        wider.reachM = (float) (reachM + extraM);
+        wider.fromMs = fromMs;
+        wider.toMs = toMs + extraMs;
+        return wider;
     }
 
-    Tiling tiling() {
-        return fine ? FINE : COARSE;
+    boolean contains(Sweep other, Offset scratch) {
+        scratch.between(latE7, lonE7, other.latE7, other.lonE7);
+        return other.fromMs >= fromMs - RECENT_MS
+                && other.toMs <= toMs
+                && other.reachM <= reachM
+                && gapSquared(other, scratch, other.toMs) <= square(reachM - other.reachM)
+                && gapSquared(other, scratch, other.fromMs) <= square(reachM - other.reachM / 2);
     }
 
-    private Sweep along(Track track, double eastMps, double northMps, double fromS, double toS, double marginM) {
-        double halfWidth = Numbers.clamp(Math.abs(eastMps) * (toS - fromS) / 2 + marginM, 0, LARGEST_M);
-        double halfHeight = Numbers.clamp(Math.abs(northMps) * (toS - fromS) / 2 + marginM, 0, LARGEST_M);
-        centre.set(track.latE7, track.lonE7).move(eastMps * (fromS + toS) / 2, northMps * (fromS + toS) / 2);
-        fine = halfWidth + halfHeight < 2 * LARGEST_FINE_M;
-        tiling().cover(centre.latE7, centre.lonE7, halfWidth, halfHeight, tiles);
+    /** Lists the tiles that it touches, and returns their tiling. */
+    Tiling cover(LongArrayList tiles, Position scratch) {
+        double halfS = (toMs - fromMs) * 0.5e-3;
+        double middleS = (fromMs - timeMs) * 1e-3 + halfS;
+        double halfWidth = Numbers.clamp(Math.abs(eastMps) * halfS + reachM, 0, LARGEST_M);
+        double halfHeight = Numbers.clamp(Math.abs(northMps) * halfS + reachM, 0, LARGEST_M);
+        scratch.set(latE7, lonE7).move(eastMps * middleS, northMps * middleS);
+        Tiling tiling = halfWidth + halfHeight < 2 * LARGEST_FINE_M ? FINE : COARSE;
+        tiling.cover(scratch.latE7, scratch.lonE7, halfWidth, halfHeight, tiles);
+        return tiling;
+    }
+
+    private double gapSquared(Sweep other, Offset toOther, long atMs) {
+        double ownS = (atMs - timeMs) * 1e-3;
+        double otherS = (atMs - other.timeMs) * 1e-3;
+        return square(toOther.east + other.eastMps * otherS - eastMps * ownS)
+                + square(toOther.north + other.northMps * otherS - northMps * ownS);
+    }
+
+    private Sweep along(Track track, double east, double north, double reach) {
+        latE7 = track.latE7;
+        lonE7 = track.lonE7;
+        timeMs = track.timeMs;
+        eastMps = (float) east;
+        northMps = (float) north;
+        reachM = (float) Numbers.clamp(reach, 0, LARGEST_REACH_M);
         return this;
     }
 }

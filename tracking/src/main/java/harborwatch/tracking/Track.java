@@ -23,7 +23,11 @@ final class Track {
     /** The neighbour that owns the track, if it is a ghost. */
     int ghostOf = NONE;
 
-    boolean isNearEdge;
+    /** The trackers in whose cells its reports could fall, and when they were found. */
+    int[] neighbours = Borders.NOBODY;
+
+    long surveyedMs = Long.MIN_VALUE;
+    int reviews;
 
     long timeMs;
     int latE7;

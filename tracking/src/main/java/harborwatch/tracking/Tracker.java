@@ -5,29 +5,32 @@ import harborwatch.model.TrackRows;
 import java.util.List;
 import java.util.function.LongSupplier;
 
-/** The tracker. Each step associates the observations that came, look by look; each second it reviews every track. */
+/**
+ * The tracker. Each step reviews a share of the tracks, so that every one is reviewed once a second, and then
+ * associates the observations that came, look by look.
+ */
 public final class Tracker implements Tracking {
-    private static final long UPKEEP_MS = 1_000;
+    private static final long REVIEW_MS = 1_000;
     /** How long restored tracks gather looks before they are compared. */
-    private static final long RELEARNING_MS = 6_000;
+    private static final long RELEARNING_MS = 5_000;
 
     private final AwakeClock clock = new AwakeClock();
-    private final Tracks tracks = new Tracks();
+    private final Tracks tracks = new Tracks(clock);
     private final Sensors sensors = new Sensors(clock);
     private final Inbox inbox = new Inbox(sensors, clock);
     private final Changes changes;
     private final Edges edges;
     private final Lifecycle lifecycle;
     private final Associator associator;
-    private long nextUpkeepAwakeMs;
+    private long reviewedUntilMs;
 
     /** {@code newTrackIds} gives ids that no tracker has used, and never zero. */
     public Tracker(Territory territory, LongSupplier newTrackIds) {
-        changes = new Changes(tracks, inbox.observations, newTrackIds, clock);
+        changes = new Changes(tracks, inbox.observations, newTrackIds);
         edges = new Edges(territory, tracks, inbox, changes, clock);
         lifecycle = new Lifecycle(tracks, sensors, changes, edges, clock);
-        associator =
-                new Associator(tracks, edges, new Updater(tracks, sensors, changes, edges, lifecycle, clock), clock);
+        var updater = new Updater(tracks, sensors, changes, edges, lifecycle, clock);
+        associator = new Associator(tracks, edges, updater, clock);
     }
 
     @Override
@@ -37,7 +40,6 @@ public final class Tracker implements Tracking {
         for (int row = 0; row < rows.size(); row++) {
             codec.read(rows, row, clock).stayAwakeMs = clock.awakeMs() + RELEARNING_MS;
         }
-        tracks.reindex(nowMs);
     }
 
     @Override
@@ -68,16 +70,8 @@ public final class Tracker implements Tracking {
     @Override
     public Step finishStep(long nowMs) {
         enter(nowMs);
-        boolean upkeepIsDue = clock.awakeMs() >= nextUpkeepAwakeMs;
-        if (upkeepIsDue) {
-            nextUpkeepAwakeMs = clock.awakeMs() + UPKEEP_MS;
-            tracks.reindex(nowMs);
-        }
+        reviewWhatIsDue();
         inbox.drain(associator::associate);
-        if (upkeepIsDue) {
-            tracks.forEach(this::review);
-            sensors.upkeep(UPKEEP_MS);
-        }
         lifecycle.showProven();
         changes.seal();
         return new Step(changes.rows, changes.lineage, edges.takeParcels(), edges.takeGhosts());
@@ -88,13 +82,26 @@ public final class Tracker implements Tracking {
         return sensors.estimates();
     }
 
+    private void reviewWhatIsDue() {
+        long dueMs = clock.awakeMs() - reviewedUntilMs;
+        if (clock.awakeMs() / REVIEW_MS != reviewedUntilMs / REVIEW_MS) {
+            sensors.upkeep(REVIEW_MS);
+        }
+        reviewedUntilMs = clock.awakeMs();
+        tracks.forNextShare((double) dueMs / REVIEW_MS, this::review);
+    }
+
     private void review(Track track) {
+        tracks.index.follow(track);
+        if (track.reviews++ % 2 == 0) {
+            tracks.index.followTrail(track);
+        }
         if (track.isGhost()) {
             edges.expireIfStale(track);
             return;
         }
         lifecycle.review(track);
-        if (tracks.holds(track) && !track.isGuess()) {
+        if (tracks.holds(track) && !track.isGuess() && !track.isGhost()) {
             edges.review(track);
         }
     }

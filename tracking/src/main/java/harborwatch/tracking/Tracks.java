@@ -11,13 +11,19 @@ final class Tracks {
     final Filters filters = new Filters();
     final Looks looks = new Looks();
     final Trails trails = new Trails();
-    final TrackIndex index = new TrackIndex(trails);
+    final TrackIndex index;
     final Identities identities = new Identities();
 
     private final Long2ObjectOpenHashMap<Track> byId = new Long2ObjectOpenHashMap<>();
     private final IntArrayList freeSlots = new IntArrayList();
     private @Nullable Track[] bySlot = new Track[16];
     private int slots;
+    private int nextVisit;
+    private double visitsDue;
+
+    Tracks(AwakeClock clock) {
+        index = new TrackIndex(trails, clock);
+    }
 
     /** A blank track. The caller starts its filter and then indexes it. */
     Track add() {
@@ -72,7 +78,14 @@ final class Tracks {
         }
     }
 
-    void reindex(long nowMs) {
-        index.rebuild(this, nowMs);
+    /** Visits a share of the slots, carrying on from where the last call stopped. The action may remove tracks. */
+    void forNextShare(double share, Consumer<Track> action) {
+        for (visitsDue += Math.min(share, 1) * slots; visitsDue >= 1; visitsDue--) {
+            nextVisit = nextVisit + 1 < slots ? nextVisit + 1 : 0;
+            Track track = bySlot[nextVisit];
+            if (track != null) {
+                action.accept(track);
+            }
+        }
     }
 }

@@ -10,6 +10,7 @@ final class Updater {
 
     private static final int MOST_TRACKS = 500_000;
     private static final double BIRTH_STILLNESS = 0.4;
+    private static final double MEASURED_STILLNESS = 0.95;
     private static final int SETTLED_HITS = 6;
     private static final double LEAST_CERTAINTY_TO_LEARN = 0.3;
     private static final double WILD_SQUARED = 25;
@@ -59,8 +60,11 @@ final class Updater {
         boolean timely = track.timeMs - report.timeMs < Trails.PAST_MS;
         if (timely) {
             filter(track, report, certainty);
+            boolean surprising = gate.distanceSquared > 6 || report.hasVelocity();
             describe(track, report);
-            tracks.index.update(track, clock.nowMs());
+            if (track.hits < SETTLED_HITS || surprising || clock.awakeMs() - track.heardAwakeMs > 3_000) {
+                tracks.index.follow(track);
+            }
         }
         lifecycle.credit(track, evidence, timely);
     }
@@ -73,7 +77,7 @@ final class Updater {
         describe(track, report);
         track.hits = 1;
         changes.apply(track, report);
-        tracks.index.insert(track, clock.nowMs());
+        tracks.index.follow(track);
         if (report.isOvertaken() || tracks.size() > MOST_TRACKS) {
             changes.finish(track, Status.ENDED, 0);
             return;
@@ -92,14 +96,14 @@ final class Updater {
         if (report.hasVelocity() || report.kind == Kind.VESSEL || report.isAirborne()) {
             return;
         }
-        FastStarter.Guess guess = fastStarter.offer(report, slow, clock.awakeMs());
+        FastStarter.Guess guess = fastStarter.offer(report, slow, clock);
         if (guess != null) {
             Track track = tracks.add();
             place(track, report, guess.eastMps(), guess.northMps(), guess.variance());
             track.hits = 2;
             track.score = (float) guess.score();
             tracks.looks.recordHit(track, report);
-            tracks.index.insert(track, clock.nowMs());
+            tracks.index.follow(track);
         }
     }
 
@@ -110,10 +114,14 @@ final class Updater {
         track.birthMs = (int) report.timeMs;
         track.heardAwakeMs = clock.awakeMs();
         place.spread(report.error.ee, report.error.en, report.error.nn)
-                .widenAlong(eastMps, northMps, report.sensor.clockVariance());
+                .widenAlong(eastMps, northMps, report.timeVariance);
         boolean mayLieStill = !report.isAirborne() && square(eastMps) + square(northMps) < 2 * velocityVariance;
         belief.start(place, eastMps, northMps, velocityVariance);
-        tracks.filters.start(track, belief, Filters.USUAL_AGILITY, mayLieStill ? BIRTH_STILLNESS : 0);
+        tracks.filters.start(
+                track,
+                belief,
+                Filters.USUAL_AGILITY,
+                !mayLieStill ? 0 : report.hasVelocity() ? MEASURED_STILLNESS : BIRTH_STILLNESS);
     }
 
     private void filter(Track track, Report report, double certainty) {
@@ -125,10 +133,10 @@ final class Updater {
             learn(track, report);
         }
         Measurement error = report.error;
-        double doubt = Math.max(1, gate.distanceSquared / WILD_SQUARED) / certainty;
+        double doubt = report.hasIdentity() ? 1 : 1 / certainty;
         place.at(offset.east, offset.north)
                 .spread(error.ee * doubt, error.en * doubt, error.nn * doubt)
-                .widenAlong(track.eastMps, track.northMps, report.sensor.clockVariance());
+                .widenAlong(track.eastMps, track.northMps, report.timeVariance);
         tracks.trails.mark(track, report.timeMs);
         tracks.filters.update(track, report.timeMs, place, report.velocity);
     }
