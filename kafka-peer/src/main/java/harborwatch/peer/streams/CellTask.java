@@ -19,6 +19,8 @@ import org.apache.kafka.streams.state.KeyValueStore;
  */
 final class CellTask {
     private static final int PARTITION_BITS = 16;
+    private static final long MIN_GATHER_MS = 8;
+    private static final long IDLE_STEP_MS = 1_000;
 
     private final ProcessorContext<Integer, byte[]> context;
     private final int partition;
@@ -29,6 +31,7 @@ final class CellTask {
     private final Observations admitted = new Observations();
     private final ByteWriter scratch = new ByteWriter();
     private long waitingCount;
+    private long firstInputMs;
 
     private record Share(CellMap cells, int self) implements Territory {
         @Override
@@ -61,10 +64,23 @@ final class CellTask {
     }
 
     void take(byte[] input) {
+        if (waitingCount == 0) {
+            firstInputMs = context.currentSystemTimeMs();
+        }
         waiting.put(waitingCount++, input);
     }
 
-    void step(long clockMs) {
+    /**
+     * When a commit outlasts the interval, Streams punctuates again after a single record. Stepping then would
+     * commit once for each record, and never catch up.
+     */
+    void stepIfDue(long clockMs) {
+        if (waitingCount > 0 ? clockMs - firstInputMs >= MIN_GATHER_MS : clockMs - store.lastStepMs() >= IDLE_STEP_MS) {
+            step(clockMs);
+        }
+    }
+
+    private void step(long clockMs) {
         long nowMs = Math.max(clockMs, store.lastStepMs() + 1);
         admitted.clear();
         for (long key = 0; key < waitingCount; key++) {

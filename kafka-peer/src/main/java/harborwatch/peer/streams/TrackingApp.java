@@ -98,7 +98,7 @@ public final class TrackingApp {
         public void init(ProcessorContext<Integer, byte[]> context) {
             task = new CellTask(context, cells);
             // Anchored, so that the tasks of one thread step together and share a transaction.
-            var _ = context.schedule(Instant.EPOCH, step, PunctuationType.WALL_CLOCK_TIME, task::step);
+            var _ = context.schedule(Instant.EPOCH, step, PunctuationType.WALL_CLOCK_TIME, task::stepIfDue);
         }
 
         @Override
