@@ -10,10 +10,6 @@
   <artifactId>harbor-watch-storage</artifactId>
   <description>Replicated logs on Ratis, checkpoints and track history on RocksDB.</description>
 
-  <properties>
-    <ratis.version>3.3.0</ratis.version>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>org.harborwatch</groupId>
@@ -28,13 +24,7 @@
     <dependency>
       <groupId>org.apache.ratis</groupId>
       <artifactId>ratis-server</artifactId>
-      <version>${ratis.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.ratis</groupId>
-      <artifactId>ratis-metrics-default</artifactId>
-      <version>${ratis.version}</version>
-      <scope>runtime</scope>
+      <version>3.3.0</version>
     </dependency>
     <dependency>
       <groupId>org.rocksdb</groupId>

@@ -7,6 +7,7 @@ import harborwatch.storage.disk.ReplicaFolder;
 import harborwatch.storage.gate.Gate;
 import harborwatch.storage.machine.Delivery;
 import harborwatch.storage.raft.Ids;
+import harborwatch.storage.raft.Leadership;
 import harborwatch.storage.raft.RaftMember;
 import harborwatch.stream.log.VoteGate.Progress;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
@@ -30,6 +32,8 @@ import org.slf4j.LoggerFactory;
 final class Keeper implements RaftMember.Owner {
     private static final Logger log = LoggerFactory.getLogger(Keeper.class);
     private static final Duration TICK = Duration.ofSeconds(1);
+    private static final Duration SLOW_RETRY = Duration.ofSeconds(3);
+    private static final Duration FAILURES_COUNT_FOR = Duration.ofSeconds(10);
     private static final Duration GATED_TICK = Duration.ofMillis(100);
     private static final Duration GATE_NOTICE_EVERY = Duration.ofSeconds(10);
 
@@ -44,6 +48,7 @@ final class Keeper implements RaftMember.Owner {
     private final Thread thread;
     private volatile boolean running = true;
     private volatile @Nullable RaftMember member;
+    private volatile @Nullable Leadership leadership;
     private volatile @Nullable Throwable failure;
     private volatile long neededIndex = -1;
     private long nextCutNs = System.nanoTime();
@@ -82,11 +87,17 @@ final class Keeper implements RaftMember.Owner {
         return member;
     }
 
+    /** The latest run's. It is there before that run can lead, which {@link #member} may not be. */
+    Leadership leadership() {
+        return Objects.requireNonNull(leadership, "the log has never run");
+    }
+
     Exports exports() {
         return exports;
     }
 
     private void keep() {
+        long failedNs = System.nanoTime() - FAILURES_COUNT_FOR.toNanos();
         while (running) {
             try {
                 runOnce();
@@ -95,7 +106,9 @@ final class Keeper implements RaftMember.Owner {
                     log.warn("replica stopped, and will try again group={} cause=\"{}\"", group, e.toString());
                     log.debug("the failure in full", e);
                     gate.shut("it stopped after a failure, and is trying again: " + e.getMessage());
-                    pause(TICK);
+                    // Each try reads the whole log.
+                    sleep(System.nanoTime() - failedNs < FAILURES_COUNT_FOR.toNanos() ? SLOW_RETRY : TICK);
+                    failedNs = System.nanoTime();
                 }
             }
         }
@@ -129,6 +142,7 @@ final class Keeper implements RaftMember.Owner {
         Optional<Checkpoint> copy;
         try (RaftMember raft = new RaftMember(parts, gate.voters(), services.links(), services.workers(), this)) {
             try {
+                leadership = raft.leadership();
                 raft.start();
                 gate.watch(raft::holdings);
                 member = raft;
@@ -149,8 +163,13 @@ final class Keeper implements RaftMember.Owner {
     private Optional<Checkpoint> serve(RaftMember raft) throws IOException {
         while (running) {
             Throwable failed = failure;
-            if (failed != null || !raft.isAlive()) {
-                throw new IOException(failed == null ? "the log closed itself" : rootMessage(failed), failed);
+            if (failed != null) {
+                throw new IOException(rootMessage(failed), failed);
+            }
+            if (!raft.isAlive()) {
+                log.info("log closed itself, as it does on a removed member group={}", group);
+                pause(TICK);
+                break;
             }
             if (folder.store().damage() != null) {
                 raft.retire().exceptionally(_ -> null).join();
@@ -248,6 +267,13 @@ final class Keeper implements RaftMember.Owner {
         return failure.getCause() == null ? String.valueOf(failure.getMessage()) : rootMessage(failure.getCause());
     }
 
+    private void sleep(Duration time) {
+        for (long endNs = System.nanoTime() + time.toNanos(); running && endNs - System.nanoTime() > 0; ) {
+            LockSupport.parkNanos(endNs - System.nanoTime());
+        }
+    }
+
+    /** Ends early when there is something to do. */
     private void pause(Duration time) {
         if (running) {
             LockSupport.parkNanos(time.toNanos());

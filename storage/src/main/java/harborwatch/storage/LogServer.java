@@ -190,7 +190,12 @@ public final class LogServer implements Closeable {
                 .toList();
     }
 
-    /** Hands over the logs that this node leads, then stops. */
+    /** Hands over the logs that this node leads, and stands no more. The process may then exit without closing. */
+    public void handOver() {
+        handOver(replicas.values());
+    }
+
+    /** Hands over, then stops. */
     @Override
     public void close() throws IOException {
         try (lock;
@@ -202,10 +207,14 @@ public final class LogServer implements Closeable {
         }
     }
 
-    private static void stop(Collection<Replica<?>> stopping) throws IOException {
+    private static void handOver(Collection<Replica<?>> stopping) {
         CompletableFuture.allOf(stopping.stream().map(Replica::retire).toArray(CompletableFuture[]::new))
                 .completeOnTimeout(null, HANDOVER_TIMEOUT_MS, TimeUnit.MILLISECONDS)
                 .join();
+    }
+
+    private static void stop(Collection<Replica<?>> stopping) throws IOException {
+        handOver(stopping);
         stopping.forEach(Replica::requestStop);
         try {
             for (Replica<?> replica : stopping) {

@@ -184,19 +184,14 @@ public final class Replica<M extends LogMachine> implements LogReader {
             if (entry.remaining() > MAX_ENTRY_BYTES) {
                 throw new IllegalArgumentException("an entry of " + entry.remaining() + " bytes is over the limit");
             }
-            RaftMember raft = keeper.member();
-            if (raft != null) {
-                ByteBuffer bytes = entry.slice();
-                appender.execute(() -> raft.leadership().append(term, bytes));
-            }
+            Leadership leadership = keeper.leadership();
+            ByteBuffer bytes = entry.slice();
+            appender.execute(() -> leadership.append(term, bytes));
         }
 
         @Override
         public void resign(long term) {
-            RaftMember raft = keeper.member();
-            if (raft != null) {
-                raft.leadership().resign(term, "its machine asked to");
-            }
+            keeper.leadership().resign(term, "its machine asked to");
         }
     }
 }

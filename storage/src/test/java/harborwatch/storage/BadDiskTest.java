@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harborwatch.storage.disk.DurableFiles;
+import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -108,14 +108,8 @@ class BadDiskTest extends LogFixture {
                 .max(Comparator.comparingLong(path -> path.toFile().length()))
                 .orElseThrow());
         start(1);
-        await("the store to be replaced", () -> {
-            try {
-                return stored(1).equals(written) && ask(1, ledger -> ledger.restores) > 0;
-            } catch (UncheckedIOException e) {
-                assertThat(e).hasMessageContaining("store");
-                return false;
-            }
-        });
+        awaitComplete(1);
+        assertThat(this.<Integer>ask(1, ledger -> ledger.restores)).isPositive();
         write(1, 100);
         awaitComplete(1, 2, 3);
     }
@@ -131,7 +125,7 @@ class BadDiskTest extends LogFixture {
         await("the reason", () -> replica(1).status().gate().contains("the checkpoint does not match its checksum"));
         assertThat(currentLeader()).isEmpty();
         assertThat(files(1, "checkpoint")).singleElement().asString().contains("damaged");
-        assertThatThrownBy(() -> replica(1).read(0, 1)).isInstanceOf(java.io.IOException.class);
+        assertThatThrownBy(() -> replica(1).read(0, 1)).isInstanceOf(IOException.class);
     }
 
     /** A folder in the way of the next log file makes the write fail, as a full disk does. */

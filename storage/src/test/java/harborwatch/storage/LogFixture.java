@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -118,7 +119,17 @@ abstract class LogFixture {
                     () -> replica(node).status().gate().isEmpty());
             assertThat(this.<List<Long>>ask(node, ledger -> List.copyOf(ledger.numbers)))
                     .isEqualTo(written);
+            await("a sound store on node " + node, () -> storeIsComplete(node));
+        }
+    }
+
+    /** A scan may fail while a damaged store is replaced, but may never give a wrong answer. */
+    private boolean storeIsComplete(int node) {
+        try {
             assertThat(stored(node)).isEqualTo(written);
+            return true;
+        } catch (UncheckedIOException e) {
+            return false;
         }
     }
 
@@ -150,10 +161,14 @@ abstract class LogFixture {
     }
 
     static void flipMiddleByte(Path path) throws IOException {
+        flipByte(path, Files.size(path) / 2);
+    }
+
+    static void flipByte(Path path, long position) throws IOException {
         try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-            file.seek(file.length() / 2);
+            file.seek(position);
             int original = file.read();
-            file.seek(file.length() / 2);
+            file.seek(position);
             file.write(original ^ 0x10);
         }
     }

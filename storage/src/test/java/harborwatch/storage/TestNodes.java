@@ -19,7 +19,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** Log servers in one process, with real sockets and disks. */
 final class TestNodes implements AutoCloseable, LogServer.Listener {
     private static final AtomicInteger NEXT_PORT =
-            new AtomicInteger(ThreadLocalRandom.current().nextInt(1900));
+            new AtomicInteger(ThreadLocalRandom.current().nextInt(1000));
 
     final List<Throwable> fatal = new CopyOnWriteArrayList<>();
 
@@ -46,7 +46,7 @@ final class TestNodes implements AutoCloseable, LogServer.Listener {
     /** Below the ports that outgoing connections get, so that it stays free while its node is down. */
     private static InetSocketAddress freeAddress() {
         while (true) {
-            int port = 17_100 + NEXT_PORT.getAndIncrement() % 1900;
+            int port = 18_000 + NEXT_PORT.getAndIncrement() % 1000;
             try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
                 return new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
             } catch (BindException e) {

@@ -114,7 +114,9 @@ final class Sender extends LogAppenderBase {
             return false;
         }
         if (!placeKnown) {
-            return moveTo(inReach ? reply.getNextIndex() : reply.getFollowerCommit() + 1, reply.getFollowerCommit());
+            return moveTo(
+                    Math.max(inReach ? reply.getNextIndex() : 0, reply.getFollowerCommit() + 1),
+                    reply.getFollowerCommit());
         }
         follower.setNextIndex(next + entries.size());
         follower.updateCommitIndex(reply.getFollowerCommit());

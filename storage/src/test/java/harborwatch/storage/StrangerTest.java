@@ -1,0 +1,42 @@
+package harborwatch.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import harborwatch.storage.link.Links;
+import harborwatch.storage.link.Request;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import org.apache.ratis.thirdparty.com.google.protobuf.Empty;
+import org.junit.jupiter.api.Test;
+
+class StrangerTest extends LogFixture {
+    @Test
+    void onlyACertificateFromTheClustersAuthorityGetsAnAnswer() throws Exception {
+        start(1, List.of(1));
+        write(1, 100);
+        Credentials member = TestCredentials.CLUSTER;
+        Credentials other = TestCredentials.create();
+
+        assertThat(askNodeOne(1, member).encoded()).isNotEmpty();
+        assertThatThrownBy(() -> askNodeOne(1, new Credentials(other.key(), other.certificate(), member.authority())))
+                .isInstanceOf(IOException.class);
+        assertThatThrownBy(() -> askNodeOne(1, new Credentials(member.key(), member.certificate(), other.authority())))
+                .as("nor is a server trusted that has another authority")
+                .isInstanceOf(IOException.class);
+        assertThatThrownBy(() -> askNodeOne(2, member))
+                .as("nor does a node answer for another whose address it has taken")
+                .isInstanceOf(IOException.class);
+    }
+
+    private Request.Body askNodeOne(int expectedNode, Credentials credentials) throws IOException {
+        InetSocketAddress any = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+        try (Links links = new Links(9, any, _ -> nodes.address(1), credentials.sslContext())) {
+            Request report = new Request(Request.Kind.REPORT, GROUP, 0, Empty.getDefaultInstance());
+            return links.call(expectedNode, report, Duration.ofSeconds(30));
+        }
+    }
+}
