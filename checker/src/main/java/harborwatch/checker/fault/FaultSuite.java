@@ -67,7 +67,7 @@ public final class FaultSuite {
         try (var cluster = new LiveCluster(rig.access(), plan.audience());
                 var trial = new Trial(coasts, cluster, plan.scored(), startMs, clock);
                 var usage = new NodeUsage(folder, trial::elapsedMs)) {
-            var stage = new Stage(rig, trial, usage, plan, out);
+            var stage = new Stage(rig, cluster, trial, usage, plan, out);
             stage.sleepUntil(0);
             stage.note("the load begins, at " + clock.instant());
             play(faultCase, stage);

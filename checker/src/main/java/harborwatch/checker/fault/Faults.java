@@ -245,7 +245,7 @@ final class Faults {
         var tally = new Tally();
         long epochsBefore = stage.epochs();
         stage.note("the flood begins");
-        try (LiveSimulation _ = stage.trial.addCoast(flood, tally)) {
+        try (LiveSimulation _ = stage.trial.addCoast(flood, stage.cluster.newInlet(), tally)) {
             stage.hold();
             stage.hold();
         }

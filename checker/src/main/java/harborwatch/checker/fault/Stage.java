@@ -1,5 +1,7 @@
 package harborwatch.checker.fault;
 
+import harborwatch.checker.live.LiveCluster;
+
 import harborwatch.checker.promise.Breach;
 import harborwatch.checker.promise.Judge;
 import harborwatch.checker.run.NodeUsage;
@@ -24,7 +26,8 @@ final class Stage {
     private static final int BACKLOG_S = 3;
 
     final Rig rig;
-    final Trial trial;
+    final LiveCluster cluster;
+final Trial trial;
     final Plan plan;
     final RandomGenerator random;
 
@@ -57,8 +60,8 @@ final class Stage {
         }
     }
 
-    Stage(Rig rig, Trial trial, NodeUsage usage, Plan plan, Consumer<String> diary) {
-        this.rig = rig;
+    Stage(Rig rig, LiveCluster cluster, Trial trial, NodeUsage usage, Plan plan, Consumer<String> diary) {
+        this.rig = rig; this.cluster = cluster;
         this.trial = trial;
         this.plan = plan;
         this.usage = usage;

@@ -1,5 +1,8 @@
 package harborwatch.checker.live;
 
+import harborwatch.checker.run.Inlet;
+import tools.jackson.databind.json.JsonMapper;
+
 import harborwatch.checker.promise.Breach;
 import harborwatch.checker.promise.Witness;
 import harborwatch.checker.run.Clerk;
@@ -29,8 +32,8 @@ import org.jspecify.annotations.Nullable;
 public final class LiveCluster implements Subject {
     private final Access access;
     private final Audience audience;
-    private final HarborClient client;
-    private final Sender sender;
+    
+    private final Inlet inlet;
     private final Watchers watchers = new Watchers();
     private final Deque<Runnable> closers = new ArrayDeque<>();
 
@@ -56,9 +59,7 @@ public final class LiveCluster implements Subject {
     public LiveCluster(Access access, Audience audience) {
         this.access = access;
         this.audience = audience;
-        client = access.clientFrom(0);
-        sender = client.sender(audience.format());
-        closers.push(client::close);
+        inlet = newInlet();
     }
 
     /** The name of the stream that stays with a node. */
@@ -87,8 +88,15 @@ public final class LiveCluster implements Subject {
 
     @Override
     public CompletableFuture<IntFunction<@Nullable Verdict>> send(Observations rows) {
-        return sender.send(rows).thenApply(receipt -> receipt::verdict);
-    }
+        return inlet.send(rows);}
+
+/** A sender with its own queue and connections, as another organisation's sensors have. */
+public Inlet newInlet() {
+HarborClient own = access.clientFrom(0);
+closers.push(own::close);
+Sender sender = own.sender(audience.format());
+return rows -> sender.send(rows).thenApply(receipt -> receipt::verdict);
+}
 
     /** Does not wait for what is unanswered. */
     @Override
@@ -128,9 +136,9 @@ public final class LiveCluster implements Subject {
         }
     }
 
-    HarborClient client() {
-        return client;
-    }
+    int shards() throws IOException {
+try (HarborClient client = access.clientFrom(0)) {
+return JsonMapper.shared().readTree(client.get("/v1/cluster")).path("shards").size();}}
 
     private Line lineTo(int index) {
         var line = new Line(access, index);

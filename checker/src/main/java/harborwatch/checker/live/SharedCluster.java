@@ -72,11 +72,8 @@ public final class SharedCluster implements Subject {
             InputStream stream = new BufferedInputStream(socket.getInputStream(), 1 << 16);
             watchers.start("relay", clerk, () -> receive(stream, relayed));
         }
-        int shards = JsonMapper.shared()
-                .readTree(cluster.client().get("/v1/cluster"))
-                .path("shards")
-                .size();
-        List<Integer> own = IntStream.range(0, shards)
+        
+        List<Integer> own = IntStream.range(0, cluster.shards())
                 .filter(shard -> shard % outbound.size() == part)
                 .boxed()
                 .toList();

@@ -1,5 +1,7 @@
 package harborwatch.checker.run;
 
+import java.util.stream.IntStream;
+
 import com.google.errorprone.annotations.FormatMethod;
 import harborwatch.checker.promise.Findings;
 import harborwatch.checker.promise.Latency;
@@ -61,21 +63,20 @@ public record Report(
         return text.append(findings).toString();
     }
 
-    /** Each second's count and p99 on each stream, as CSV. */
-    public String timeline() {
-        var text = new StringBuilder("second,seen");
-        witnesses.forEach(witness -> text.append(",p99 ms on ").append(witness.name()));
-        for (int second = 0; second < latency().seconds(); second++) {
-            IntPredicate only = Integer.valueOf(second)::equals;
-            text.append('\n')
-                    .append(second)
-                    .append(',')
-                    .append(latency().during(only).getTotalCount());
-            witnesses.forEach(witness ->
-                    text.append(',').append(witness.latency().during(only).getValueAtPercentile(99)));
-        }
-        return text.append('\n').toString();
-    }
+/** As CSV, for what was sent in each second: on each stream its p99, the longest stall, and the next 10 s' p99. */
+public String timeline() {
+var text = new StringBuilder("second,seen");
+witnesses.forEach(witness -> text.append(format(",%1$s p99,%1$s stall,%1$s p99 of 10 s", witness.name())));
+IntStream.range(0, latency().seconds()).forEach(second -> {
+IntPredicate only = other -> other == second;
+text.append(format("\n%d,%d", second, latency().during(only).getTotalCount()));
+for (Witness witness : witnesses) {
+Latency latency = witness.latency();
+text.append(format(",%d,%d,%d", latency.during(only).getValueAtPercentile(99), latency.longestStallMs(only),
+latency.during(other -> other >= second && other < second + 10).getValueAtPercentile(99)));
+}});
+return text.append('\n').toString();
+}
 
     private static String latencyLine(Witness witness, IntPredicate seconds) {
         Histogram all = witness.latency().during(seconds);

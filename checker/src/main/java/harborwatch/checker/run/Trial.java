@@ -53,7 +53,7 @@ public final class Trial implements AutoCloseable {
         clerk = new Clerk(judge, clock, List.copyOf(scorings));
         subject.watch(clerk);
         for (int coast = 0; coast < scenarios.size(); coast++) {
-            coasts.add(play(scenarios.get(coast), startMs, tally, scored ? List.of(scorings.get(coast)) : List.of()));
+            coasts.add(play(scenarios.get(coast), startMs, subject, tally, scored ? List.of(scorings.get(coast)) : List.of()));
         }
         var _ = timer.scheduleWithFixedDelay(
                 () -> tidy(scenarios.getFirst()), TIDY_EVERY_S * 2, TIDY_EVERY_S, TimeUnit.SECONDS);
@@ -65,8 +65,8 @@ public final class Trial implements AutoCloseable {
     }
 
     /** Adds a coast that is judged but not scored, until the result is closed. Read its tally after the report. */
-    public LiveSimulation addCoast(Scenario scenario, Tally itsTally) {
-        return play(scenario, clock.millis() + LiveSimulation.SET_UP_MS, itsTally, List.of());
+    public LiveSimulation addCoast(Scenario scenario, Inlet inlet, Tally itsTally) {
+        return play(scenario, clock.millis() + LiveSimulation.SET_UP_MS, inlet, itsTally, List.of());
     }
 
     public long elapsedMs() {
@@ -113,23 +113,23 @@ public final class Trial implements AutoCloseable {
         judge.close();
     }
 
-    private LiveSimulation play(Scenario scenario, long fromMs, Tally itsTally, List<Scoring> scored) {
+    private LiveSimulation play(Scenario scenario, long fromMs, Inlet inlet, Tally itsTally, List<Scoring> scored) {
         return new LiveSimulation(
                 scenario,
                 fromMs,
                 clock,
                 packet -> {
                     scored.forEach(scoring -> scoring.sent(packet));
-                    send(packet.rows(), packet.sendMs(), itsTally);
+                    send(inlet, packet.rows(), packet.sendMs(), itsTally);
                 },
                 truth -> scored.forEach(scoring -> scoring.sample(truth)));
     }
 
     /** Latency counts from when the packet was due, so a sender that is held up cannot hide the wait. */
-    private void send(Observations rows, long dueMs, Tally itsTally) {
+    private void send(Inlet inlet, Observations rows, long dueMs, Tally itsTally) {
         judge.post(judged -> judged.sent(rows, dueMs, itsTally));
         unanswered.incrementAndGet();
-        var _ = subject.send(rows).whenComplete((verdicts, failure) -> {
+        var _ = inlet.send(rows).whenComplete((verdicts, failure) -> {
             long nowMs = clock.millis();
             if (failure != null) {
                 clerk.breach(Breach.NO_SERVICE, "sending failed: " + failure.getMessage());
@@ -155,7 +155,7 @@ public final class Trial implements AutoCloseable {
         String sensor = "stray-" + scenario.coast();
         rows.add(sensor, 2 * nowMs, nowMs - 35_000, plane.latE7(0, 0), plane.lonE7(0, 0));
         rows.add(sensor, 2 * nowMs + 1, nowMs + 600_000, plane.latE7(0, 0), plane.lonE7(0, 0));
-        send(rows, nowMs, tally);
+        send(subject, rows, nowMs, tally);
     }
 
     private void reportLongDoubles(Score score) {
