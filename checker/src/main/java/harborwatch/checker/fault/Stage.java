@@ -1,7 +1,6 @@
 package harborwatch.checker.fault;
 
 import harborwatch.checker.live.LiveCluster;
-
 import harborwatch.checker.promise.Breach;
 import harborwatch.checker.promise.Judge;
 import harborwatch.checker.run.NodeUsage;
@@ -27,7 +26,7 @@ final class Stage {
 
     final Rig rig;
     final LiveCluster cluster;
-final Trial trial;
+    final Trial trial;
     final Plan plan;
     final RandomGenerator random;
 
@@ -61,7 +60,8 @@ final Trial trial;
     }
 
     Stage(Rig rig, LiveCluster cluster, Trial trial, NodeUsage usage, Plan plan, Consumer<String> diary) {
-        this.rig = rig; this.cluster = cluster;
+        this.rig = rig;
+        this.cluster = cluster;
         this.trial = trial;
         this.plan = plan;
         this.usage = usage;

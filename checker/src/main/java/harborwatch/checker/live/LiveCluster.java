@@ -1,11 +1,9 @@
 package harborwatch.checker.live;
 
-import harborwatch.checker.run.Inlet;
-import tools.jackson.databind.json.JsonMapper;
-
 import harborwatch.checker.promise.Breach;
 import harborwatch.checker.promise.Witness;
 import harborwatch.checker.run.Clerk;
+import harborwatch.checker.run.Inlet;
 import harborwatch.checker.run.Subject;
 import harborwatch.client.Format;
 import harborwatch.client.HarborClient;
@@ -27,12 +25,13 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
 
 /** A running Harbor Watch cluster, met only through its public interface. */
 public final class LiveCluster implements Subject {
     private final Access access;
     private final Audience audience;
-    
+
     private final Inlet inlet;
     private final Watchers watchers = new Watchers();
     private final Deque<Runnable> closers = new ArrayDeque<>();
@@ -88,15 +87,16 @@ public final class LiveCluster implements Subject {
 
     @Override
     public CompletableFuture<IntFunction<@Nullable Verdict>> send(Observations rows) {
-        return inlet.send(rows);}
+        return inlet.send(rows);
+    }
 
-/** A sender with its own queue and connections, as another organisation's sensors have. */
-public Inlet newInlet() {
-HarborClient own = access.clientFrom(0);
-closers.push(own::close);
-Sender sender = own.sender(audience.format());
-return rows -> sender.send(rows).thenApply(receipt -> receipt::verdict);
-}
+    /** A sender with its own queue and connections, as another organisation's sensors have. */
+    public Inlet newInlet() {
+        HarborClient own = access.clientFrom(0);
+        closers.push(own::close);
+        Sender sender = own.sender(audience.format());
+        return rows -> sender.send(rows).thenApply(receipt -> receipt::verdict);
+    }
 
     /** Does not wait for what is unanswered. */
     @Override
@@ -137,8 +137,13 @@ return rows -> sender.send(rows).thenApply(receipt -> receipt::verdict);
     }
 
     int shards() throws IOException {
-try (HarborClient client = access.clientFrom(0)) {
-return JsonMapper.shared().readTree(client.get("/v1/cluster")).path("shards").size();}}
+        try (HarborClient client = access.clientFrom(0)) {
+            return JsonMapper.shared()
+                    .readTree(client.get("/v1/cluster"))
+                    .path("shards")
+                    .size();
+        }
+    }
 
     private Line lineTo(int index) {
         var line = new Line(access, index);

@@ -24,7 +24,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.json.JsonMapper;
 
 /**
  * A cluster too large for one checker. Each checker sends its own coasts and reads its own shards, and relays each
@@ -72,7 +71,7 @@ public final class SharedCluster implements Subject {
             InputStream stream = new BufferedInputStream(socket.getInputStream(), 1 << 16);
             watchers.start("relay", clerk, () -> receive(stream, relayed));
         }
-        
+
         List<Integer> own = IntStream.range(0, cluster.shards())
                 .filter(shard -> shard % outbound.size() == part)
                 .boxed()

@@ -2,7 +2,6 @@ package harborwatch.checker.run;
 
 import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
-import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -14,5 +13,4 @@ public interface Inlet {
      * answer within about a minute.
      */
     CompletableFuture<IntFunction<@Nullable Verdict>> send(Observations rows);
-
 }

@@ -53,11 +53,13 @@ public final class NodeUsage implements AutoCloseable {
     }
 
     /** Empty if no node runs here. */
-public String text(Report report, int fromSecond) {
+    public String text(Report report, int fromSecond) {
         long fromMs = fromSecond * 1000L;
         double cores = cores(fromMs, report.lengthMs());
-        if (!(cores > 0)) {return "";}
-double seconds = (report.lengthMs() - fromMs) / 1000.0;
+        if (!(cores > 0)) {
+            return "";
+        }
+        double seconds = (report.lengthMs() - fromMs) / 1000.0;
         long seen = report.latency().during(second -> second >= fromSecond).getTotalCount();
         return String.format(
                 Locale.ROOT,

@@ -1,7 +1,5 @@
 package harborwatch.checker.run;
 
-import java.util.stream.IntStream;
-
 import com.google.errorprone.annotations.FormatMethod;
 import harborwatch.checker.promise.Findings;
 import harborwatch.checker.promise.Latency;
@@ -12,6 +10,7 @@ import harborwatch.model.Verdict;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -63,20 +62,25 @@ public record Report(
         return text.append(findings).toString();
     }
 
-/** As CSV, for what was sent in each second: on each stream its p99, the longest stall, and the next 10 s' p99. */
-public String timeline() {
-var text = new StringBuilder("second,seen");
-witnesses.forEach(witness -> text.append(format(",%1$s p99,%1$s stall,%1$s p99 of 10 s", witness.name())));
-IntStream.range(0, latency().seconds()).forEach(second -> {
-IntPredicate only = other -> other == second;
-text.append(format("\n%d,%d", second, latency().during(only).getTotalCount()));
-for (Witness witness : witnesses) {
-Latency latency = witness.latency();
-text.append(format(",%d,%d,%d", latency.during(only).getValueAtPercentile(99), latency.longestStallMs(only),
-latency.during(other -> other >= second && other < second + 10).getValueAtPercentile(99)));
-}});
-return text.append('\n').toString();
-}
+    /** As CSV, for what was sent in each second: on each stream its p99, the longest stall, and the next 10 s' p99. */
+    public String timeline() {
+        var text = new StringBuilder("second,seen");
+        witnesses.forEach(witness -> text.append(format(",%1$s p99,%1$s stall,%1$s p99 of 10 s", witness.name())));
+        IntStream.range(0, latency().seconds()).forEach(second -> {
+            IntPredicate only = other -> other == second;
+            text.append(format("\n%d,%d", second, latency().during(only).getTotalCount()));
+            for (Witness witness : witnesses) {
+                Latency latency = witness.latency();
+                text.append(format(
+                        ",%d,%d,%d",
+                        latency.during(only).getValueAtPercentile(99),
+                        latency.longestStallMs(only),
+                        latency.during(other -> other >= second && other < second + 10)
+                                .getValueAtPercentile(99)));
+            }
+        });
+        return text.append('\n').toString();
+    }
 
     private static String latencyLine(Witness witness, IntPredicate seconds) {
         Histogram all = witness.latency().during(seconds);

@@ -1,11 +1,6 @@
 package harborwatch.checker.run;
 
-import harborwatch.model.Observations;
-import harborwatch.model.Verdict;
 import java.io.IOException;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
 
 /** A system on trial, as its clients meet it. */
 public interface Subject extends Inlet, AutoCloseable {

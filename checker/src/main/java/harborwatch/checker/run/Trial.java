@@ -53,7 +53,8 @@ public final class Trial implements AutoCloseable {
         clerk = new Clerk(judge, clock, List.copyOf(scorings));
         subject.watch(clerk);
         for (int coast = 0; coast < scenarios.size(); coast++) {
-            coasts.add(play(scenarios.get(coast), startMs, subject, tally, scored ? List.of(scorings.get(coast)) : List.of()));
+            coasts.add(play(
+                    scenarios.get(coast), startMs, subject, tally, scored ? List.of(scorings.get(coast)) : List.of()));
         }
         var _ = timer.scheduleWithFixedDelay(
                 () -> tidy(scenarios.getFirst()), TIDY_EVERY_S * 2, TIDY_EVERY_S, TimeUnit.SECONDS);
