@@ -8,6 +8,7 @@ import harborwatch.client.HarborClient;
 import harborwatch.feeds.recording.Timeline;
 import harborwatch.node.config.ClusterFolder;
 import harborwatch.simulator.Broadcast;
+import harborwatch.simulator.Roster;
 import harborwatch.simulator.scenario.Scenario;
 import harborwatch.simulator.scenario.Scenarios;
 import harborwatch.simulator.world.Chart;
@@ -72,6 +73,9 @@ final class DemoCommand implements Callable<Integer> {
         Files.writeString(path.resolve(CHART), Chart.geoJson(coast));
         start(cluster, path, Map.of("history_gib", HISTORY_GIB, "map.geojson", CHART));
         System.err.printf("Simulating %,d objects. Stop with Ctrl-C.%n", objects);
+        try (HarborClient client = cluster.connect()) {
+            Roster.announce(coast, client);
+        }
         try (HarborClient client = cluster.connect();
                 var sender = client.sender(Format.BINARY);
                 var broadcast = new Broadcast(List.of(coast), sender, InstantSource.system())) {
