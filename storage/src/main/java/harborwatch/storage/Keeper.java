@@ -105,6 +105,7 @@ final class Keeper implements RaftMember.Owner {
                 if (running) {
                     log.warn("replica stopped, and will try again group={} cause=\"{}\"", group, e.toString());
                     log.debug("the failure in full", e);
+                    services.disk().onTrouble();
                     gate.shut("it stopped after a failure, and is trying again: " + e.getMessage());
                     // Each try reads the whole log.
                     sleep(System.nanoTime() - failedNs < FAILURES_COUNT_FOR.toNanos() ? SLOW_RETRY : TICK);
@@ -138,7 +139,8 @@ final class Keeper implements RaftMember.Owner {
         failure = null;
         neededIndex = -1;
         boolean yields = membersHint.getFirst() != services.self();
-        RaftMember.Parts parts = new RaftMember.Parts(group, services.self(), yields, folder, gate, delivery);
+        RaftMember.Parts parts =
+                new RaftMember.Parts(group, services.self(), yields, folder, services.disk(), gate, delivery);
         Optional<Checkpoint> copy;
         try (RaftMember raft = new RaftMember(parts, gate.voters(), services.links(), services.workers(), this)) {
             try {
@@ -202,6 +204,7 @@ final class Keeper implements RaftMember.Owner {
         try {
             folder.save(delivery.capture());
         } catch (IOException e) {
+            services.disk().onTrouble();
             log.warn("checkpoint failed, so the log is kept group={} cause=\"{}\"", group, e.toString());
         }
     }

@@ -1,6 +1,7 @@
 package harborwatch.storage;
 
 import harborwatch.storage.copy.Copies;
+import harborwatch.storage.disk.DiskHealth;
 import harborwatch.storage.disk.DurableFiles;
 import harborwatch.storage.disk.ProgressMark;
 import harborwatch.storage.disk.ReplicaFolder;
@@ -87,7 +88,14 @@ public final class LogServer implements Closeable {
         this.lock = lock;
         Links links = new Links(self, settings.listen, settings.addresses, settings.credentials.sslContext());
         services = new Services(
-                self, links, workers, new Reports(links, workers), new Copies(links), settings.retention, listener);
+                self,
+                links,
+                workers,
+                new DiskHealth(),
+                new Reports(links, workers),
+                new Copies(links),
+                settings.retention,
+                listener);
         links.serve(request -> hosted(request.group()).answer(request));
         watchdog.start();
     }

@@ -147,7 +147,7 @@ public final class Replica<M extends LogMachine> implements LogReader {
             case COPY_READ ->
                 Copies.answerRead(
                         keeper.exports(), request.argument(), request.body().bytes());
-            case APPEND, VOTE, LEAD, TAKEOVER -> running().answer(request);
+            case APPEND, VOTE, LEAD, TAKEOVER, FITNESS -> running().answer(request);
         };
     }
 

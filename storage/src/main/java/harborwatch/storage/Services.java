@@ -1,6 +1,7 @@
 package harborwatch.storage;
 
 import harborwatch.storage.copy.Copies;
+import harborwatch.storage.disk.DiskHealth;
 import harborwatch.storage.gate.Reports;
 import harborwatch.storage.link.Links;
 import java.util.concurrent.Executor;
@@ -10,6 +11,7 @@ record Services(
         int self,
         Links links,
         Executor workers,
+        DiskHealth disk,
         Reports reports,
         Copies copies,
         Retention retention,

@@ -20,6 +20,7 @@ public record Request(Kind kind, int group, long argument, MessageLite body) {
         VOTE,
         LEAD,
         TAKEOVER,
+        FITNESS,
         REPORT,
         COPY_BEGIN,
         COPY_READ

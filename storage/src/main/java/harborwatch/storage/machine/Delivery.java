@@ -27,8 +27,8 @@ public final class Delivery {
     private final Semaphore room = new Semaphore(MAX_WAITING_BYTES);
     private volatile long lastIndex = -1;
 
-    // On the machine's thread.
-    private LogEnd applied = LogEnd.EMPTY;
+    // Written on the machine's thread.
+    private volatile LogEnd applied = LogEnd.EMPTY;
     private byte[] members = {};
     private long ledTerm;
 
@@ -41,6 +41,11 @@ public final class Delivery {
     /** The last index handed to the machine's thread. */
     public long lastIndex() {
         return lastIndex;
+    }
+
+    /** The last index that the machine has taken. */
+    public long appliedIndex() {
+        return applied.index();
     }
 
     /** Blocks while the machine is far behind. */

@@ -1,11 +1,16 @@
 package harborwatch.storage.raft;
 
+import harborwatch.storage.disk.DiskHealth;
+import harborwatch.storage.link.Links;
+import harborwatch.storage.link.Request;
 import harborwatch.storage.machine.Delivery;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -22,7 +27,9 @@ import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.BoolValue;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.thirdparty.com.google.protobuf.Empty;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,7 +38,7 @@ import org.slf4j.LoggerFactory;
 /** What a replica does while it leads: append, change the members, and give up when another would do better. */
 public final class Leadership {
     private static final Logger log = LoggerFactory.getLogger(Leadership.class);
-    private static final long DISK_STALL_MS = 600;
+    private static final Duration FITNESS_PATIENCE = Duration.ofMillis(300);
     private static final long MAJORITY_SILENT_MS = 1000;
     private static final long FOLLOWER_SILENT_MS = 500;
     private static final long TRANSFER_TIMEOUT_MS = 500;
@@ -40,6 +47,8 @@ public final class Leadership {
     private final int group;
     private final RaftServer.Division division;
     private final Delivery delivery;
+    private final DiskHealth disk;
+    private final Links links;
     private final Executor executor;
     private final ClientId client = ClientId.randomId();
     private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
@@ -52,10 +61,12 @@ public final class Leadership {
     private long awaitedFlush = -1;
     private long awaitedSinceMs;
 
-    Leadership(int group, RaftServer.Division division, Delivery delivery, Executor executor) {
-        this.group = group;
+    Leadership(RaftMember.Parts parts, RaftServer.Division division, Links links, Executor executor) {
+        group = parts.group();
+        delivery = parts.delivery();
+        disk = parts.disk();
         this.division = division;
-        this.delivery = delivery;
+        this.links = links;
         this.executor = executor;
     }
 
@@ -94,30 +105,35 @@ public final class Leadership {
 
     /** Never blocks. */
     public void resign(long term, String why) {
-        var _ = handOver(term, bestSuccessor(), why);
+        var _ = handOver(term, this::bestSuccessor, why);
     }
 
     /** Completes when this replica no longer leads, or has failed to stop. */
-    public CompletableFuture<Void> handOver(String why) {
-        return handOver(division.getInfo().getCurrentTerm(), bestSuccessor(), why);
+    CompletableFuture<Void> handOver(String why) {
+        return handOver(division.getInfo().getCurrentTerm(), this::bestSuccessor, why);
     }
 
+    /** Asks the successor first, since the term cannot be taken up again if it refuses. */
     public CompletableFuture<Void> transferTo(int node) {
-        if (!caughtUp().contains(node)) {
-            return CompletableFuture.failedFuture(new IOException("node " + node + " is not a caught-up follower"));
-        }
-        return handOver(division.getInfo().getCurrentTerm(), Ids.peer(node), "it was asked to");
+        long term = division.getInfo().getCurrentTerm();
+        return onWorker(() -> caughtUp().contains(node) && isFit(Ids.peer(node))
+                ? handOver(term, () -> Optional.of(Ids.peer(node)), "it was asked to")
+                : CompletableFuture.failedFuture(
+                        new IOException("node " + node + " is not a caught-up follower with a good disk")));
     }
 
-    private CompletableFuture<Void> handOver(long term, @Nullable RaftPeerId successor, String why) {
+    private CompletableFuture<Void> handOver(long term, Supplier<Optional<RaftPeerId>> choice, String why) {
         if (!leads(term) || resignedTerm.getAndAccumulate(term, Math::max) >= term) {
             return CompletableFuture.completedFuture(null);
         }
-        log.info("resigning group={} term={} successor={} why=\"{}\"", group, term, successor, why);
         delivery.follower();
-        return transfer(term, successor)
-                .exceptionallyCompose(
-                        failure -> transfer(term, null).thenCompose(_ -> CompletableFuture.failedFuture(failure)));
+        return onWorker(() -> {
+            RaftPeerId successor = choice.get().orElse(null);
+            log.info("resigning group={} term={} successor={} why=\"{}\"", group, term, successor, why);
+            return transfer(term, successor)
+                    .exceptionallyCompose(
+                            failure -> transfer(term, null).thenCompose(_ -> CompletableFuture.failedFuture(failure)));
+        });
     }
 
     /** With no successor, this steps down. */
@@ -152,11 +168,27 @@ public final class Leadership {
                 .toList();
     }
 
-    private @Nullable RaftPeerId bestSuccessor() {
-        return answering(FOLLOWER_SILENT_MS).stream()
-                .max(Comparator.comparingLong(FollowerInfo::getMatchIndex))
-                .map(FollowerInfo::getId)
-                .orElse(null);
+    private Optional<RaftPeerId> bestSuccessor() {
+        List<RaftPeerId> furthestFirst = answering(FOLLOWER_SILENT_MS).stream()
+                .map(follower -> Map.entry(follower.getId(), follower.getMatchIndex()))
+                .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+                .map(Map.Entry::getKey)
+                .toList();
+        return furthestFirst.stream()
+                .filter(this::isFit)
+                .findFirst()
+                .or(() -> furthestFirst.stream().findFirst());
+    }
+
+    private boolean isFit(RaftPeerId peer) {
+        try {
+            Request question = new Request(Request.Kind.FITNESS, group, 0, Empty.getDefaultInstance());
+            return links.call(Ids.node(peer), question, FITNESS_PATIENCE)
+                    .as(BoolValue.parser())
+                    .getValue();
+        } catch (IOException e) {
+            return false;
+        }
     }
 
     private List<FollowerInfo> answering(long withinMs) {
@@ -186,8 +218,9 @@ public final class Leadership {
         List<FollowerInfo> answering = answering(MAJORITY_SILENT_MS);
         // Ratis checks this only while nothing is appended.
         if (answering.size() + 1 < majority && nowMs - leadingSinceMs > MAJORITY_SILENT_MS) {
-            var _ = handOver(term, null, "a majority does not answer");
+            var _ = handOver(term, Optional::empty, "a majority does not answer");
         } else if (diskStalled(answering, majority, nowMs)) {
+            disk.onTrouble();
             resign(term, "its disk has stalled");
         }
     }
@@ -195,7 +228,7 @@ public final class Leadership {
     /** Timed from when a majority without this replica has an entry: if all disks are slow, no one would do better. */
     private boolean diskStalled(List<FollowerInfo> answering, int majority, long nowMs) {
         if (division.getRaftLog().getFlushIndex() < awaitedFlush) {
-            return nowMs - awaitedSinceMs >= DISK_STALL_MS;
+            return nowMs - awaitedSinceMs >= DiskHealth.STALL.toMillis();
         }
         awaitedSinceMs = nowMs;
         awaitedFlush = answering.stream()

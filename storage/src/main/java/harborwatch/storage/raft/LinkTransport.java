@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -48,6 +50,7 @@ final class LinkTransport implements ServerFactory, RaftServerRpc {
 
     private final RaftMember member;
     private final Links links;
+    private final Set<Thread> askingForVotes = ConcurrentHashMap.newKeySet();
 
     LinkTransport(RaftMember member, Links links) {
         this.member = member;
@@ -63,7 +66,17 @@ final class LinkTransport implements ServerFactory, RaftServerRpc {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         member.beforeStanding(request);
-        return call(Request.Kind.VOTE, request.getServerRequest(), request).as(RequestVoteReplyProto.parser());
+        askingForVotes.add(Thread.currentThread());
+        try {
+            return call(Request.Kind.VOTE, request.getServerRequest(), request).as(RequestVoteReplyProto.parser());
+        } finally {
+            askingForVotes.remove(Thread.currentThread());
+        }
+    }
+
+    /** A candidate answers a winning rival only once its own election ends, which a frozen voter would draw out. */
+    void abandonVotes() {
+        askingForVotes.forEach(Thread::interrupt);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package harborwatch.storage.raft;
 
+import harborwatch.storage.disk.DiskHealth;
 import harborwatch.storage.disk.ReplicaFolder;
 import harborwatch.storage.gate.Gate;
 import harborwatch.storage.link.Link;
@@ -43,6 +44,7 @@ import org.apache.ratis.server.protocol.RaftServerProtocol;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.thirdparty.com.google.protobuf.BoolValue;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.util.ProtoUtils;
 
@@ -50,6 +52,8 @@ import org.apache.ratis.util.ProtoUtils;
 public final class RaftMember implements Closeable {
     /** How long the other members of a new log leave the first election to the first member. */
     private static final Duration HEAD_START = Duration.ofMillis(1500);
+
+    private static final int FIT_BACKLOG = 50;
 
     /** Calls come on Ratis's threads, and must not block. */
     public interface Owner {
@@ -63,10 +67,14 @@ public final class RaftMember implements Closeable {
     }
 
     /** What a replica lends to each run. {@code yields} leaves a new log's first election to another member. */
-    public record Parts(int group, int self, boolean yields, ReplicaFolder folder, Gate gate, Delivery delivery) {}
+    public record Parts(
+            int group, int self, boolean yields, ReplicaFolder folder, DiskHealth disk, Gate gate, Delivery delivery) {}
 
     private final int group;
     private final Gate gate;
+    private final DiskHealth disk;
+    private final Delivery delivery;
+    private final LinkTransport transport;
     private final Owner owner;
     private final long standFromNs;
     private final Set<Integer> firstVoters;
@@ -84,6 +92,9 @@ public final class RaftMember implements Closeable {
         this.owner = owner;
         group = parts.group;
         gate = parts.gate;
+        disk = parts.disk;
+        delivery = parts.delivery;
+        transport = new LinkTransport(this, links);
         standFromNs = System.nanoTime() + (parts.yields ? HEAD_START.toNanos() : 0);
         firstVoters = voters;
         // Ratis wants a newcomer to start with no members, and to learn them from the leader.
@@ -94,10 +105,10 @@ public final class RaftMember implements Closeable {
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .setStateMachine(new RaftEvents(this, parts.folder, parts.delivery))
                 .setProperties(RaftSettings.properties(parts.folder.raft().root()))
-                .setParameters(new LinkTransport(this, links).asParameters())
+                .setParameters(transport.asParameters())
                 .build();
         division = server.getDivision(Ids.group(group));
-        leadership = new Leadership(group, division, parts.delivery, executor);
+        leadership = new Leadership(parts, division, links, executor);
         takeover = new Takeover(this, parts.self, links, executor);
     }
 
@@ -122,7 +133,8 @@ public final class RaftMember implements Closeable {
             case APPEND -> append(body.as(AppendEntriesRequestProto.parser()), request.argument(), request.link());
             case VOTE -> requestVote(body.as(RequestVoteRequestProto.parser()));
             case LEAD -> startElection(body.as(StartLeaderElectionRequestProto.parser()));
-            case TAKEOVER -> takeover.answer((int) request.argument(), body.as(TermIndexProto.parser()));
+            case TAKEOVER -> takeover.answer(request.argument(), body.as(TermIndexProto.parser()));
+            case FITNESS -> BoolValue.of(isFit());
             default -> throw new IllegalArgumentException(request.kind() + " is not for Ratis");
         };
     }
@@ -137,6 +149,9 @@ public final class RaftMember implements Closeable {
 
     private RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         requireAdmitted(request);
+        if (!request.getPreVote() && request.getCandidateTerm() > term()) {
+            transport.abandonVotes();
+        }
         synchronized (appendOrVote) {
             RequestVoteReplyProto reply = ((RaftServerProtocol) division).requestVote(request);
             gate.promise(new Progress(reply.getTerm(), LogEnd.EMPTY));
@@ -172,6 +187,14 @@ public final class RaftMember implements Closeable {
         return !retiring && end.term() == term() && end.term() > 0 && gate.admits(end);
     }
 
+    /** Whether the log would run well if it were led from here. */
+    boolean isFit() {
+        return !retiring
+                && gate.admits(end())
+                && disk.isGood()
+                && commitIndex() - delivery.appliedIndex() < FIT_BACKLOG;
+    }
+
     boolean wouldVoteFor(LogEnd candidate) {
         return !candidate.isBefore(end()) && gate.admits(candidate);
     }
@@ -184,6 +207,9 @@ public final class RaftMember implements Closeable {
             throws IOException {
         takeover.beginAppend();
         try {
+            if (division.getInfo().isCandidate() && request.getLeaderTerm() >= term()) {
+                transport.abandonVotes();
+            }
             CompletableFuture<AppendEntriesReplyProto> stored;
             synchronized (appendOrVote) {
                 stored = ((RaftServerAsynchronousProtocol) division).appendEntriesAsync(request);
@@ -206,10 +232,13 @@ public final class RaftMember implements Closeable {
 
     private AppendEntriesReplyProto awaitDisk(CompletableFuture<AppendEntriesReplyProto> stored, Link link)
             throws IOException {
-        while (isAlive()) {
+        for (long startNs = System.nanoTime(); isAlive(); ) {
             try {
                 return stored.get(100, TimeUnit.MILLISECONDS);
             } catch (TimeoutException e) {
+                if (System.nanoTime() - startNs > DiskHealth.STALL.toNanos()) {
+                    disk.onTrouble();
+                }
                 link.stillWorking();
             } catch (ExecutionException | InterruptedException e) {
                 throw new IOException(e.getMessage(), e);
@@ -265,6 +294,7 @@ public final class RaftMember implements Closeable {
     }
 
     void fail(Throwable cause) {
+        disk.onTrouble();
         owner.onFailure(cause);
     }
 

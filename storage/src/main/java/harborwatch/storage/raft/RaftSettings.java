@@ -22,8 +22,8 @@ public final class RaftSettings {
         RaftServerConfigKeys.setStorageDir(p, List.of(folder.toFile()));
 
         // Takeover replaces a lost leader sooner than this.
-        RaftServerConfigKeys.Rpc.setTimeoutMin(p, ms(800));
-        RaftServerConfigKeys.Rpc.setTimeoutMax(p, ms(1200));
+        RaftServerConfigKeys.Rpc.setTimeoutMin(p, ms(600));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(p, ms(900));
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(p, ms(200));
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(p, ms(600));
         RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(p, ms(1000));

@@ -127,7 +127,7 @@ final class Takeover {
 
     private Answer ask(int node, TermIndexProto end) {
         try {
-            Request request = new Request(Request.Kind.TAKEOVER, member.group(), self, end);
+            Request request = new Request(Request.Kind.TAKEOVER, member.group(), rank(), end);
             return Answer.values()[
                     links.call(node, request, PATIENCE).as(Int32Value.parser()).getValue()];
         } catch (IOException e) {
@@ -135,25 +135,26 @@ final class Takeover {
         }
     }
 
-    Int32Value answer(int rival, TermIndexProto rivalsEnd) {
-        return Int32Value.of(decide(rival, new LogEnd(rivalsEnd.getTerm(), rivalsEnd.getIndex()))
+    Int32Value answer(long rivalsRank, TermIndexProto rivalsEnd) {
+        return Int32Value.of(decide(rivalsRank, new LogEnd(rivalsEnd.getTerm(), rivalsEnd.getIndex()))
                 .ordinal());
     }
 
-    private Answer decide(int rival, LogEnd theirs) {
+    private Answer decide(long rivalsRank, LogEnd theirs) {
         if (!leaderIsLost()) {
             return Answer.NO;
         }
         LogEnd own = member.end();
-        if (member.canStandAtOnce() && (theirs.isBefore(own) || (theirs.equals(own) && rank(self) < rank(rival)))) {
+        if (member.canStandAtOnce() && (theirs.isBefore(own) || (theirs.equals(own) && rank() < rivalsRank))) {
             watch();
             return Answer.LEAVE_IT_TO_ME;
         }
         return member.wouldVoteFor(theirs) ? Answer.GO_AHEAD : Answer.NO;
     }
 
-    /** Differs from log to log, so that a dead node's logs spread over the others. */
-    private long rank(int node) {
-        return new SplittableRandom((long) member.group() << 32 | node).nextLong();
+    /** The lowest goes first. It differs from log to log, so that a dead node's logs spread over the others. */
+    private long rank() {
+        long drawn = new SplittableRandom((long) member.group() << 32 | self).nextLong(Long.MAX_VALUE);
+        return member.isFit() ? -drawn : drawn;
     }
 }
