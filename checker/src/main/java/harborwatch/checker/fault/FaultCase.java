@@ -72,7 +72,7 @@ public enum FaultCase {
     Scenario adapt(Scenario scenario) {
         return switch (this) {
             case AMID_MOVES -> scenario.with(new HotSpot(0, scenario.traffic().lengthM() * 0.6, 12_000));
-            case AMID_STORM, RANDOM -> scenario.with(Storms.USUAL.firstEndingAt(50_000));
+            case AMID_STORM, RANDOM -> scenario.with(Storms.USUAL.firstEndingAt(Faults.STORM_ENDS_MS));
             default -> scenario;
         };
     }

@@ -11,7 +11,9 @@ import java.util.Locale;
 
 /** The things that go wrong. Each leaves the cluster whole and serving again. */
 final class Faults {
-    private static final long FROZEN_MS = 1_500;
+    static final long STORM_ENDS_MS = 50_000;
+
+private static final long FROZEN_MS = 1_500;
     private static final long THAWED_MS = 100;
     private static final long CHECKPOINT_DUE_MS = 120_000;
 
@@ -232,7 +234,7 @@ final class Faults {
     }
 
     static void killAmidFlush(Stage stage) throws IOException, InterruptedException {
-        stage.sleepUntil(stage.plan.coasts().getFirst().storms().firstEndMs() + 1_000);
+        stage.sleepUntil(STORM_ENDS_MS + 1_000);
         stage.note("the silent feeds are flushing");
         kill(stage, stage.busiest());
     }
