@@ -34,14 +34,9 @@ final class BinaryView implements ViewFormat {
     private final ByteWriter out = new ByteWriter();
 
     @Override
-    public void addTrack(Entry entry, boolean full, long now) {
-        Tile tile = entry.tile;
-        TrackRows rows = tile.rows;
+    public byte[] track(Entry entry, boolean full, long now) {
+        TrackRows rows = entry.tile.rows;
         int row = entry.slot;
-        if (out.size() == 0) {
-            out.putByte(tile.holdsPlots() ? PLOT_TILE : LIVE_TILE);
-            out.putSignedVarint(tile.y()).putSignedVarint(tile.x());
-        }
         out.putVarint(1 + 2L * row + (full ? 1 : 0));
         if (full) {
             introduce(entry);
@@ -56,13 +51,15 @@ final class BinaryView implements ViewFormat {
         if (hasAltitude) {
             out.putSignedVarint(Math.round(rows.altM(row)));
         }
+        return take();
     }
 
     @Override
-    public byte[] takeSection() {
-        if (out.size() > 0) {
-            out.putByte(0);
-        }
+    public byte[] tile(Tile tile, List<byte[]> records) {
+        out.putByte(tile.holdsPlots() ? PLOT_TILE : LIVE_TILE);
+        out.putSignedVarint(tile.y()).putSignedVarint(tile.x());
+        records.forEach(record -> out.putBytes(record, record.length));
+        out.putByte(0);
         return take();
     }
 

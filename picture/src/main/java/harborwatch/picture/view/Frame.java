@@ -7,7 +7,6 @@ import harborwatch.model.Bbox;
 import harborwatch.model.CellMap;
 import harborwatch.model.Cells;
 import harborwatch.picture.view.ViewFormat.StaleArea;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -16,9 +15,6 @@ import java.util.Map;
 
 /** One moment of the table, which must not change while this is in use. It encodes a tile once for all viewers. */
 final class Frame {
-    /** A tile's changes, and the tracks among them that a viewer may not have had before. */
-    record Section(byte[] bytes, long[] introduced) {}
-
     private record Key(Tile tile, long since, ViewFormat format) {}
 
     final long stamp;
@@ -29,7 +25,6 @@ final class Frame {
     private final CellMap cells;
     private final Map<Key, Section> sections = new HashMap<>();
     private final Map<Integer, Map<Long, Bbox>> cellsByShard = new HashMap<>();
-    private final LongArrayList introduced = new LongArrayList();
 
     Frame(TileTable table, CellMap cells, long now) {
         this.table = table;
@@ -39,7 +34,7 @@ final class Frame {
     }
 
     Section section(Tile tile, long since, ViewFormat format) {
-        return sections.computeIfAbsent(new Key(tile, since, format), _ -> encode(tile, since, format));
+        return sections.computeIfAbsent(new Key(tile, since, format), _ -> new Section(tile, since, format, now));
     }
 
     /** The cells in a box in which those shards have tracks. */
@@ -53,19 +48,6 @@ final class Frame {
             });
         }
         return areas;
-    }
-
-    private Section encode(Tile tile, long since, ViewFormat format) {
-        introduced.clear();
-        for (Entry entry : tile.entries) {
-            if (entry != null && entry.changedAt > since) {
-                format.addTrack(entry, entry.introducedAt > since, now);
-                if (entry.introducedAt > since) {
-                    introduced.add(entry.id);
-                }
-            }
-        }
-        return new Section(format.takeSection(), introduced.toLongArray());
     }
 
     private Map<Long, Bbox> occupiedCells(int shard) {

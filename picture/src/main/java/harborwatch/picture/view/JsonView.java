@@ -2,6 +2,7 @@ package harborwatch.picture.view;
 
 import static harborwatch.model.JsonBytes.literal;
 
+import com.google.common.primitives.Bytes;
 import harborwatch.model.JsonBytes;
 import harborwatch.model.Status;
 import harborwatch.model.UpdateJson;
@@ -21,14 +22,14 @@ final class JsonView implements ViewFormat {
     private final JsonBytes out = new JsonBytes();
 
     @Override
-    public void addTrack(Entry entry, boolean full, long now) {
+    public byte[] track(Entry entry, boolean full, long now) {
         UpdateJson.openObject(out, entry.tile.rows, entry.slot, entry.shard, entry.epoch, entry.name);
-        out.put(END);
+        return out.put(END).take();
     }
 
     @Override
-    public byte[] takeSection() {
-        return out.take();
+    public byte[] tile(Tile tile, List<byte[]> records) {
+        return Bytes.concat(records.toArray(byte[][]::new));
     }
 
     @Override

@@ -14,12 +14,14 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,10 +107,7 @@ final class TileTable {
     }
 
     void apply(Commit commit) {
-        TrackRows rows = commit.tracks();
-        for (int row = 0; row < rows.size(); row++) {
-            put(rows, row, commit.shard(), commit.epoch(), commit.logTime());
-        }
+        putAll(commit.tracks(), commit.shard(), commit.epoch(), commit.logTime());
         Transit transit = Transit.of(commit);
         for (long id : commit.released()) {
             release(id, transit);
@@ -121,18 +120,17 @@ final class TileTable {
     /** Replaces what is known from one shard. */
     void load(ShardSnapshot snapshot) {
         int shard = snapshot.shard();
-        var present = new LongOpenHashSet();
+        putAll(snapshot.tracks(), shard, snapshot.epoch(), snapshot.logTime());
+        var owned = new LongOpenHashSet(idsOf(snapshot.tracks()));
+        var present = new LongOpenHashSet(owned);
         Transit transit = Transit.of(snapshot);
-        putAll(snapshot.tracks(), snapshot, present);
-        var owned = new LongOpenHashSet(present);
         for (ShardSnapshot.InTransit letter : snapshot.inTransit()) {
-            TrackRows sent = letter.tracks();
-            for (int row = 0; row < sent.size(); row++) {
+            putAll(letter.tracks(), shard, snapshot.epoch(), snapshot.logTime());
+            for (long id : idsOf(letter.tracks())) {
+                present.add(id);
                 // It may have come back before the letter was known to have arrived.
-                if (!owned.contains(sent.id(row))) {
-                    present.add(sent.id(row));
-                    put(sent, row, shard, snapshot.epoch(), snapshot.logTime());
-                    release(sent.id(row), transit);
+                if (!owned.contains(id)) {
+                    release(id, transit);
                 }
             }
         }
@@ -184,19 +182,24 @@ final class TileTable {
         }
     }
 
-    private void putAll(TrackRows rows, ShardSnapshot snapshot, LongOpenHashSet ids) {
-        for (int row = 0; row < rows.size(); row++) {
-            ids.add(rows.id(row));
-            put(rows, row, snapshot.shard(), snapshot.epoch(), snapshot.logTime());
+    /** Takes rows of distinct tracks. The look-ups come first, in a loop so short that their cache misses overlap. */
+    private void putAll(TrackRows rows, int shard, long epoch, long logTime) {
+        @Nullable Entry[] known = new Entry[rows.size()];
+        Arrays.setAll(known, row -> entries.get(rows.id(row)));
+        long[] versions = new long[rows.size()];
+        for (int row = 0; row < known.length; row++) {
+            Entry entry = known[row];
+            versions[row] = entry == null ? buriedVersion(rows.id(row)) : entry.version();
+        }
+        for (int row = 0; row < known.length; row++) {
+            if (rows.version(row) > versions[row]) {
+                put(known[row], rows, row, shard, epoch, logTime);
+            }
         }
     }
 
-    private void put(TrackRows rows, int row, int shard, long epoch, long logTime) {
+    private void put(@Nullable Entry entry, TrackRows rows, int row, int shard, long epoch, long logTime) {
         long id = rows.id(row);
-        Entry entry = entries.get(id);
-        if (rows.version(row) <= (entry == null ? buriedVersion(id) : entry.version())) {
-            return;
-        }
         Status status = rows.status(row);
         if (status.isFinal()) {
             tombstones.put(id, new Tombstone(rows.version(row), status, rows.mergedInto(row)));
@@ -221,6 +224,10 @@ final class TileTable {
         entry.transit = null;
         entry.changedAt = stamp;
         entry.tile.changedAt = stamp;
+    }
+
+    private static long[] idsOf(TrackRows rows) {
+        return IntStream.range(0, rows.size()).mapToLong(rows::id).toArray();
     }
 
     private static boolean needsIntroducing(Entry entry, TrackRows rows, int row) {

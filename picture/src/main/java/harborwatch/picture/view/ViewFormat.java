@@ -21,11 +21,11 @@ interface ViewFormat {
     /** What a frame says besides its tracks. */
     record Header(State state, long logTime, long now, List<StaleShard> staleShards, List<StaleArea> staleAreas) {}
 
-    /** Adds a track to the section being written. It is full if the client cannot know the track from before. */
-    void addTrack(Entry entry, boolean full, long now);
+    /** A track's record. It is full if the client cannot know the track from before. */
+    byte[] track(Entry entry, boolean full, long now);
 
-    /** Ends the section, which is of one tile. Returns no bytes if it has no tracks. */
-    byte[] takeSection();
+    /** Joins records of one tile. */
+    byte[] tile(Tile tile, List<byte[]> records);
 
     byte[] gone(long id, @Nullable Tombstone tombstone);
 

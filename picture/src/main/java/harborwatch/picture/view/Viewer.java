@@ -5,8 +5,10 @@ import harborwatch.picture.port.Subscriber;
 import harborwatch.picture.view.ViewFormat.Header;
 import harborwatch.picture.view.ViewFormat.StaleShard;
 import harborwatch.picture.view.ViewFormat.State;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -25,6 +27,8 @@ final class Viewer {
     private final Scope scope;
     private final long cameAtAwakeMs;
     private final LongOpenHashSet shown = new LongOpenHashSet();
+    /** By the key of a tile on the box's edge: which slots hold a track that is shown. */
+    private final Long2ObjectOpenHashMap<BitSet> shownSlots = new Long2ObjectOpenHashMap<>();
     /** The stamp of the last frame that carried tracks, or 0 before the first. */
     private long since;
 
@@ -102,8 +106,13 @@ final class Viewer {
         // What was withheld must be sent once it is confirmed, whether or not it has changed.
         boolean looksAtAll = hasWithheld || !scope.isConfirmed();
         for (Tile tile : table.tilesIn(query.box(), query.plots())) {
-            if (looksAtAll || tile.changedAt > since) {
-                addTile(tile, frame, !looksAtAll && tile.liesWithin(query.box()), pieces);
+            tile.forEachDeparture(hasStarted() ? since : frame.stamp, id -> dropIfOutOfView(id, pieces));
+            if (looksAtAll) {
+                addOneByOne(tile, frame, pieces);
+            } else if (tile.changedAt > since && tile.liesWithin(query.box())) {
+                addWhole(frame.section(tile, since, format), pieces);
+            } else if (tile.changedAt > since) {
+                addPart(tile, frame, pieces);
             }
         }
         hasWithheld = !scope.isConfirmed();
@@ -112,43 +121,58 @@ final class Viewer {
         return pieces;
     }
 
-    private void addTile(Tile tile, Frame frame, boolean takesAll, List<byte[]> pieces) {
-        if (hasStarted()) {
-            tile.forEachDeparture(since, id -> dropIfOutOfView(id, pieces));
-        }
-        byte[] bytes = takesAll ? shared(tile, frame) : selected(tile, frame, pieces);
-        if (bytes.length > 0) {
-            pieces.add(bytes);
+    private void addWhole(Section section, List<byte[]> pieces) {
+        if (!section.changes.isEmpty()) {
+            section.introduced.forEach(entry -> shown.add(entry.id));
+            pieces.add(section.whole());
         }
     }
 
-    private byte[] shared(Tile tile, Frame frame) {
-        Frame.Section section = frame.section(tile, since, format);
-        for (long id : section.introduced()) {
-            shown.add(id);
+    /** For a tile on the box's edge. A track that stays inside, or outside, needs no look-up. */
+    private void addPart(Tile tile, Frame frame, List<byte[]> pieces) {
+        BitSet slots = shownSlots.computeIfAbsent(tile.key, _ -> new BitSet());
+        var records = new ArrayList<byte[]>();
+        for (Section.Change change : frame.section(tile, since, format).changes) {
+            boolean isInside = query.box().contains(change.latE7(), change.lonE7());
+            if (!change.isIntroduced() && isInside == slots.get(change.slot())) {
+                if (isInside) {
+                    records.add(change.bytes());
+                }
+            } else if (isInside) {
+                slots.set(change.slot());
+                shown.add(change.entry().id);
+                records.add(change.isIntroduced() ? change.bytes() : format.track(change.entry(), true, frame.now));
+            } else {
+                slots.clear(change.slot());
+                dropIfOutOfView(change.entry().id, pieces);
+            }
         }
-        return section.bytes();
+        addRecords(tile, records, pieces);
     }
 
-    private byte[] selected(Tile tile, Frame frame, List<byte[]> pieces) {
-        var left = new ArrayList<Entry>();
+    /** While some shard is unconfirmed, what this viewer may have differs from what others may. */
+    private void addOneByOne(Tile tile, Frame frame, List<byte[]> pieces) {
+        BitSet slots = shownSlots.computeIfAbsent(tile.key, _ -> new BitSet());
+        var records = new ArrayList<byte[]>();
         for (Entry entry : tile.entries) {
-            if (entry == null || (entry.changedAt <= since && !hasWithheld)) {
+            if (entry == null) {
                 continue;
             }
             if (!entry.isIn(query.box())) {
-                if (shown.remove(entry.id)) {
-                    left.add(entry);
-                }
-            } else if (!scope.withholds(entry) && shown.add(entry.id)) {
-                format.addTrack(entry, true, frame.now);
-            } else if (entry.changedAt > since && shown.contains(entry.id)) {
-                format.addTrack(entry, entry.introducedAt > since, frame.now);
+                dropIfOutOfView(entry.id, pieces);
+            } else if (shown.contains(entry.id) ? entry.changedAt > since : !scope.withholds(entry)) {
+                boolean isNew = shown.add(entry.id);
+                records.add(format.track(entry, isNew || entry.introducedAt > since, frame.now));
             }
+            slots.set(entry.slot, shown.contains(entry.id));
         }
-        byte[] section = format.takeSection();
-        left.forEach(entry -> pieces.add(format.gone(entry.id, null)));
-        return section;
+        addRecords(tile, records, pieces);
+    }
+
+    private void addRecords(Tile tile, List<byte[]> records, List<byte[]> pieces) {
+        if (!records.isEmpty()) {
+            pieces.add(format.tile(tile, records));
+        }
     }
 
     private void dropIfOutOfView(long id, List<byte[]> pieces) {
