@@ -13,7 +13,7 @@ import java.util.Locale;
 final class Faults {
     static final long STORM_ENDS_MS = 50_000;
 
-private static final long FROZEN_MS = 1_500;
+    private static final long FROZEN_MS = 1_500;
     private static final long THAWED_MS = 100;
     private static final long CHECKPOINT_DUE_MS = 120_000;
 

@@ -4,7 +4,6 @@ import harborwatch.checker.score.Score.Spell;
 import harborwatch.simulator.world.Truth;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -18,15 +17,18 @@ final class Doubles {
     private final List<Spell> closed = new ArrayList<>();
     private long spells;
 
-    void add(Truth truth, BitSet doubledSlots, long elapsedMs) {
-        doubledSlots.stream().forEach(slot -> {
+    void add(Truth truth, Sample sample, long elapsedMs) {
+        sample.doubledSlots().stream().forEach(slot -> {
             int object = truth.ids()[slot];
             Spell before = open.get(object);
             long startMs = before == null ? elapsedMs : before.startMs();
             int seconds = (int) ((elapsedMs - startMs) / 1000) + 1;
+            String known = before == null ? "" : before.tracks();
+            String tracks = known.isEmpty() && seconds > Score.PROMISED_S ? sample.describeTracksOf(slot) : known;
             spells += before == null ? 1 : 0;
             open.put(
-                    object, new Spell(object, truth.kinds()[slot], startMs, seconds, truth.x()[slot], truth.y()[slot]));
+                    object,
+                    new Spell(object, truth.kinds()[slot], startMs, seconds, truth.x()[slot], truth.y()[slot], tracks));
         });
         open.values().removeIf(spell -> {
             boolean over = elapsedMs >= spell.startMs() + spell.seconds() * 1000L + BRIDGED_GAP_MS;

@@ -126,7 +126,7 @@ public final class PictureScorer {
     public void sample(Truth truth) {
         List<Shown> shown = shownAt(truth.timeMs());
         var sample = new Sample(truth, shown, grid);
-        doubles.add(truth, sample.doubledSlots(), truth.timeMs() - startMs);
+        doubles.add(truth, sample, truth.timeMs() - startMs);
         boolean warm = truth.timeMs() > startMs + WARM_UP_MS;
         for (int slot = 0; slot < truth.ids().length; slot++) {
             if (truth.ids()[slot] != Truth.NOBODY && careers.wasReported(truth.ids()[slot])) {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The live tracks at one moment, matched one to one with the true objects. */
@@ -91,6 +92,16 @@ final class Sample {
             }
         }
         return doubled;
+    }
+
+    /** The tracks that match an object or are fed by it. */
+    String describeTracksOf(int slot) {
+        int object = truth.ids()[slot];
+        return shown.stream()
+                .filter(one ->
+                        one.track().object == object || one.track().owner().object() == object)
+                .map(one -> one.track().describe(Math.sqrt(missSquared(one.at(), slot)), truth.timeMs()))
+                .collect(Collectors.joining("; "));
     }
 
     /** A track whose owner has left is stale: it is spurious, but nobody's double. */

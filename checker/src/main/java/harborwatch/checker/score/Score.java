@@ -31,10 +31,14 @@ public record Score(
         double blinksPerHour,
         double secondsToLive,
         double secondsToLiveAtColdStart) {
-    private static final int PROMISED_S = 10;
+    static final int PROMISED_S = 10;
 
-    /** A spell in which an object was shown twice: when it began, from the run's start, and where it ended. */
-    public record Spell(int object, Kind kind, long startMs, int seconds, float x, float y) {}
+    /**
+     * A spell in which an object was shown twice: when it began, from the run's start, and where it ended.
+     *
+     * @param tracks the object's tracks at the moment that the spell broke the promise; else empty
+     */
+    public record Spell(int object, Kind kind, long startMs, int seconds, float x, float y, String tracks) {}
 
     /** One line of the table. A figure that only informs has a limit of NaN. */
     public record Figure(String name, double value, boolean atLeast, double limit) {

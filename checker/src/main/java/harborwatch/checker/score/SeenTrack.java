@@ -1,10 +1,12 @@
 package harborwatch.checker.score;
 
+import harborwatch.model.Identity;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.simulator.world.Plane;
 import harborwatch.simulator.world.Plane.Point;
 import harborwatch.simulator.world.Truth;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** A published track, and the true sources of its last reports. */
@@ -29,6 +31,7 @@ final class SeenTrack {
     private int lonE7;
     private float eastMps;
     private float northMps;
+    private long identity;
 
     /** The commonest source of a track's last reports. */
     record Owner(int object, boolean firm) {}
@@ -43,6 +46,7 @@ final class SeenTrack {
         lonE7 = rows.lonE7(row);
         eastMps = rows.eastMps(row);
         northMps = rows.northMps(row);
+        identity = rows.identity(row);
     }
 
     void addReportOf(int source) {
@@ -74,6 +78,20 @@ final class SeenTrack {
             }
         }
         return new Owner(best, most >= FIRM_REPORTS);
+    }
+
+    String describe(double missM, long nowMs) {
+        Owner owner = owner();
+        return String.format(
+                Locale.ROOT,
+                "%s %s identity, %.0f m off, dated %d ms ago, live for %d s, %s %d",
+                TrackRows.idText(id),
+                identity == Identity.NONE ? "without" : "with",
+                missM,
+                nowMs - timeMs,
+                (nowMs - liveSinceMs) / 1000,
+                owner.firm() ? "firmly fed by" : "mostly fed by",
+                owner.object());
     }
 
     SeenTrack survivor() {
