@@ -8,7 +8,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>harbor-watch-storage</artifactId>
-  <description>Replicated logs on Ratis, checkpoints and track history on RocksDB.</description>
+  <description>Replicated logs on Ratis, with their checkpoints and a RocksDB store for each.</description>
 
   <dependencies>
     <dependency>
@@ -38,11 +38,6 @@
     <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-simple</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.hdrhistogram</groupId>
-      <artifactId>HdrHistogram</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -8,7 +8,6 @@ import harborwatch.storage.disk.ReplicaFolder;
 import harborwatch.storage.gate.Reports;
 import harborwatch.storage.link.Links;
 import harborwatch.storage.raft.Ids;
-import harborwatch.stream.cluster.Peers;
 import harborwatch.stream.log.KeyValueStore;
 import harborwatch.stream.log.LogMachine;
 import harborwatch.stream.log.ReplicatedLog;
@@ -114,10 +113,6 @@ public final class LogServer implements Closeable {
                 }
             }
         }
-    }
-
-    public static LogServer start(Settings settings, Peers peers, Listener listener) throws IOException {
-        return start(peers.self(), settings, listener);
     }
 
     public static LogServer start(int self, Settings settings, Listener listener) throws IOException {

@@ -1,16 +1,25 @@
-package harborwatch.storage;
+package harborwatch.benchmarks.log;
 
 import com.sun.management.OperatingSystemMXBean;
+import harborwatch.node.tls.Authority;
+import harborwatch.storage.Credentials;
+import harborwatch.storage.LogServer;
+import harborwatch.storage.Retention;
 import harborwatch.storage.disk.DurableFiles;
 import harborwatch.stream.log.LogMachine;
 import harborwatch.stream.log.ReplicatedLog;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
@@ -19,7 +28,8 @@ import org.HdrHistogram.Recorder;
  * The log's own cost: six logs on three servers in one process, with machines that do nothing. Arguments: appends a
  * second for each log, their mean size in bytes, the seconds of warm-up, and the seconds measured.
  */
-final class LogBenchmark {
+public final class LogBenchmark implements LogServer.Listener {
+    private static final int BASE_PORT = 17_900;
     private static final int LOGS = 6;
     private static final int HEADER_BYTES = 2 * Long.BYTES;
 
@@ -27,6 +37,7 @@ final class LogBenchmark {
     private final Recorder onFollower = new Recorder(2);
     private final LongAdder bytes = new LongAdder();
     private final LongAdder elections = new LongAdder();
+    private final CompletableFuture<Throwable> fatal = new CompletableFuture<>();
     private final long gapNs;
     private final byte[] noise;
 
@@ -36,24 +47,54 @@ final class LogBenchmark {
         new SplittableRandom().nextBytes(noise);
     }
 
-    static void main(String[] args) throws Exception {
+    public static void main(String[] args) throws Exception {
+        if (args.length != 4) {
+            System.err.println("arguments: APPENDS_PER_SECOND MEAN_BYTES WARM_UP_SECONDS SECONDS");
+            System.exit(2);
+        }
+        System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "error");
+        LogBenchmark benchmark = new LogBenchmark(Integer.parseInt(args[0]), Integer.parseInt(args[1]));
+        Authority authority = Authority.create(Instant.now());
         Path root = Files.createTempDirectory("log-benchmark");
-        try (TestNodes nodes = new TestNodes(root, Retention.DEFAULT)) {
-            new LogBenchmark(Integer.parseInt(args[0]), Integer.parseInt(args[1]))
-                    .run(nodes, Integer.parseInt(args[2]), Integer.parseInt(args[3]));
+        try (var _ = benchmark.start(1, authority, root);
+                var _ = benchmark.start(2, authority, root);
+                var _ = benchmark.start(3, authority, root)) {
+            benchmark.measure(Integer.parseInt(args[2]), Integer.parseInt(args[3]));
         } finally {
             DurableFiles.delete(root);
         }
     }
 
-    private void run(TestNodes nodes, int warmUpSeconds, int seconds) throws Exception {
-        for (int node = 1; node <= 3; node++) {
-            LogServer server = nodes.start(node, TestCredentials.CLUSTER);
-            for (int group = 0; group < LOGS; group++) {
-                List<Integer> members = List.of(group % 3 + 1, (group + 1) % 3 + 1, (group + 2) % 3 + 1);
-                server.host(group, members, (log, _) -> new Writer(log));
-            }
+    private LogServer start(int node, Authority authority, Path root) throws IOException {
+        var issued = authority.issue(node, "localhost", Instant.now());
+        LogServer.Settings settings = new LogServer.Settings(
+                root.resolve("data-" + node),
+                root.resolve("marks-" + node),
+                address(node),
+                LogBenchmark::address,
+                new Credentials(issued.key(), issued.certificate(), issued.authority()),
+                Retention.DEFAULT);
+        LogServer server = LogServer.start(node, settings, this);
+        for (int group = 0; group < LOGS; group++) {
+            List<Integer> members = List.of(group % 3 + 1, (group + 1) % 3 + 1, (group + 2) % 3 + 1);
+            server.host(group, members, (log, _) -> new Writer(log));
         }
+        return server;
+    }
+
+    private static InetSocketAddress address(int node) {
+        return new InetSocketAddress(InetAddress.getLoopbackAddress(), BASE_PORT + node);
+    }
+
+    @Override
+    public void onLeader(int group, int node, long term) {}
+
+    @Override
+    public void onFatal(int group, Throwable failure) {
+        fatal.complete(failure);
+    }
+
+    private void measure(int warmUpSeconds, int seconds) throws InterruptedException {
         Thread.sleep(warmUpSeconds * 1000L);
         OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
         long cpuNs = system.getProcessCpuTime();
@@ -62,8 +103,8 @@ final class LogBenchmark {
         bytes.reset();
         elections.reset();
         Thread.sleep(seconds * 1000L);
-        if (!nodes.fatal.isEmpty()) {
-            throw new IllegalStateException(nodes.fatal.getFirst());
+        if (fatal.isDone()) {
+            throw new IllegalStateException(fatal.join());
         }
         System.out.printf(
                 "%.3f cores, %.1f MB/s, commit on the leader %s, on a follower %s, %d elections, %d threads%n",
