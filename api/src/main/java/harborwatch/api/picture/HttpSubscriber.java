@@ -4,46 +4,53 @@ import harborwatch.picture.port.PictureException;
 import harborwatch.picture.port.Subscriber;
 import io.netty.buffer.Unpooled;
 import io.vertx.core.Context;
-import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.internal.buffer.BufferInternal;
+import io.vertx.core.net.impl.ConnectionBase;
 import io.vertx.ext.web.RoutingContext;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Carries a subscription from the picture's thread to its connection. The status goes out with the first bytes. */
+/**
+ * Carries a subscription from the picture's thread to its connection. The status goes out with the first bytes.
+ * Pieces stay shared with other subscribers until their turn comes, so only one slice at a time is copied.
+ */
 final class HttpSubscriber implements Subscriber {
+    private static final int SLICE_BYTES = 256 << 10;
+
     private final RoutingContext request;
     private final Context eventLoop;
+    private final Backlog backlog;
     private final String contentType;
     private final AtomicLong unsentBytes = new AtomicLong();
     private volatile boolean closed;
+    // The rest belongs to the event loop.
+    private final Deque<byte[]> waiting = new ArrayDeque<>();
+    private boolean isWriting;
+    private boolean isEnding;
 
-    HttpSubscriber(RoutingContext request, boolean binary) {
+    HttpSubscriber(RoutingContext request, boolean binary, Backlog backlog) {
         this.request = request;
+        this.backlog = backlog;
         eventLoop = request.vertx().getOrCreateContext();
         contentType = binary ? "application/octet-stream" : "application/x-ndjson";
-        request.addEndHandler(_ -> closed = true);
+        request.addEndHandler(_ -> close());
     }
 
     @Override
     public void send(List<byte[]> pieces) {
-        // Buffer's public factories copy, and the pieces are shared so as to avoid that.
-        Buffer bytes = BufferInternal.buffer(Unpooled.wrappedBuffer(pieces.toArray(byte[][]::new)));
-        int length = bytes.length();
-        unsentBytes.addAndGet(length);
+        long bytes = pieces.stream().mapToLong(piece -> piece.length).sum();
+        long unsent = unsentBytes.addAndGet(bytes);
         eventLoop.runOnContext(_ -> {
-            HttpServerResponse response = request.response();
-            if (closed) {
-                return;
+            if (!closed) {
+                waiting.addAll(pieces);
+                backlog.hold(this, unsent);
+                writeNext();
             }
-            if (!response.headWritten()) {
-                response.setChunked(true).putHeader(HttpHeaders.CONTENT_TYPE, contentType);
-                // Asks a reverse proxy not to hold lines back.
-                response.putHeader("X-Accel-Buffering", "no");
-            }
-            response.write(bytes).onComplete(_ -> unsentBytes.addAndGet(-length), _ -> closed = true);
         });
     }
 
@@ -60,11 +67,66 @@ final class HttpSubscriber implements Subscriber {
     @Override
     public void end(PictureException reason) {
         eventLoop.runOnContext(_ -> {
-            if (!request.response().headWritten()) {
+            isEnding = true;
+            if (request.response().headWritten()) {
+                writeNext();
+            } else {
                 request.fail(reason);
-            } else if (!closed) {
-                request.response().end();
             }
         });
+    }
+
+    /** From any thread: breaks the connection. */
+    void cut() {
+        eventLoop.runOnContext(_ -> {
+            close();
+            // Each public way to close first waits for the client to read what was written.
+            var _ = ((ConnectionBase) request.request().connection())
+                    .channelHandlerContext()
+                    .close();
+        });
+    }
+
+    private void writeNext() {
+        HttpServerResponse response = request.response();
+        if (isWriting || closed) {
+            return;
+        }
+        if (waiting.isEmpty()) {
+            if (isEnding) {
+                response.end();
+            }
+            return;
+        }
+        if (!response.headWritten()) {
+            response.setChunked(true).putHeader(HttpHeaders.CONTENT_TYPE, contentType);
+            // Asks a reverse proxy not to hold lines back.
+            response.putHeader("X-Accel-Buffering", "no");
+        }
+        var slice = new ArrayList<byte[]>();
+        int bytes = 0;
+        while (bytes < SLICE_BYTES && !waiting.isEmpty()) {
+            slice.add(waiting.remove());
+            bytes += slice.getLast().length;
+        }
+        int written = bytes;
+        isWriting = true;
+        // Buffer's public factories would copy the pieces once more.
+        response.write(BufferInternal.buffer(Unpooled.wrappedBuffer(slice.toArray(byte[][]::new))))
+                .onComplete(_ -> eventLoop.runOnContext(_ -> onWritten(written)), _ -> close());
+    }
+
+    private void onWritten(int bytes) {
+        isWriting = false;
+        if (!closed) {
+            backlog.progress(this, unsentBytes.addAndGet(-bytes));
+            writeNext();
+        }
+    }
+
+    private void close() {
+        closed = true;
+        waiting.clear();
+        backlog.progress(this, 0);
     }
 }

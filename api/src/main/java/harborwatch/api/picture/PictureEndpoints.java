@@ -19,12 +19,20 @@ import java.util.TreeSet;
 public final class PictureEndpoints implements Endpoints {
     private static final int DEFAULT_MATCHES = 20;
     private static final int MAX_MATCHES = 1_000;
+    /** A shared piece counts once for each subscriber, so the memory behind this is usually far less. */
+    private static final long MAX_UNREAD_BYTES = 1L << 30;
 
     private final Picture picture;
+    private final Backlog backlog;
     private final TrackReplies replies = new TrackReplies();
 
     public PictureEndpoints(Picture picture) {
+        this(picture, MAX_UNREAD_BYTES);
+    }
+
+    PictureEndpoints(Picture picture, long maxUnreadBytes) {
         this.picture = picture;
+        backlog = new Backlog(maxUnreadBytes, System::nanoTime);
     }
 
     @Override
@@ -42,12 +50,12 @@ public final class PictureEndpoints implements Endpoints {
                 Params.flag(request, "lineage"),
                 shards(request),
                 after == null ? null : Cursor.parse(after.strip()));
-        picture.subscribe(query, new HttpSubscriber(request, query.binary()));
+        picture.subscribe(query, new HttpSubscriber(request, query.binary(), backlog));
     }
 
     private void view(RoutingContext request) {
         var query = new ViewQuery(Params.bbox(request), Params.flag(request, "plots"), isBinary(request));
-        picture.subscribe(query, new HttpSubscriber(request, query.binary()));
+        picture.subscribe(query, new HttpSubscriber(request, query.binary(), backlog));
     }
 
     private void tracks(RoutingContext request) {

@@ -47,8 +47,8 @@ public final class OfficersBenchmark implements Callable<Integer> {
     @Option(names = "--officers", split = ",", description = "One phase for each number.")
     private List<Integer> officerCounts = List.of(200);
 
-    @Option(names = "--json", description = "Read JSON views, for their cost alone.")
-    private boolean json;
+    @Option(names = "--json-officers", split = ",", description = "Further phases, which read JSON for its cost alone.")
+    private List<Integer> jsonOfficerCounts = List.of();
 
     @Option(names = "--rate", description = "Observations a second.")
     private int rate = 400_000;
@@ -80,7 +80,10 @@ public final class OfficersBenchmark implements Callable<Integer> {
             Thread.sleep(warmUpSeconds * 1000L);
             measure("no officers", storm, usage);
             for (int officers : officerCounts) {
-                seat(Officers.boxes(List.of(scenario), officers), target, storm, usage);
+                seat(Officers.boxes(List.of(scenario), officers), false, target, storm, usage);
+            }
+            for (int officers : jsonOfficerCounts) {
+                seat(Officers.boxes(List.of(scenario), officers), true, target, storm, usage);
             }
             // The nodes get faster as they warm, so the baseline is taken on both sides.
             Thread.sleep(COOLING_MS);
@@ -92,7 +95,7 @@ public final class OfficersBenchmark implements Callable<Integer> {
         return 0;
     }
 
-    private void seat(List<Bbox> boxes, Target target, Storm storm, NodeUsage usage)
+    private void seat(List<Bbox> boxes, boolean json, Target target, Storm storm, NodeUsage usage)
             throws IOException, InterruptedException, ExecutionException {
         long fromMs = System.currentTimeMillis() + SEATING_MS;
         var watching = new ArrayList<Future<Screen>>();
@@ -108,7 +111,7 @@ public final class OfficersBenchmark implements Callable<Integer> {
                 stalled.add(target.open(turn, turn % 2 == 0 ? "/v1/view" : "/v1/updates"));
             }
             Thread.sleep(Math.max(0, fromMs - System.currentTimeMillis()));
-            measure(boxes.size() + " officers", storm, usage);
+            measure(boxes.size() + (json ? " officers on JSON" : " officers"), storm, usage);
         }
         for (InputStream connection : stalled) {
             connection.close();
@@ -142,7 +145,7 @@ public final class OfficersBenchmark implements Callable<Integer> {
         LongSummaryStatistics bytes =
                 screens.stream().mapToLong(screen -> screen.bytesPerSecond).summaryStatistics();
         System.out.printf("  %d %s views: at most %,d bytes/s", screens.size(), kind, bytes.getMax());
-        if (!json) {
+        if (screens.stream().anyMatch(screen -> screen.tracks > 0)) {
             var waits = new Histogram(3);
             screens.forEach(screen -> screen.changes.forEach(change -> storm.addWaits(change, waits)));
             System.out.printf(

@@ -1,0 +1,150 @@
+package harborwatch.api.picture;
+
+import harborwatch.model.ByteWriter;
+import harborwatch.model.CellMap;
+import harborwatch.model.Identity;
+import harborwatch.model.Kind;
+import harborwatch.model.Lineage;
+import harborwatch.model.Name;
+import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
+import harborwatch.picture.Picture;
+import harborwatch.picture.port.LocalShards;
+import harborwatch.picture.port.PictureContext;
+import harborwatch.stream.cluster.Directory;
+import harborwatch.stream.cluster.Peers;
+import harborwatch.stream.commit.Commit;
+import harborwatch.stream.commit.IdSet;
+import harborwatch.stream.commit.Ledger;
+import harborwatch.stream.commit.Position;
+import harborwatch.stream.commit.ShardCounters;
+import harborwatch.stream.log.LogReader;
+import harborwatch.stream.shard.ShardSnapshot;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A real picture of one shard on one node. Each tick updates every track, and the log keeps nothing. */
+final class OneShard implements Directory, LocalShards, Peers, AutoCloseable {
+    static final String NAME = "Ἀργώ \"<b>\"";
+
+    final Picture picture;
+    volatile boolean hasQuorum = true;
+
+    private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
+    private final CellMap cells = new CellMap(9, 1);
+    private final int tracks;
+    private volatile @Nullable Commit last;
+    private volatile @Nullable Responder responder;
+
+    /** Track N, from 1, lies at latitude 39 and longitude N / 1000. Only the first has a name. */
+    OneShard(int tracks) {
+        this.tracks = tracks;
+        var context = new PictureContext(
+                this,
+                this,
+                this,
+                _ -> CompletableFuture.completedFuture(sequence() + 1),
+                identity -> identity == Identity.mmsi(1) ? new Name("", NAME, null) : null,
+                System::nanoTime,
+                System::currentTimeMillis);
+        picture = new Picture(context, thread, thread);
+        var _ = thread.scheduleWithFixedDelay(this::tick, 0, 50, TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public CellMap cells() {
+        return cells;
+    }
+
+    @Override
+    public int shardCount() {
+        return 1;
+    }
+
+    @Override
+    public List<Integer> replicas(int shard) {
+        return List.of(1);
+    }
+
+    @Override
+    public Leader leader(int shard) {
+        return new Leader(1, 1);
+    }
+
+    @Override
+    public CompletableFuture<ShardSnapshot> snapshot(int shard) {
+        Commit at = Objects.requireNonNull(last);
+        return CompletableFuture.completedFuture(new ShardSnapshot(
+                0, at.position(), 1, at.logTime(), ShardCounters.ZERO, at.tracks(), List.of(), ShardCounters.ZERO));
+    }
+
+    @Override
+    public CompletableFuture<List<LogReader.Entry>> read(int shard, long fromIndex, int maxBytes) {
+        return CompletableFuture.failedFuture(new LogReader.CutException("cut"));
+    }
+
+    @Override
+    public int self() {
+        return 1;
+    }
+
+    @Override
+    public void send(int node, String channel, ByteBuffer message) {
+        throw new AssertionError("the picture only makes requests");
+    }
+
+    @Override
+    public void listen(String channel, Listener listener) {
+        throw new AssertionError("the picture only makes requests");
+    }
+
+    @Override
+    public CompletableFuture<ByteBuffer> request(int node, String channel, ByteBuffer request, long timeoutMs) {
+        return Objects.requireNonNull(responder).onRequest(1, request);
+    }
+
+    @Override
+    public void respond(String channel, Responder responder) {
+        this.responder = responder;
+    }
+
+    @Override
+    public void close() {
+        thread.shutdownNow();
+    }
+
+    private long sequence() {
+        Commit at = last;
+        return at == null ? 0 : at.position().sequence();
+    }
+
+    private void tick() {
+        picture.poll();
+        if (!hasQuorum) {
+            return;
+        }
+        long sequence = sequence() + 1;
+        long now = System.currentTimeMillis();
+        var rows = new TrackRows(tracks);
+        var lineage = new Lineage();
+        lineage.add(0, "radar-1", sequence);
+        for (int id = 1; id <= tracks; id++) {
+            int row = rows.add(id);
+            rows.setHead(row, sequence, Status.LIVE, Kind.VESSEL, 0);
+            rows.setPosition(row, now, 390_000_000, id * 10_000, 5, Float.NaN);
+            rows.setIdentity(row, Identity.mmsi(id), null);
+        }
+        var ledger = new Ledger(0, new IdSet(), List.of(), ShardCounters.ZERO, ShardCounters.ZERO, null);
+        ByteBuffer entry = new Commit.Draft(1, sequence, now, ShardCounters.ZERO, rows, new long[0], lineage, ledger)
+                .toEntry(new ByteWriter());
+        Commit commit = Objects.requireNonNull(Commit.accept(0, new Position(0, sequence - 1), sequence, 1, entry));
+        last = commit;
+        picture.onCommit(commit);
+    }
+}

@@ -1,0 +1,184 @@
+package harborwatch.api.picture;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import harborwatch.api.access.Tokens;
+import harborwatch.api.http.ApiConfig;
+import harborwatch.api.http.ApiServer;
+import harborwatch.api.http.Limits;
+import harborwatch.api.http.Replies;
+import harborwatch.control.registry.Registry;
+import harborwatch.picture.updates.Cursor;
+import harborwatch.stream.commit.Position;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.vertx.core.Vertx;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.OutputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import tools.jackson.databind.JsonNode;
+
+@Timeout(120)
+class PictureEndpointsTest {
+    private static final String TOKEN = Tokens.mint();
+
+    private final HttpClient http =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final Vertx vertx = Vertx.vertx();
+    private final Deque<OneShard> shards = new ArrayDeque<>();
+    private final PrometheusRegistry metrics = new PrometheusRegistry();
+    private int port;
+
+    @AfterEach
+    void stop() {
+        http.shutdownNow();
+        vertx.close().await();
+        shards.forEach(OneShard::close);
+    }
+
+    @Test
+    void updatesBeginWithACursorAndEndWhenTheNodeHearsNothing() throws IOException {
+        OneShard shard = start(1);
+        Iterator<JsonNode> lines = lines("/v1/updates?lineage=true&shards=0").iterator();
+
+        assertThat(lines.next().has("cursor")).isTrue();
+        JsonNode update = lines.next();
+        assertThat(update.get("name").asString()).isEqualTo(OneShard.NAME);
+        assertThat(update.at("/applied/radar-1/0")).isEqualTo(update.get("version"));
+        shard.hasQuorum = false;
+        JsonNode last = update;
+        while (lines.hasNext()) {
+            last = lines.next();
+        }
+        assertThat(last.has("cursor")).isTrue();
+        assertThat(get("/v1/view").statusCode()).isEqualTo(503);
+    }
+
+    @Test
+    void aViewBeginsWithTheTracksInItsBox() throws IOException {
+        start(9);
+
+        assertThat(lines("/v1/view?bbox=0.002,38,0.004,40").takeWhile(line -> !line.has("frame")))
+                .map(line -> line.get("track").asString())
+                .containsExactlyInAnyOrder("2", "3", "4");
+    }
+
+    @Test
+    void tracksAreGeoJsonHoweverMany() throws IOException {
+        start(3_000);
+
+        JsonNode one = json("/v1/tracks?bbox=0,38,0.001,40");
+
+        assertThat(one.get("type").asString()).isEqualTo("FeatureCollection");
+        assertThat(one.at("/features/0/geometry").toString())
+                .isEqualTo("{\"type\":\"Point\",\"coordinates\":[0.001,39.0]}");
+        assertThat(one.at("/features/0/properties/name").asString()).isEqualTo(OneShard.NAME);
+        assertThat(json("/v1/tracks").get("features").size()).isEqualTo(3_000);
+        assertThat(json("/v1/tracks?bbox=50,1,51,2").get("features").size()).isZero();
+        assertThat(json("/v1/search?q=%3CB").at("/tracks/0/track").asString()).isEqualTo("1");
+    }
+
+    @Test
+    void badRequestsAreRefusedWithTheirCause() throws IOException {
+        start(1);
+        String lostCursor = new Cursor(true, new TreeMap<>(Map.of(0, new Position(1L << 40, 1L << 40)))).text();
+
+        assertRefused("/v1/updates?after=yesterday", 400, "not a cursor");
+        assertRefused("/v1/updates?after=" + lostCursor, 410, "another cluster's");
+        assertRefused("/v1/updates?shards=0,,1", 400, "shards must be");
+        assertRefused("/v1/updates?shards=7", 400, "no shard 7");
+        assertRefused("/v1/view?format=xml", 400, "json or binary");
+        assertRefused("/v1/search?q=%20", 400, "q must be");
+    }
+
+    @Test
+    void whenTooMuchIsUnreadTheClientThatStoppedIsCutAndAReaderCarriesOn() throws IOException {
+        start(3_000);
+        InputStream stopped = get("/v1/updates").body();
+        Iterator<JsonNode> frames = lines("/v1/view?bbox=0,38,0.001,40").iterator();
+
+        while (openSubscriptions() > 1) {
+            frames.next();
+        }
+
+        assertThat(Stream.generate(frames::next).limit(8)).anyMatch(line -> line.has("track"));
+        assertThatThrownBy(() -> stopped.transferTo(OutputStream.nullOutputStream()))
+                .isInstanceOf(IOException.class);
+    }
+
+    private OneShard start(int tracks) throws IOException {
+        var shard = new OneShard(tracks);
+        shards.add(shard);
+        var config = new ApiConfig("127.0.0.1", 0, null, List::of, List.of(), Limits.forHeap(1L << 30));
+        var tokens = new Tokens(Tokens.hash(TOKEN), new NoTables());
+        var endpoints = new PictureEndpoints(shard.picture, 1 << 20);
+        port = ApiServer.start(vertx, config, tokens, metrics, List.of(endpoints))
+                .port();
+        return shard;
+    }
+
+    private HttpResponse<InputStream> get(String path) {
+        var request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path));
+        return http.sendAsync(
+                        request.header("Authorization", "Bearer " + TOKEN).build(),
+                        HttpResponse.BodyHandlers.ofInputStream())
+                .join();
+    }
+
+    private double openSubscriptions() {
+        var gauge = (GaugeSnapshot)
+                metrics.scrape(name -> name.contains("subscriptions")).get(0);
+        return gauge.getDataPoints().getFirst().getValue();
+    }
+
+    private JsonNode json(String path) {
+        return Replies.JSON.readTree(get(path).body());
+    }
+
+    private Stream<JsonNode> lines(String path) {
+        return new BufferedReader(new InputStreamReader(get(path).body(), UTF_8))
+                .lines()
+                .map(Replies.JSON::readTree);
+    }
+
+    private void assertRefused(String path, int status, String cause) {
+        HttpResponse<InputStream> reply = get(path);
+        assertThat(reply.statusCode()).isEqualTo(status);
+        assertThat(Replies.JSON.readTree(reply.body()).get("error").asString()).contains(cause);
+    }
+
+    private static final class NoTables implements Registry {
+        @Override
+        public Map<String, String> table(String name) {
+            return Map.of();
+        }
+
+        @Override
+        public CompletableFuture<Void> update(String table, Map<String, String> puts, Set<String> removals) {
+            throw new AssertionError("reading the picture changes nothing");
+        }
+
+        @Override
+        public void watch(String table, Runnable listener) {}
+    }
+}
