@@ -76,14 +76,21 @@ final class SensorClients {
         }
         if (batch.size() > 0) {
             leaves.add(Cells.leafAt(batch.latE7[0], batch.lonE7[0]));
-            // Near the limits of time, one attempt saves a report that another refuses.
-            int row = batch.add(batch, 0);
-            batch.sensor[row] = "straggler";
-            batch.seq[row] = leaves.size();
-            batch.time[row] = cluster.scheduler.nowMs()
-                    + (leaves.size() % 2 == 0 ? -29_700 : cluster.random.nextInt(5_000, 9_000));
+            addStraggler(batch);
             send(batch);
         }
+    }
+
+    /** Near the limits of time, one attempt saves a report that another refuses. It is clutter, well off any object. */
+    private void addStraggler(Observations batch) {
+        long aheadMs = leaves.size() % 2 == 0 ? -29_700 : cluster.random.nextInt(5_000, 9_000);
+        int northE7 = (cluster.random.nextBoolean() ? 1 : -1) * cluster.random.nextInt(90_000, 270_000);
+        batch.add(
+                "straggler",
+                leaves.size(),
+                cluster.scheduler.nowMs() + aheadMs,
+                batch.latE7[0] + northE7,
+                batch.lonE7[0]);
     }
 
     private void send(Observations batch) {

@@ -46,7 +46,8 @@ class VoteGateTest {
 
     @Test
     void twoWipedDisksOfThreeAreNotTakenForANewLog() {
-        assertThat(VoteGate.floor(BLANK, 1, Map.of(2, BLANK, 3, intact(9, THREE)))).isEmpty();
+        assertThat(VoteGate.floor(BLANK, 1, Map.of(2, BLANK, 3, intact(9, THREE))))
+                .isEmpty();
     }
 
     @Test
@@ -60,8 +61,10 @@ class VoteGateTest {
     @Test
     void whileMembersChangeBothSetsNeedAWitness() {
         Report changing = intact(9, List.of(Set.of(1, 3, 4), Set.of(1, 2, 3)));
-        assertThat(VoteGate.floor(changing, 1, Map.of(3, changing, 4, changing))).isEmpty();
-        assertThat(VoteGate.floor(changing, 1, Map.of(2, changing, 3, changing, 4, changing))).isPresent();
+        assertThat(VoteGate.floor(changing, 1, Map.of(3, changing, 4, changing)))
+                .isEmpty();
+        assertThat(VoteGate.floor(changing, 1, Map.of(2, changing, 3, changing, 4, changing)))
+                .isPresent();
     }
 
     private static Report intact(long index, List<Set<Integer>> voters) {
@@ -81,7 +84,10 @@ class VoteGateTest {
         private static final class Node {
             Disk disk = Disk.NEW;
             Disk backup = Disk.NEW;
-            @Nullable Progress floor;
+
+            @Nullable
+            Progress floor;
+
             boolean leads;
         }
 
@@ -159,7 +165,8 @@ class VoteGateTest {
 
         private void replicate(Node leader) {
             long term = leader.disk.term;
-            List<LogEnd> log = Stream.concat(leader.disk.log.stream(), Stream.of(new LogEnd(term, leader.disk.log.size())))
+            List<LogEnd> log = Stream.concat(
+                            leader.disk.log.stream(), Stream.of(new LogEnd(term, leader.disk.log.size())))
                     .toList();
             store(leader, term, log);
             int copies = 1;
@@ -170,7 +177,8 @@ class VoteGateTest {
                 }
             }
             if (copies > nodes.size() / 2) {
-                lost = log.size() <= committed.size() || !log.subList(0, committed.size()).equals(committed);
+                lost = log.size() <= committed.size()
+                        || !log.subList(0, committed.size()).equals(committed);
                 committed = log;
             }
         }
@@ -193,7 +201,9 @@ class VoteGateTest {
         }
 
         private List<Node> reached(Node from) {
-            return nodes.stream().filter(node -> !node.equals(from) && random.nextInt(5) < 3).toList();
+            return nodes.stream()
+                    .filter(node -> !node.equals(from) && random.nextInt(5) < 3)
+                    .toList();
         }
     }
 }
