@@ -1,0 +1,35 @@
+# The update stream: a subscriber is only a cursor
+
+**The problem.** Every update must reach every subscriber once, in version order, although a track's updates lie in
+several logs, the client may change nodes at any moment, and it may stop reading. At 400,000 updates a second, JSON is
+about 100 MB/s for each subscriber, so a queue for a slow one fills a heap in half a minute.
+
+| option | why not |
+| --- | --- |
+| One merged stream a node, with a ring buffer that subscribers index | A cursor from another node is no prefix of this node's order, so resuming needs a second merge anyway |
+| Merge by log time, waiting for every shard to pass it | Adds the slowest shard's tick to every update, and one shard without a quorum stops all |
+| **A merge for each subscriber, by dependencies alone** | chosen |
+
+A subscriber holds a position in each log and nothing else. It takes the next commit of any shard whose dependencies it
+has covered. The next commit comes from 1.5 s of memory, or else from any replica's log, two pages at a time. So live,
+slow, resumed and remote readers are one code path. Merging costs a few comparisons a commit; encoding is what costs, and
+is shared through an 8 MB cache. The tail is short on purpose: it is 80 MB a second at peak, which a young collection
+would copy, and the log's page cache has the same bytes.
+
+**Starting "from now"** took the most thought. The heads of the logs are not a safe cursor: shard B's head may depend on
+a commit of shard A that this node has not applied yet, and that older version would then follow the newer. The start is
+therefore the heads raised by their own dependencies. Planting the mistake broke none of the end-to-end tests, because it
+needs a handoff within one tick of the start, so there is now a test that checks first cursors directly.
+
+**A shard without a quorum** refuses a new stream, and no other. We looked for a safe position to start it from. Its last
+known commit may repeat what other clients saw, and joining it at a barrier when it returns loses what it commits in
+between. `shards=` lets the client make that choice itself.
+
+**Cut off, or in an election?** Both look like silence. A node whose own replicas are silent asks its peers for news,
+which it needs anyway for shards that it does not hold. If they answer, it is an election, and streams stay open. Silence
+is counted only while the process runs, so that a long pause of its own does not make it drop its clients.
+
+**What we got wrong.** A check for cursors from another cluster compared the reader's position, not its start, with the
+barrier. A reader that was catching up from a peer's log passed the barrier and got a false 410: 2 of 500 simulated
+fault runs showed it. And closing the connection of a client that has stopped reading does nothing in Vert.x, which first
+waits for the pending writes; the test of the unread limit hung until the channel itself was closed.
