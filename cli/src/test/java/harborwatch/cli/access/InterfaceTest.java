@@ -1,0 +1,254 @@
+package harborwatch.cli.access;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.networknt.schema.SchemaRegistry;
+import com.networknt.schema.SpecificationVersion;
+import harborwatch.cli.Main;
+import harborwatch.cli.cluster.FreePorts;
+import harborwatch.cli.cluster.LocalCluster;
+import harborwatch.client.Format;
+import harborwatch.client.HarborClient;
+import harborwatch.client.Sender;
+import harborwatch.client.UpdateQuery;
+import harborwatch.client.UpdateReader;
+import harborwatch.model.Observations;
+import harborwatch.node.config.ClusterFolder;
+import harborwatch.node.tls.Authority;
+import harborwatch.node.tls.Credentials;
+import harborwatch.node.tls.Pem;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Holds the OpenAPI description, the alerts and the dashboard to a real node, over TLS. */
+@Timeout(120)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+final class InterfaceTest {
+    private record Operation(String method, String path, JsonNode description) {}
+
+    private final ClusterFolder folder;
+    private final LocalCluster cluster;
+    private final URI url;
+    private final HttpClient http;
+    private final String admin;
+    private String track = "";
+
+    InterfaceTest() throws IOException {
+        Path path = Files.createTempDirectory("interface");
+        var authority = Authority.create(Instant.now());
+        Credentials issued = authority.issue(1, ClusterFolder.LOOPBACK, Instant.now());
+        Files.writeString(path.resolve("site.pem"), Pem.of(issued.certificate()));
+        Files.writeString(path.resolve("site.key"), Pem.of(issued.key()));
+        folder = ClusterFolder.create(
+                path,
+                List.of(ClusterFolder.Host.LOCAL),
+                FreePorts.base(),
+                Map.of("https.certificate_file", "site.pem", "https.key_file", "site.key"));
+        Files.writeString(
+                folder.nodeFile(1), Files.readString(folder.nodeFile(1)).replace("http://", "https://"));
+        Files.writeString(folder.authorityCertificate(), Pem.of(authority.certificate()));
+        cluster = new LocalCluster(folder, System.err::println);
+        url = folder.urls().getFirst();
+        http = HttpClient.newBuilder()
+                .sslContext(HarborClient.trusting(folder.authorityCertificate()))
+                .build();
+        admin = Files.readString(folder.adminToken()).strip();
+    }
+
+    @BeforeAll
+    void startWithOneShip() throws Exception {
+        cluster.startAll();
+        cluster.awaitReady();
+        try (HarborClient client = cluster.connect();
+                Sender sender = client.sender(Format.JSON)) {
+            for (long seq = 0; track.isEmpty(); seq++) {
+                var report = new Observations();
+                report.setIdentity(
+                        report.add("ais", seq, System.currentTimeMillis(), 391_000_000, 232_000_000), "mmsi:240000123");
+                sender.send(report).join();
+                track = json(client.get("/v1/tracks"))
+                        .at("/features/0/properties/track")
+                        .asString("");
+            }
+        }
+    }
+
+    @AfterAll
+    void stop() throws IOException {
+        http.shutdownNow();
+        cluster.close();
+        folder.delete();
+    }
+
+    @Test
+    void everyRouteIsDescribedAndEveryDescriptionIsARouteThatChecksItsToken() throws Exception {
+        List<Operation> operations = operations();
+        assertThat(operations).hasSizeGreaterThan(20).allSatisfy(operation -> {
+            assertThat(operation.description.has("responses"))
+                    .as("%s is described", operation)
+                    .isTrue();
+            assertThat(operation.description.has("security"))
+                    .as("%s is routed", operation)
+                    .isTrue();
+            boolean isPublic = operation.description.path("security").isEmpty();
+            assertThat(call(operation.method, operation.path.replaceAll("\\{\\w+}", "1"), "guess", "")
+                            .statusCode())
+                    .as(operation.path)
+                    .isEqualTo(isPublic ? 200 : 401);
+        });
+        assertThat(operations.stream()
+                        .filter(operation ->
+                                operation.description.path("security").isEmpty()))
+                .extracting(Operation::path)
+                .containsExactlyInAnyOrder("/healthz", "/readyz", "/v1/openapi.json");
+    }
+
+    @Test
+    void everyWholeReplyFitsItsSchema() throws Exception {
+        Map<String, String> queries = Map.of("/v1/history", "?from=0&to=2999-01-01T00:00:00Z", "/v1/search", "?q=2400");
+        Map<String, String> bodies = Map.of(
+                "/v1/observations", "{\"sensor\":\"a\",\"seq\":1,\"time\":1,\"lat\":0,\"lon\":0}\nrubbish",
+                "/v1/tokens", "{\"name\":\"n\",\"role\":\"officer\"}");
+        List<String> endless = List.of("/v1/updates", "/v1/view", "/v1/cot");
+        for (Operation operation : operations()) {
+            if (operation.method.equals("GET")
+                    ? !endless.contains(operation.path)
+                    : bodies.containsKey(operation.path)) {
+                String path = operation.path.replace("{id}", track) + queries.getOrDefault(operation.path, "");
+                String body = operation.method.equals("GET") ? "" : bodies.getOrDefault(operation.path, "");
+                checkReply(operation, call(operation.method, path, admin, body));
+            }
+        }
+    }
+
+    @Test
+    void aTrackHasItsTrailAndItsSensorItsHealth() throws IOException {
+        try (HarborClient client = cluster.connect()) {
+            JsonNode detail = json(client.get("/v1/tracks/" + track));
+            assertThat(detail.at("/trail/0/1").asDouble()).isEqualTo(39.1);
+            assertThat(detail.at("/sensors/0/sensor").asString()).isEqualTo("ais");
+            assertThat(json(client.get("/v1/sensors")).path("sensors"))
+                    .anyMatch(sensor -> sensor.path("sensor").asString().equals("ais")
+                            && sensor.path("rate").asDouble() > 0);
+            assertThatThrownBy(() -> client.get("/v1/tracks/fffff")).hasMessageContaining("404");
+        }
+    }
+
+    @Test
+    void theAlertsAndTheDashboardUseOnlyMetricsThatExist() throws Exception {
+        String metrics = call("GET", "/metrics", admin, "").body();
+        String users = Files.readString(Path.of("../monitoring/alerts.yaml"))
+                + Files.readString(Path.of("../monitoring/dashboard.json"));
+        assertThat(Pattern.compile("(harborwatch|process)_\\w+")
+                        .matcher(users)
+                        .results()
+                        .map(MatchResult::group))
+                .isNotEmpty()
+                .allSatisfy(name -> assertThat(metrics).containsPattern("\n" + name + "[ {]"));
+    }
+
+    @Test
+    void aTokenFromTheCommandLineWorksUntilItIsRevokedAndIsNeverLogged() throws Exception {
+        String token = command("token", "issue", "officer", "Night shift").strip();
+        String id = command("token", "list")
+                .lines()
+                .filter(line -> line.contains("Night shift"))
+                .findFirst()
+                .orElseThrow()
+                .substring(0, 12);
+        try (var officer = new HarborClient(List.of(url), token, http.sslContext());
+                UpdateReader reader = officer.updates(UpdateQuery.FROM_NOW, batch -> {})) {
+            command("token", "revoke", id);
+            assertThatThrownBy(reader.done()::join).cause().hasMessageContaining("revoked");
+        }
+        assertThat(Files.readString(folder.path().resolve("node-1.log")))
+                .contains(id)
+                .doesNotContain(token, admin);
+    }
+
+    private void checkReply(Operation operation, HttpResponse<String> reply) throws Exception {
+        assertThat(reply.statusCode())
+                .as("%s gave %s", operation.path, reply.body())
+                .isBetween(200, 201);
+        JsonNode document = document();
+        JsonNode response = operation.description.at("/responses/" + reply.statusCode());
+        JsonNode content = (response.has("$ref")
+                        ? document.at(response.path("$ref").asString().substring(1))
+                        : response)
+                .path("content");
+        String type = reply.headers().firstValue("Content-Type").orElseThrow().replaceFirst(";.*", "");
+        assertThat(content.propertyNames()).as(operation.path).contains(type);
+        if (type.endsWith("json")) {
+            ObjectNode schema = JsonMapper.shared().createObjectNode().set("components", document.path("components"));
+            schema.putArray("allOf").add(content.path(type).required("schema"));
+            assertThat(SchemaRegistry.withDefaultDialect(SpecificationVersion.DRAFT_2020_12)
+                            .getSchema(schema)
+                            .validate(JsonMapper.shared().readTree(reply.body())))
+                    .as(operation.path)
+                    .isEmpty();
+        }
+    }
+
+    private JsonNode document() throws Exception {
+        return JsonMapper.shared()
+                .readTree(call("GET", "/v1/openapi.json", "none", "").body());
+    }
+
+    private List<Operation> operations() throws Exception {
+        return document()
+                .path("paths")
+                .propertyStream()
+                .flatMap(path -> path.getValue()
+                        .propertyStream()
+                        .filter(method -> !method.getKey().equals("parameters"))
+                        .map(method -> new Operation(
+                                method.getKey().toUpperCase(Locale.ROOT), path.getKey(), method.getValue())))
+                .toList();
+    }
+
+    private HttpResponse<String> call(String method, String path, String token, String body) throws Exception {
+        return http.send(
+                HttpRequest.newBuilder(url.resolve(path))
+                        .header("Authorization", "Bearer " + token)
+                        .method(method, HttpRequest.BodyPublishers.ofString(body))
+                        .build(),
+                HttpResponse.BodyHandlers.ofString());
+    }
+
+    private String command(String... words) {
+        var out = new StringWriter();
+        String[] line = Stream.concat(
+                        Stream.of(words), Stream.of("--data", folder.path().toString()))
+                .toArray(String[]::new);
+        assertThat(Main.commandLine().setOut(new PrintWriter(out, true)).execute(line))
+                .isZero();
+        return out.toString();
+    }
+
+    private static JsonNode json(byte[] bytes) {
+        return JsonMapper.shared().readTree(bytes);
+    }
+}
