@@ -62,7 +62,7 @@ record OgcDocuments(String origin) {
                 "links",
                 List.of(
                         link("self", JSON, ROOT),
-                        link("service-desc", "application/vnd.oai.openapi+json;version=3.0", "/v1/openapi.json"),
+                        link("service-desc", "application/vnd.oai.openapi+json;version=3.1", "/v1/openapi.json"),
                         link("conformance", JSON, ROOT + "/conformance"),
                         link("data", JSON, ROOT + "/collections")));
     }
@@ -80,7 +80,7 @@ record OgcDocuments(String origin) {
                 "links",
                         List.of(
                                 link("self", JSON, COLLECTION),
-                                link("describedby", "application/xml", COLLECTION + "/schema.xsd"),
+                                link("describedBy", "application/xml", COLLECTION + "/schema.xsd"),
                                 link("items", GEOJSON, COLLECTION + "/items")));
     }
 

@@ -19,8 +19,8 @@ paths:
                     required: [identity]
                     properties:
                       identity: {type: string, maxLength: 128}
-                      name: {type: string, maxLength: 64, nullable: true}
-                      callsign: {type: string, maxLength: 64, nullable: true}
+                      name: {type: [string, 'null'], maxLength: 64}
+                      callsign: {type: [string, 'null'], maxLength: 64}
       responses:
         '200':
           description: All are durable.

@@ -1,5 +1,6 @@
 package harborwatch.cli.feed;
 
+import harborwatch.feeds.recording.OfflineTracking;
 import harborwatch.feeds.recording.Timeline;
 import harborwatch.model.JsonBytes;
 import harborwatch.model.UpdateJson;

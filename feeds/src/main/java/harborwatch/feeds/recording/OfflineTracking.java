@@ -1,6 +1,5 @@
-package harborwatch.cli.feed;
+package harborwatch.feeds.recording;
 
-import harborwatch.feeds.recording.Timeline;
 import harborwatch.model.Observations;
 import harborwatch.tracking.Step;
 import harborwatch.tracking.Territory;
@@ -11,7 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** Runs one tracker over a recording, with the recording's times for its clock. */
-final class OfflineTracking {
+public final class OfflineTracking {
     private static final long STEP_MS = 250;
     /** Through a silence the tracker still gets steps, so that tracks end on time. */
     private static final long IDLE_STEP_MS = 1_000;
@@ -20,7 +19,7 @@ final class OfflineTracking {
 
     private OfflineTracking() {}
 
-    static void run(Timeline timeline, Consumer<Step> steps) throws IOException {
+    public static void run(Timeline timeline, Consumer<Step> steps) throws IOException {
         Tracking tracker = new Tracker(Territory.EVERYWHERE, new AtomicLong()::incrementAndGet);
         var batch = new Observations();
         while (timeline.hasNext()) {

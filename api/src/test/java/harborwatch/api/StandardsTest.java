@@ -1,0 +1,238 @@
+package harborwatch.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.api.access.Tokens;
+import harborwatch.api.http.ApiConfig;
+import harborwatch.api.http.ApiServer;
+import harborwatch.api.http.Replies;
+import harborwatch.api.standards.CotEndpoints;
+import harborwatch.api.standards.NameDirectory;
+import harborwatch.api.standards.NameEndpoints;
+import harborwatch.api.standards.OgcEndpoints;
+import harborwatch.control.registry.Registry;
+import harborwatch.model.Bbox;
+import harborwatch.model.Identity;
+import harborwatch.model.Kind;
+import harborwatch.model.Name;
+import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
+import harborwatch.picture.view.TrackList;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.vertx.core.Vertx;
+import java.io.IOException;
+import java.io.StringReader;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import javax.xml.xpath.XPathExpressionException;
+import javax.xml.xpath.XPathFactory;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.xml.sax.InputSource;
+import tools.jackson.databind.JsonNode;
+
+/** Names, OGC features and Cursor-on-Target, over a picture in which track N is MMSI N at N degrees east. */
+@Timeout(60)
+final class StandardsTest {
+    private static final String ITEMS = "/v1/ogc/collections/tracks/items";
+    private static final long START_MS = Instant.parse("2027-01-04T22:00:00Z").toEpochMilli();
+
+    private final TestServer registry = new TestServer(TestServer.ROOMY);
+    private final Vertx vertx = Vertx.vertx();
+    private final AtomicLong nowMs = new AtomicLong(START_MS);
+    private final NameDirectory names = new NameDirectory(registry, () -> Instant.ofEpochMilli(nowMs.get()));
+    private final String origin;
+    private volatile List<Integer> live = List.of(5, 3, 9, 1, 7);
+    private volatile List<Integer> missingShards = List.of();
+
+    StandardsTest() throws IOException {
+        var config = new ApiConfig("127.0.0.1", 0, null, List::of, List.of(), TestServer.ROOMY);
+        var endpoints = List.of(
+                new NameEndpoints(names),
+                new OgcEndpoints(this::tracks),
+                new CotEndpoints(this::tracks, () -> Instant.ofEpochMilli(nowMs.get())));
+        var tokens = new Tokens(Tokens.hash(TestServer.ADMIN), registry);
+        origin = "http://127.0.0.1:"
+                + ApiServer.start(vertx, config, tokens, new PrometheusRegistry(), endpoints)
+                        .port();
+    }
+
+    @AfterEach
+    void stop() {
+        registry.close();
+        vertx.close().await();
+    }
+
+    @Test
+    void aNameAndACallsignHeardApartAreJoinedAndReachEveryNode() {
+        postNames("{\"identity\":\"mmsi:000000003\",\"name\":\"SEA LARK\"}");
+        postNames("{\"identity\":\"mmsi:000000003\",\"name\":null,\"callsign\":\"SV9\"}");
+
+        assertThat(new NameDirectory(registry, () -> Instant.EPOCH).find(Identity.mmsi(3)))
+                .isEqualTo(new Name("mmsi:000000003", "SEA LARK", "SV9"));
+    }
+
+    @Test
+    void aBadNameIsRefusedWithItsPlaceAndNothingIsSaved() {
+        HttpResponse<String> reply =
+                postNames("{\"identity\":\"a\",\"name\":\"A\"},{\"identity\":\"b\",\"name\":\"B\\n\"}");
+
+        assertThat(reply.statusCode()).isEqualTo(400);
+        assertThat(reply.body()).contains("names[1].name");
+        assertThat(registry.table("names")).isEmpty();
+    }
+
+    @Test
+    void aFullDirectoryForgetsWhatWasHeardLongestAgo() {
+        postNames("{\"identity\":\"old\",\"name\":\"OLD\"}");
+        Map<String, String> newer = new HashMap<>();
+        for (int ship = 0; ship < Registry.MAX_CHARS / 200; ship++) {
+            newer.put("nuas:" + "0".repeat(40) + ship, "130000" + "N".repeat(64));
+        }
+        registry.update("names", newer, Set.of()).join();
+        nowMs.addAndGet(86_400_000);
+        postNames("{\"identity\":\"new\",\"name\":\"NEW\"}");
+
+        assertThat(names.find(Identity.keyOf("old"))).isNull();
+        assertThat(names.find(Identity.keyOf("new"))).isNotNull();
+        assertThat(registry.table("names").size()).isLessThan(newer.size());
+    }
+
+    @Test
+    void linksLeadFromTheLandingPageToPagesOfOneSnapshot() {
+        JsonNode collection =
+                get(link(get(origin + "/v1/ogc"), "data")).path("collections").path(0);
+        JsonNode first = get(link(collection, "items") + "?limit=2");
+        live = List.of(2, 4);
+        JsonNode second = get(link(first, "next"));
+        JsonNode last = get(link(second, "next"));
+
+        assertThat(collection.at("/extent/spatial/bbox/0")).hasToString("[1.0,39.0,9.0,39.0]");
+        assertThat(List.of(ids(first), ids(second), ids(last)))
+                .containsExactly(List.of("1", "3"), List.of("5", "7"), List.of("9"));
+        assertThat(link(last, "next")).isEmpty();
+        assertThat(first.at("/features/0/geometry/coordinates")).hasToString("[1.0,39.0]");
+        assertThat(first.at("/features/0/properties/name").isNull()).isTrue();
+    }
+
+    @Test
+    void pagingGoesOnWithoutRepeatsOnANodeThatLacksTheSnapshot() {
+        String next = link(get(origin + ITEMS + "?limit=2"), "next");
+        live = List.of(9, 2, 7, 3);
+
+        assertThat(ids(get(next.replace("snapshot=", "snapshot=other")))).containsExactly("7", "9");
+    }
+
+    @Test
+    void featuresAreSelectedByBoxTimeOrIdAndMistakesAreNamed() {
+        assertThat(ids(get(origin + ITEMS + "?bbox=8,0,-9,2,60,9"))).containsExactly("1", "9");
+        assertThat(ids(get(origin + ITEMS + "?datetime=2027-01-04T22:00:07Z/..")))
+                .containsExactly("7", "9");
+        assertThat(get(origin + ITEMS + "/7").at("/properties/time").asString()).isEqualTo("2027-01-04T22:00:07.000Z");
+        assertThat(registry.send(request(origin + ITEMS + "/8")).statusCode()).isEqualTo(404);
+        assertThat(get(origin + ITEMS + "?colour=red").path("error").asString()).contains("colour");
+    }
+
+    @Test
+    void takIsToldOfChangesAndRemovalsAndAnUnchangedTrackNeverGoesStale() throws Exception {
+        postNames("{\"identity\":\"mmsi:000000003\",\"name\":\"<A & \\\"B\\\">\"}");
+        live = List.of(3, 5);
+        try (Stream<String> lines = registry.http
+                .send(request(origin + "/v1/cot?interval_s=1").build(), HttpResponse.BodyHandlers.ofLines())
+                .body()) {
+            Iterator<String> events = lines.iterator();
+            String first = events.next();
+            assertThat(read(first, "concat(//@uid, ' ', //@type, ' ', //@lon, ' ', //@hae, ' ', //@callsign)"))
+                    .isEqualTo("harbor-watch.3 a-u-S 3.0 9999999.0 <A & \"B\">");
+            assertThat(read(events.next(), "//@uid")).isEqualTo("harbor-watch.5");
+
+            missingShards = List.of(1);
+            live = List.of(3);
+            nowMs.addAndGet(25_000);
+            assertThat(read(nextBesidesPings(events), "concat(//@uid, ' ', //@stale)"))
+                    .isEqualTo("harbor-watch.3 2027-01-04T22:01:25.000Z");
+            assertThat(read(events.next(), "//@type"))
+                    .as("no removal while out of sight")
+                    .isEqualTo("t-x-c-t");
+
+            missingShards = List.of();
+            assertThat(read(nextBesidesPings(events), "concat(//@type, ' ', //link/@uid)"))
+                    .isEqualTo("t-x-d-d harbor-watch.5");
+        }
+    }
+
+    private CompletableFuture<TrackList> tracks(Bbox box, boolean mayBePartial) {
+        var rows = new TrackRows();
+        List<@Nullable Name> found = new ArrayList<>();
+        for (int id : live) {
+            if (box.contains(390_000_000, id * 10_000_000)) {
+                int row = rows.add(id);
+                rows.setHead(row, 1, Status.LIVE, Kind.VESSEL, 0);
+                rows.setPosition(row, START_MS + id * 1000L, 390_000_000, id * 10_000_000, 5, Float.NaN);
+                rows.setIdentity(row, Identity.mmsi(id), null);
+                found.add(names.find(Identity.mmsi(id)));
+            }
+        }
+        int size = rows.size();
+        return CompletableFuture.completedFuture(new TrackList(
+                rows,
+                new int[size],
+                new long[size],
+                found.toArray(new Name[0]),
+                START_MS,
+                mayBePartial ? missingShards : List.of()));
+    }
+
+    private HttpResponse<String> postNames(String entries) {
+        return registry.send(request(origin + "/v1/names")
+                .POST(HttpRequest.BodyPublishers.ofString("{\"names\":[" + entries + "]}")));
+    }
+
+    private JsonNode get(String url) {
+        return Replies.JSON.readTree(registry.send(request(url)).body());
+    }
+
+    private HttpRequest.Builder request(String url) {
+        return registry.request("/", TestServer.ADMIN).uri(URI.create(url));
+    }
+
+    private static String link(JsonNode document, String rel) {
+        return document.path("links")
+                .valueStream()
+                .filter(link -> link.path("rel").asString().equals(rel))
+                .map(link -> link.path("href").asString())
+                .findFirst()
+                .orElse("");
+    }
+
+    private static List<String> ids(JsonNode page) {
+        return page.path("features")
+                .valueStream()
+                .map(feature -> feature.path("id").asString())
+                .toList();
+    }
+
+    private static String nextBesidesPings(Iterator<String> events) {
+        return Stream.generate(events::next)
+                .filter(event -> !event.contains("t-x-c-t"))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static String read(String event, String expression) throws XPathExpressionException {
+        return XPathFactory.newInstance().newXPath().evaluate(expression, new InputSource(new StringReader(event)));
+    }
+}
