@@ -14,14 +14,11 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Sends observations in batches, several requests at a time, each straight to the node that works on them. What
@@ -34,11 +31,7 @@ public final class Sender implements AutoCloseable {
     private static final Duration ROUTES_TIMEOUT = Duration.ofSeconds(2);
     private static final long FIRST_RESEND_DELAY_MS = 10;
     private static final long LAST_RESEND_DELAY_MS = 250;
-    private static final int MAX_REQUESTS_PER_LANE = 32;
     private static final int MAX_UNSETTLED_ROWS = 4_000_000;
-
-    /** What waits for one worker's node. Lanes stay apart even while they share a node, so one's stall is its own. */
-    private record Lane(Queue<Part> waiting, AtomicInteger requests) {}
 
     private final Nodes nodes;
     private final Format format;
@@ -62,7 +55,8 @@ public final class Sender implements AutoCloseable {
 
     /**
      * Sends a copy of a packet. Its rows for one node stay in one request, so pass a radar's sector in one call.
-     * Blocks only while four million rows are unanswered. Overload is reported, not retried.
+     * Blocks only while four million rows are unanswered. Overload is reported, not retried; it is also the
+     * verdict for rows that have queued here for a second behind a node that is answering.
      *
      * @return fails only with a {@link RefusedException}, as for a bad token
      */
@@ -98,11 +92,10 @@ public final class Sender implements AutoCloseable {
                                 (int worker) -> new IntArrayList())
                         .add(row));
         rowsByWorker.forEach((worker, rows) -> {
-            Lane lane =
-                    lanes.computeIfAbsent(worker, id -> new Lane(new ConcurrentLinkedQueue<>(), new AtomicInteger()));
+            Lane lane = lanes.computeIfAbsent(worker, id -> new Lane());
             for (int from = 0; from < rows.size(); from += ObservationFormat.MAX_PER_REQUEST) {
                 int to = Math.min(rows.size(), from + ObservationFormat.MAX_PER_REQUEST);
-                lane.waiting.add(new Part(part.packet(), rows.subList(from, to), part.failedAttempts()));
+                lane.add(new Part(part.packet(), rows.subList(from, to), part.failedAttempts()));
             }
         });
     }
@@ -110,28 +103,25 @@ public final class Sender implements AutoCloseable {
     private void dispatch() {
         watchdog.abandonSilent();
         lanes.forEach((worker, lane) -> {
-            while (!lane.waiting.isEmpty() && lane.requests.get() < MAX_REQUESTS_PER_LANE) {
-                ship(
-                        new Shipment(lane.waiting),
-                        lane,
-                        nodes.choose(routes.addresses().get(worker)));
+            var _ = new Shipment(lane.takeOverdue(clock.millis()))
+                    .onOverload("the cluster is taking observations more slowly than they come", clock.millis());
+            for (List<Part> parts = lane.takeRequest(); !parts.isEmpty(); parts = lane.takeRequest()) {
+                ship(new Shipment(parts), lane, nodes.choose(routes.addresses().get(worker)));
             }
         });
     }
 
     private void ship(Shipment shipment, Lane lane, URI node) {
-        lane.requests.incrementAndGet();
         var exchange = nodes.http()
                 .sendAsync(
                         shipment.toRequest(nodes.request(node, "/v1/observations"), format),
                         HttpResponse.BodyHandlers.ofByteArray());
         watchdog.watch(node, exchange, shipment.failedAttempts());
-        var _ = exchange.thenApply(reply -> onReply(shipment, node, reply))
+        var _ = exchange.whenComplete((reply, failure) ->
+                        lane.onRequestEnded(failure == null && reply.statusCode() < 500, clock.millis()))
+                .thenApply(reply -> onReply(shipment, node, reply))
                 .exceptionally(failure -> onFailure(shipment, node, String.valueOf(failure.getCause())))
-                .thenAccept(again -> {
-                    lane.requests.decrementAndGet();
-                    resend(again, shipment.failedAttempts());
-                });
+                .thenAccept(again -> resend(again, shipment.failedAttempts()));
     }
 
     private List<Part> onReply(Shipment shipment, URI node, HttpResponse<byte[]> reply) {
@@ -162,12 +152,18 @@ public final class Sender implements AutoCloseable {
 
     private void refreshRoutes() {
         nodes.probeFailed();
+        URI node = nodes.choose(null);
         var _ = nodes.http()
                 .sendAsync(
-                        nodes.request(nodes.choose(null), "/v1/routes")
+                        nodes.request(node, "/v1/routes")
                                 .timeout(ROUTES_TIMEOUT)
                                 .build(),
                         HttpResponse.BodyHandlers.ofByteArray())
+                .whenComplete((reply, failure) -> {
+                    if (failure != null) {
+                        nodes.onFailure(node);
+                    }
+                })
                 .thenAccept(reply -> {
                     if (reply.statusCode() == 200) {
                         routes = Routes.parse(reply.body());

@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.Queue;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -23,16 +22,12 @@ final class Shipment {
     private static final int BINARY_ROW_BYTES = 72;
     private static final int JSON_ROW_BYTES = 200;
 
-    private final List<Part> parts = new ArrayList<>();
-    private int size;
+    private final List<Part> parts;
+    private final int size;
 
-    /** Takes as many whole parts as a request may hold. */
-    Shipment(Queue<Part> waiting) {
-        while (!waiting.isEmpty() && size + waiting.element().rows().size() <= ObservationFormat.MAX_PER_REQUEST) {
-            Part part = waiting.remove();
-            parts.add(part);
-            size += part.rows().size();
-        }
+    Shipment(List<Part> parts) {
+        this.parts = parts;
+        size = parts.stream().mapToInt(part -> part.rows().size()).sum();
     }
 
     int failedAttempts() {

@@ -30,7 +30,8 @@ final class Minute {
     private static final int KEPT_LAT = 2;
     private static final int KEPT_LON = 3;
     private static final int EPOCH = 4;
-    private static final int[] EMPTY_SLOT = {NONE, -LONGEST_GAP_MS, 0, 0, 0};
+    private static final int SHOWN = 5;
+    private static final int[] EMPTY_SLOT = {NONE, -LONGEST_GAP_MS, 0, 0, 0, 0};
 
     /** Minutes since 1970. */
     final long number;
@@ -62,13 +63,12 @@ final class Minute {
         return newest.rowOf(id);
     }
 
-    /** Returns the track's slot. */
-    int record(TrackRows updates, int row, long epoch) {
-        int slot = newest.rowOf(updates.id(row));
+    /** Takes what {@link #slotOf} gave, and returns the track's slot. */
+    int record(int slot, TrackRows updates, int row, long epoch) {
         if (slot == TrackTable.ABSENT) {
-            slot = rows().size();
             newest.put(updates, row);
-            slots.addElements(slots.size(), EMPTY_SLOT);
+            slot = slotOf(updates.id(row));
+            slots.addElements(slots.size(), EMPTY_SLOT, 0, rows().size() * EMPTY_SLOT.length - slots.size());
         } else {
             rows().set(slot, updates, row);
         }
@@ -78,6 +78,17 @@ final class Minute {
             keep(at, Point.of(updates, row));
         }
         return slot;
+    }
+
+    /** True if the mark is new. It saves looking each update up in the set of tracks that have been live. */
+    boolean markShown(int slot) {
+        return slots.set(slot * EMPTY_SLOT.length + SHOWN, 1) == 0;
+    }
+
+    void unmarkShown(long id) {
+        if (slotOf(id) != TrackTable.ABSENT) {
+            slots.set(slotOf(id) * EMPTY_SLOT.length + SHOWN, 0);
+        }
     }
 
     /** A track's points end with its newest position, whether or not that was due. */

@@ -9,7 +9,6 @@ import harborwatch.model.TrackTable;
 import harborwatch.model.Verdict;
 import harborwatch.stream.commit.Commit;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -21,6 +20,8 @@ import java.util.TreeMap;
 final class OpenMinutes {
     /** A report can wait this long between its admission and its update, as when it is forwarded across a takeover. */
     private static final long GRACE_MS = 5_000;
+
+    private static final int ELSEWHERE = TrackTable.ABSENT - 1;
 
     private final int shard;
     private final NavigableMap<Long, Minute> minutes = new TreeMap<>();
@@ -71,7 +72,10 @@ final class OpenMinutes {
                 recordSpan(commit, lineage, newer, newer * Minute.LENGTH_MS, Long.MAX_VALUE);
             }
         }
-        Arrays.stream(commit.released()).forEach(shown::remove);
+        for (long id : commit.released()) {
+            shown.remove(id);
+            minutes.values().forEach(minute -> minute.unmarkShown(id));
+        }
     }
 
     void write(ByteWriter out) {
@@ -100,21 +104,32 @@ final class OpenMinutes {
         TrackRows updates = commit.tracks();
         Minute minute = minutes.computeIfAbsent(number, absent -> new Minute(shard, number));
         int[] slotOfRow = new int[updates.size()];
+        // Looking all up first lets the processor wait for many cache misses at once.
         for (int row = 0; row < slotOfRow.length; row++) {
-            boolean wanted = updates.time(row) >= from && updates.time(row) < to && isWorthKeeping(updates, row);
-            slotOfRow[row] = wanted ? minute.record(updates, row, commit.epoch()) : TrackTable.ABSENT;
+            boolean inSpan = updates.time(row) >= from && updates.time(row) < to;
+            slotOfRow[row] = inSpan ? minute.slotOf(updates.id(row)) : ELSEWHERE;
+        }
+        for (int row = 0; row < slotOfRow.length; row++) {
+            boolean wanted = slotOfRow[row] != ELSEWHERE && isWorthKeeping(updates, row);
+            slotOfRow[row] = wanted ? minute.record(slotOfRow[row], updates, row, commit.epoch()) : TrackTable.ABSENT;
+            if (wanted && updates.status(row) == Status.LIVE && minute.markShown(slotOfRow[row])) {
+                shown.add(updates.id(row));
+            }
         }
         minute.contributors.count(lineage, slotOfRow, logTime);
     }
 
+    /** A duplicate is hidden before it is sent to the shard that merges it, which thus never saw it live. */
     private boolean isWorthKeeping(TrackRows updates, int row) {
         long id = updates.id(row);
-        Status status = updates.status(row);
-        if (status == Status.LIVE) {
-            shown.add(id);
-            return true;
-        }
-        // A duplicate is hidden before it is sent to the shard that merges it, which thus never saw it live.
-        return (status.isFinal() ? shown.remove(id) : shown.contains(id)) || status == Status.MERGED;
+        return switch (updates.status(row)) {
+            case LIVE -> true;
+            case TENTATIVE -> shown.contains(id);
+            case ENDED -> shown.remove(id);
+            case MERGED -> {
+                shown.remove(id);
+                yield true;
+            }
+        };
     }
 }

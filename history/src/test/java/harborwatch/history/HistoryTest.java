@@ -107,6 +107,17 @@ class HistoryTest {
     }
 
     @Test
+    void aTrackThatLeavesAndComesBackWithinAMinuteStillHasItsEnd() {
+        run(3, now -> {
+            sail(now % 2, 7, now);
+            node.shards.get(now % 2).released = now < 2 ? new long[] {7} : new long[0];
+        });
+        run(300, now -> {});
+        run(1, now -> update(0, 7, Status.ENDED, 2, 23, 0));
+        assertThat(trail(7).orElseThrow().track().last().status(0)).isEqualTo(Status.ENDED);
+    }
+
+    @Test
     void countsTheSensorsOfLate() {
         run(10, now -> {
             int row = sail(0, 7, now);

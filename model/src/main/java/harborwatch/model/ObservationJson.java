@@ -19,6 +19,7 @@ import tools.jackson.core.exc.UnexpectedEndOfInputException;
 import tools.jackson.core.io.SerializedString;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.sym.PropertyNameMatcher;
+import tools.jackson.core.util.JsonRecyclerPools;
 import tools.jackson.core.util.Named;
 
 /** One observation as one line of JSON. {@link ObservationLines} reads many. */
@@ -54,6 +55,8 @@ public final class ObservationJson {
     private static final int QUOTED_LENGTH = 40;
 
     private static final JsonFactory JSON = JsonFactory.builder()
+            // Each line has a parser of its own, and the default pool is shared between threads.
+            .recyclerPool(JsonRecyclerPools.threadLocalPool())
             .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
             .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
             .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)

@@ -3,6 +3,7 @@ package harborwatch.api.ingest;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Limits;
 import harborwatch.model.ObservationFormat;
+import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Upload {
     private static final long DEADLINE_S = 30;
+    private static final String ASSUMED_LENGTH = "65536";
     /** The request's own objects. */
     private static final int FIXED_BYTES = 4 << 10;
 
@@ -41,17 +43,21 @@ final class Upload {
                 .setTimer(
                         DEADLINE_S * 1000,
                         id -> upload.refuse(new ApiException(408, "the body took over " + DEADLINE_S + " s to come")));
-        upload.onHead(request);
+        upload.onHead(request, context.vertx());
         return upload.result.whenComplete(
                 (submission, failure) -> context.vertx().cancelTimer(timer));
     }
 
-    private void onHead(HttpServerRequest request) {
+    private void onHead(HttpServerRequest request, Vertx vertx) {
         try {
             if (!header(request, HttpHeaders.CONTENT_ENCODING, "identity").equalsIgnoreCase("identity")) {
                 throw new ApiException(415, "send the body without compression");
             }
-            checkLength(Long.parseLong(header(request, HttpHeaders.CONTENT_LENGTH, "0")));
+            long length = Long.parseLong(header(request, HttpHeaders.CONTENT_LENGTH, ASSUMED_LENGTH));
+            checkLength(length);
+            if (!LoopGuard.admits(vertx, length)) {
+                throw new ApiException(429, "this node is receiving more than it can read");
+            }
             memory.add(FIXED_BYTES);
         } catch (RuntimeException e) {
             refuse(e);

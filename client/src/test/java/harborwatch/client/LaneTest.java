@@ -1,0 +1,47 @@
+package harborwatch.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.client.Packet.Part;
+import harborwatch.model.Observations;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class LaneTest {
+    private final Lane lane = new Lane();
+
+    @Test
+    void keepsEverythingThroughAnOutageAndItsEnd() {
+        fillAndShip(40);
+        lane.onRequestEnded(false, 700);
+        assertThat(lane.takeOverdue(20_000)).isEmpty();
+        lane.onRequestEnded(true, 20_000);
+        assertThat(lane.takeOverdue(20_900)).isEmpty();
+    }
+
+    @Test
+    void behindANodeThatAnswersGivesUpOnlyWhatWasNeverSentAndHasWaited() {
+        fillAndShip(40);
+        Part resend = part(1);
+        lane.add(resend);
+        lane.onRequestEnded(true, 100);
+        Part recent = part(0);
+        lane.add(recent);
+        lane.onRequestEnded(true, 1_000);
+
+        assertThat(lane.takeOverdue(1_200)).hasSize(8);
+        assertThat(lane.takeRequest()).containsExactly(resend);
+        assertThat(lane.takeRequest()).containsExactly(recent);
+    }
+
+    private void fillAndShip(int parts) {
+        IntStream.range(0, parts).forEach(i -> lane.add(part(0)));
+        assertThat(IntStream.range(0, parts).map(i -> lane.takeRequest().size()).sum())
+                .isEqualTo(32);
+    }
+
+    private static Part part(int failedAttempts) {
+        return new Part(new Packet(new Observations(), 0), IntArrayList.wrap(new int[10_000]), failedAttempts);
+    }
+}
