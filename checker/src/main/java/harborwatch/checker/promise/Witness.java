@@ -24,7 +24,10 @@ public final class Witness {
         return name;
     }
 
-    public Latency latency() {
+    /** How much of the run's start this stream does not vouch for, as it lost its place. */
+public long excusedMs() {return accountableFromMs;}
+
+public Latency latency() {
         return latency;
     }
 }
