@@ -1,14 +1,7 @@
 package harborwatch.checker.live;
 
-import java.io.FilterInputStream;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
-
 import java.io.BufferedInputStream;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -16,6 +9,12 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Plain HTTP to one node. It waits for a body as long as the node is away, and so hears what a frozen node says on
@@ -26,9 +25,10 @@ public final class Line implements AutoCloseable {
 
     private static final long PROBE_EVERY_S = 3;
 
-private final Set<Body> bodies = ConcurrentHashMap.newKeySet();
-private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
-private final HttpClient http;
+    private final Set<Body> bodies = ConcurrentHashMap.newKeySet();
+    private final ScheduledExecutorService timer =
+            Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
+    private final HttpClient http;
     private final URI node;
     private final String token;
 
@@ -45,30 +45,37 @@ private final HttpClient http;
     }
 
     private final class Body extends FilterInputStream {
-/** How many times the node has answered a probe since this last gave a byte. */
-private final AtomicInteger probesSinceRead = new AtomicInteger();
+        /** How many times the node has answered a probe since this last gave a byte. */
+        private final AtomicInteger probesSinceRead = new AtomicInteger();
 
-Body(InputStream stream) {super(stream); bodies.add(this);}
+        Body(InputStream stream) {
+            super(stream);
+            bodies.add(this);
+        }
 
-@Override
-public int read(byte[] into, int from, int length) throws IOException {
-int count = in.read(into, from, length);
-probesSinceRead.set(0);
-return count;
-}
+        @Override
+        public int read(byte[] into, int from, int length) throws IOException {
+            int count = in.read(into, from, length);
+            probesSinceRead.set(0);
+            return count;
+        }
 
-@Override
-public void close() throws IOException {bodies.remove(this); in.close();}
-}
+        @Override
+        public void close() throws IOException {
+            bodies.remove(this);
+            in.close();
+        }
+    }
 
-public Line(Access access, int index) {
+    public Line(Access access, int index) {
         node = access.nodes().get(index);
         token = access.token();
         http = HttpClient.newBuilder()
                 .version(HttpClient.Version.HTTP_1_1)
                 .sslContext(access.tls())
-                .connectTimeout(Duration.ofSeconds(2)).build();
-var _ = timer.scheduleWithFixedDelay(this::dropDeadBodies, PROBE_EVERY_S, PROBE_EVERY_S, TimeUnit.SECONDS);
+                .connectTimeout(Duration.ofSeconds(2))
+                .build();
+        var _ = timer.scheduleWithFixedDelay(this::dropDeadBodies, PROBE_EVERY_S, PROBE_EVERY_S, TimeUnit.SECONDS);
     }
 
     public InputStream open(String pathAndQuery) throws IOException, InterruptedException {
@@ -86,14 +93,22 @@ var _ = timer.scheduleWithFixedDelay(this::dropDeadBodies, PROBE_EVERY_S, PROBE_
 
     @Override
     public void close() {
-        timer.shutdownNow(); http.shutdownNow(); }
+        timer.shutdownNow();
+        http.shutdownNow();
+    }
 
-private void dropDeadBodies() {
-try {
-open("/readyz").close();
-for (Body body : bodies) {if (body.probesSinceRead.incrementAndGet() > 2) {body.close();}}
-} catch (IOException nodeIsAway) {
-bodies.forEach(body -> body.probesSinceRead.set(0));
-} catch (InterruptedException closed) {Thread.currentThread().interrupt();}
-}
+    private void dropDeadBodies() {
+        try {
+            open("/readyz").close();
+            for (Body body : bodies) {
+                if (body.probesSinceRead.incrementAndGet() > 2) {
+                    body.close();
+                }
+            }
+        } catch (IOException nodeIsAway) {
+            bodies.forEach(body -> body.probesSinceRead.set(0));
+        } catch (InterruptedException closed) {
+            Thread.currentThread().interrupt();
+        }
+    }
 }

@@ -25,9 +25,11 @@ public final class Witness {
     }
 
     /** How much of the run's start this stream does not vouch for, as it lost its place. */
-public long excusedMs() {return accountableFromMs;}
+    public long excusedMs() {
+        return accountableFromMs;
+    }
 
-public Latency latency() {
+    public Latency latency() {
         return latency;
     }
 }

@@ -53,9 +53,13 @@ public record Report(
                 "%-16s %8s %8s %8s %8s %14s %14s\n",
                 "stream", "p50", "p99", "p99.9", "max", "worst 10 s p99", "longest stall"));
         witnesses.forEach(witness -> text.append(latencyLine(witness, second -> second >= fromSecond)));
-        witnesses.stream().filter(witness -> witness.excusedMs() > 0 && witness.latency().seconds() > 0)
-.forEach(witness -> text.append(format("The stream '%s' lost its place, and was not held to what was sent before second %d.\n", witness.name(), witness.excusedMs() / 1000)));
-text.append(format("Over the whole run, p99 is %,d ms: %,d in the harbor mouth and %,d elsewhere.\n\n",
+        witnesses.stream()
+                .filter(witness -> witness.excusedMs() > 0 && witness.latency().seconds() > 0)
+                .forEach(witness -> text.append(format(
+                        "The stream '%s' lost its place, and was not held to what was sent before second %d.\n",
+                        witness.name(), witness.excusedMs() / 1000)));
+        text.append(format(
+                "Over the whole run, p99 is %,d ms: %,d in the harbor mouth and %,d elsewhere.\n\n",
                 latency().during(_ -> true).getValueAtPercentile(99),
                 latency().harborP99(),
                 latency().seaP99()));
