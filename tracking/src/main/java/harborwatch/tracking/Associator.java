@@ -11,20 +11,20 @@ import org.jspecify.annotations.Nullable;
  * report with an identity is decided alone, with the identity as strong evidence.
  */
 final class Associator {
-    private static final double GATE_SQUARED = 25;
-    private static final double NEW_TRACK_COST = 17;
+    private static final double GATE_SQUARED = 30;
+    private static final double NEW_TRACK_COST = 16.5;
     private static final double OVERTAKEN_COST = 20;
     private static final int MOST_EDGES = 8;
     /** A plot this close to a track shows that the sensor covers the track. */
-    private static final double COVER_MARGIN = 4;
+    private static final double COVER_MARGIN = 2.5;
 
     private static final int LONGEST_CHAIN = 3;
-    private static final double SPARED_MISS_SHARE = 1;
+    private static final double SPARED_MISS_SHARE = 0.9;
     private static final double RIVAL_WEIGHT = 1;
-    private static final double LEAST_CERTAINTY = 0.1;
+    private static final double LEAST_CERTAINTY = 0.2;
     private static final double IDENTITY_GATE_SQUARED = 60;
-    private static final double SAME_IDENTITY_BONUS = 7;
-    private static final double OTHER_IDENTITY_COST = 5;
+    private static final double SAME_IDENTITY_BONUS = 9;
+    private static final double OTHER_IDENTITY_COST = 10;
 
     private final Tracks tracks;
     private final Edges edges;
@@ -69,6 +69,7 @@ final class Associator {
     }
 
     private void assignPlots() {
+        tracks.plottedAwakeMs = clock.awakeMs();
         assignment.clear();
         for (int row = 0; row < plots.size(); row++) {
             addRow(plots.get(row));

@@ -8,22 +8,29 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one object from being shown twice. Distance alone cannot tell a double from a neighbour, but one look reports
- * an object once: two close tracks are two objects only if looks see both.
+ * an object once: two close tracks are two objects only if looks see both. Two tracks are merged if they share one
+ * object's plots, or if one fell silent where the other took over.
  */
 final class Duplicates {
-    private static final double MARGIN_M = 14;
-    private static final double MARGIN_MPS = 1.5;
+    private static final double MARGIN_M = 9;
+    private static final double MARGIN_MPS = 2.3;
     private static final double MARGIN_S = 0.7;
-    private static final double CLOSE_SQUARED = 12;
-    private static final int WINDOW_MS = 6_000;
-    private static final int LEAST_LOOKS = 3;
-    private static final int LOOKS_TO_MERGE = 5;
-    private static final double MERGE_SHARE = 0.15;
+    private static final double CLOSE_SQUARED = 9;
+    /** Tracks this near can split an object's plots by sensor, each plot being off in its own sensor's way. */
+    private static final double NEAR_SQUARED = 70;
+    /** Closer than this, sensors seldom tell two objects apart, and a spare track can live on its neighbours' plots. */
     private static final double TOUCHING_M = 28;
-    private static final double TOUCHING_MERGE_SHARE = 0.5;
-    private static final double TOUCHING_PROOF_SHARE = 0.6;
+
+    private static final int WINDOW_MS = 4_500;
+    private static final int LEAST_LOOKS = 3;
+    private static final int LOOKS_TO_MERGE = 4;
+    private static final int LOOKS_TO_MERGE_NEAR = 6;
+    private static final double MERGE_SHARE = 0.3;
+    private static final double TOUCHING_MERGE_SHARE = 0.58;
     private static final int LOOKS_TO_PROVE = 2;
-    private static final double PROOF_SHARE = 0.3;
+    private static final double PROOF_SHARE = 0.6;
+    private static final double TOUCHING_PROOF_SHARE = 0.65;
+    private static final int PROBATION_MS = 15_000;
     private static final long OVERLAP_MS = 1_500;
     private static final double LOST_SEARCH_M = 400;
 
@@ -56,85 +63,55 @@ final class Duplicates {
         IntArrayList slots = neighbours(track, 0);
         for (int i = 0; i < slots.size(); i++) {
             Track other = tracks.at(slots.getInt(i));
-            if (other != null && other.isLive() && couldBeOne(track, other)) {
-                Looks.Overlap looks = tracks.looks.overlap(track, other, sensors, WINDOW_MS, LEAST_LOOKS);
-                if (looks.both() < LOOKS_TO_PROVE
-                        || looks.both() < (areTouching() ? TOUCHING_PROOF_SHARE : PROOF_SHARE) * looks.either()) {
-                    mergeIfOne(track, other, looks);
-                    return false;
+            if (other != null && isLiveRival(track, other) && !isProvenApart(track, other)) {
+                if (shareOneObject(track, other)) {
+                    merge(track, other);
                 }
+                return false;
             }
         }
         return true;
     }
 
-    /** Merges a live track with a live neighbour that the looks show to be the same object. */
-    void review(Track track) {
-        IntArrayList slots = neighbours(track, 0);
+    /** Merges a live track with a live neighbour that is the same object. Returns false if it should be hidden instead. */
+    boolean review(Track track) {
+        boolean overdue = track.isOverdue(clock.awakeMs());
+        boolean mayStay = true;
+        IntArrayList slots = neighbours(track, overdue ? LOST_SEARCH_M / 2 : 0);
         for (int i = 0; i < slots.size(); i++) {
             Track other = tracks.at(slots.getInt(i));
-            if (other != null
-                    && other.isLive()
-                    && other.outranks(track)
-                    && couldBeOne(track, other)
-                    && mergeIfOne(track, other, tracks.looks.overlap(track, other, sensors, WINDOW_MS, LEAST_LOOKS))) {
-                return;
+            if (other == null || !isLiveRival(track, other)) {
+                continue;
             }
+            boolean junior = other.outranks(track);
+            if ((junior && shareOneObject(track, other)) || (overdue && tookOver(other, track))) {
+                merge(track, other);
+                return true;
+            }
+            mayStay &= !(junior && track.spanMs() < PROBATION_MS && wereNeverSeenTogether(track, other));
         }
+        return mayStay;
+    }
+
+    /** A track that was shown while a failover hid its neighbour has never been tested against it. */
+    private boolean wereNeverSeenTogether(Track track, Track other) {
+        compare(track, other, Math.max(track.timeMs, other.timeMs));
+        return isClose()
+                && tracks.looks
+                                .overlap(track, other, sensors, PROBATION_MS, LEAST_LOOKS)
+                                .both()
+                        == 0;
     }
 
     private IntArrayList neighbours(Track track, double extraM) {
-        double radius = 3.5 * Math.sqrt(square(MARGIN_M) + square(track.errM) + square(MARGIN_S) * track.speedSquared())
-                + extraM;
+        double variance = square(MARGIN_M) + square(track.errM) + square(MARGIN_S) * track.speedSquared();
+        double radius = Math.sqrt(variance * NEAR_SQUARED) + extraM;
         gap.spread(radius * radius, 0, radius * radius);
         return tracks.index.near(centre.set(track.latE7, track.lonE7), track.timeMs, gap, 1);
     }
 
-    private boolean mergeIfOne(Track track, Track other, Looks.Overlap looks) {
-        boolean namesakes = track.hasIdentity() && track.identity == other.identity;
-        boolean enough = looks.either() >= LOOKS_TO_MERGE
-                || namesakes
-                || (looks.both() == 0 && looks.either() >= LEAST_LOOKS && isOldEnough(track));
-        if (!enough
-                || looks.both()
-                        > (areTouching() && isOldEnough(track) && isOldEnough(other)
-                                        ? TOUCHING_MERGE_SHARE
-                                        : MERGE_SHARE)
-                                * looks.either()) {
-            return false;
-        }
-        merge(track, other);
-        return true;
-    }
-
-    /** True if the last two tracks compared are closer than sensors can usually tell apart. */
-    private boolean areTouching() {
-        return square(gap.east) + square(gap.north) < square(TOUCHING_M);
-    }
-
-    private boolean isOldEnough(Track track) {
-        return track.spanMs() > WINDOW_MS && clock.awakeMs() > track.stayAwakeMs;
-    }
-
-    private void merge(Track track, Track other) {
-        if (other.isGhost()) {
-            edges.sendToMerge(track, other);
-        } else {
-            changes.merge(track, other);
-        }
-    }
-
-    private boolean couldBeOne(Track track, Track other) {
-        if (other == track || areKnownApart(track, other)) {
-            return false;
-        }
-        predictBoth(track, other);
-        double margin = square(MARGIN_M);
-        gap.spread(first.xx + second.xx + margin, first.xy + second.xy, first.yy + second.yy + margin)
-                .widenAlong(first.u, first.v, square(MARGIN_S));
-        double velocityVariance = square(MARGIN_MPS) + (first.uu + first.vv + second.uu + second.vv) / 2;
-        double velocityGap = square(first.u - second.u) + square(first.v - second.v);
-        return gap.distanceSquared() + velocityGap / velocityVariance < CLOSE_SQUARED;
+    private static boolean isLiveRival(Track track, Track other) {
+        return other != track && other.isLive() && !areKnownApart(track, other);
     }
 
     private static boolean areKnownApart(Track track, Track other) {
@@ -143,13 +120,50 @@ final class Duplicates {
                 || Math.abs(track.altM - other.altM) > 500;
     }
 
-    /** Brings both to the later one's time, and sets the gap between them. */
-    private void predictBoth(Track track, Track other) {
-        long timeMs = Math.max(track.timeMs, other.timeMs);
-        tracks.filters.predict(track, timeMs, first);
-        tracks.filters.predict(other, timeMs, second);
-        offset.between(track.latE7, track.lonE7, other.latE7, other.lonE7);
-        gap.at(offset.east + second.x - first.x, offset.north + second.y - first.y);
+    private boolean isProvenApart(Track track, Track other) {
+        compare(track, other, Math.max(track.timeMs, other.timeMs));
+        if (gap.distanceSquared() > NEAR_SQUARED) {
+            return true;
+        }
+        Looks.Overlap looks = tracks.looks.overlap(track, other, sensors, WINDOW_MS, LEAST_LOOKS);
+        if (!isClose()) {
+            return looks.both() > 0 || !looks.telling();
+        }
+        return looks.both() >= LOOKS_TO_PROVE
+                && looks.both() >= (isTouching() ? TOUCHING_PROOF_SHARE : PROOF_SHARE) * looks.either();
+    }
+
+    private boolean shareOneObject(Track track, Track other) {
+        compare(track, other, Math.max(track.timeMs, other.timeMs));
+        if (gap.distanceSquared() > NEAR_SQUARED) {
+            return false;
+        }
+        Looks.Overlap looks = tracks.looks.overlap(track, other, sensors, WINDOW_MS, LEAST_LOOKS);
+
+        if (!isClose()) {
+            return looks.both() == 0
+                    && looks.telling()
+                    && !reportsItself(track, other.timeMs)
+                    && !reportsItself(other, track.timeMs)
+                    && looks.either() >= LOOKS_TO_MERGE_NEAR;
+        }
+        boolean namesakes = track.hasIdentity() && track.identity == other.identity;
+        return (namesakes || looks.either() >= (looks.both() == 0 ? LOOKS_TO_MERGE : LOOKS_TO_MERGE_NEAR))
+                && looks.both() <= (isTouching() ? TOUCHING_MERGE_SHARE : MERGE_SHARE) * looks.either();
+    }
+
+    /** True if a track that is being fed was where a silent one was last seen, and no look has seen the two. */
+    private boolean tookOver(Track fed, Track silent) {
+        int laterMs = Math.clamp(fed.timeMs - silent.timeMs, 0, 60_000);
+        if (laterMs < silent.overdueMs() / 2 || reportsItself(silent, fed.timeMs)) {
+            return false;
+        }
+        compare(silent, fed, silent.timeMs);
+        if (gap.distanceSquared() > NEAR_SQUARED / 2 && shareOfReach(fed, silent) > 1) {
+            return false;
+        }
+        Looks.Overlap looks = tracks.looks.overlap(silent, fed, sensors, laterMs + WINDOW_MS, LEAST_LOOKS);
+        return looks.both() < LOOKS_TO_PROVE && (looks.either() >= LEAST_LOOKS || fed.identityTimeMs >= fed.timeMs);
     }
 
     /** The nearest once-shown track that has had no report since this one began, and could have turned into it. */
@@ -179,16 +193,45 @@ final class Duplicates {
         return track.identityTimeMs >= track.timeMs && track.missesInARow == 0 && Identities.isFresh(track, timeMs);
     }
 
+    /** How far a lost track is from one that began since, as a share of how far its object could have swerved. */
     private double shareOfReach(Track track, Track lost) {
-        boolean silentSince =
-                track.timeMs - lost.timeMs > track.spanMs() - OVERLAP_MS && lost.timeMs < track.timeMs - 1_000;
-        if (!lost.wasEverLive || !silentSince) {
+        long silentMs = track.timeMs - lost.timeMs;
+        if (!lost.wasEverLive || silentMs < Math.max(track.spanMs() - OVERLAP_MS, OVERLAP_MS)) {
             return Double.MAX_VALUE;
         }
-        predictBoth(track, lost);
-        double seconds = (track.timeMs - lost.timeMs) * 1e-3;
+        compare(track, lost, track.timeMs);
+        double seconds = silentMs * 1e-3;
         double speedMps = Math.max(lost.speedMps(), Math.min(track.speedMps(), lost.speedMps() + seconds));
         double reach = 3 * (track.errM + lost.errM + MARGIN_M) + Motion.swerveM(speedMps, seconds);
         return Math.hypot(gap.east, gap.north) / reach;
+    }
+
+    /** Brings two tracks to one time, and sets the gap between them. */
+    private void compare(Track track, Track other, long timeMs) {
+        tracks.locate(track, timeMs, first);
+        tracks.locate(other, timeMs, second);
+        offset.between(track.latE7, track.lonE7, other.latE7, other.lonE7);
+        double margin = square(MARGIN_M);
+        gap.at(offset.east + second.x - first.x, offset.north + second.y - first.y)
+                .spread(first.xx + second.xx + margin, first.xy + second.xy, first.yy + second.yy + margin)
+                .widenAlong(second.u, second.v, square(MARGIN_S));
+    }
+
+    private boolean isClose() {
+        double velocityVariance = square(MARGIN_MPS) + (first.uu + first.vv + second.uu + second.vv) / 2;
+        double velocityGap = square(first.u - second.u) + square(first.v - second.v);
+        return gap.distanceSquared() + velocityGap / velocityVariance < CLOSE_SQUARED;
+    }
+
+    private boolean isTouching() {
+        return square(gap.east) + square(gap.north) < square(TOUCHING_M);
+    }
+
+    private void merge(Track track, Track other) {
+        if (other.isGhost()) {
+            edges.sendToMerge(track, other);
+        } else {
+            changes.merge(track, other);
+        }
     }
 }

@@ -28,6 +28,8 @@ final class Edges {
 
     private static final double NAMESAKE_SEARCH_M = 8_000;
     private static final long GHOST_LIFE_MS = 2_600;
+    /** The ghost of a neighbour that is down takes no reports, but its track is still shown, so it bars a second. */
+    private static final long ORPHAN_LIFE_MS = 6_000;
     /** A track that has just come is not sent straight back, in case the two trackers' maps differ. */
     private static final long SHORTEST_STAY_MS = 1_500;
     /** These keep a step's parcels near 2 MB. */
@@ -101,7 +103,8 @@ final class Edges {
     }
 
     void expireIfStale(Track ghost) {
-        if (clock.awakeMs() - ghost.heardAwakeMs > GHOST_LIFE_MS) {
+        long lifeMs = territory.isReachable(ghost.ghostOf) ? GHOST_LIFE_MS : ORPHAN_LIFE_MS;
+        if (clock.awakeMs() - ghost.heardAwakeMs > lifeMs) {
             tracks.remove(ghost);
         }
     }
@@ -124,11 +127,11 @@ final class Edges {
 
     /** Hides a track that doubles a neighbour's, and sends it over to be merged. */
     void sendToMerge(Track track, Track ghost) {
+        if (track.isLive()) {
+            track.status = Status.TENTATIVE;
+            changes.touch(track);
+        }
         if (handoffs < MOST_HANDOFFS_PER_STEP && territory.isReachable(ghost.ghostOf)) {
-            if (track.isLive()) {
-                track.status = Status.TENTATIVE;
-                changes.touch(track);
-            }
             release(track, ghost.ghostOf, ghost.id);
         }
     }
@@ -171,6 +174,9 @@ final class Edges {
                 Track ghost = codec.read(rows, row, clock);
                 ghost.ghostOf = neighbour;
                 tracks.looks.read(ghost, in);
+                if (tracks.looks.hasAny(ghost)) {
+                    tracks.plottedAwakeMs = clock.awakeMs();
+                }
                 if (ghost.hasIdentity()) {
                     answerNamesake(ghost);
                 }
@@ -215,7 +221,7 @@ final class Edges {
     private boolean sendGhosts(Track track) {
         boolean mayHaveNamesake = track.hasIdentity()
                 && (track.hits == 1 || !track.isLive() || (track.flags & TrackRows.FLAG_IDENTITY_CONFLICT) != 0)
-                && clock.awakeMs() - track.heardAwakeMs < NAMESAKE_SEARCH_MS;
+                && (track.isLive() || clock.awakeMs() - track.heardAwakeMs < NAMESAKE_SEARCH_MS);
         int[] near = borders.neighboursOf(track);
         int[] told = mayHaveNamesake && track.timeMs - track.identityTimeMs < NAMESAKE_SEARCH_MS
                 ? borders.neighboursWithin(track, NAMESAKE_SEARCH_M)

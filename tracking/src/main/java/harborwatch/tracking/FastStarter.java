@@ -23,7 +23,7 @@ final class FastStarter {
     /** The log odds against a stray being an aircraft's, before any line is seen. */
     private static final double RARITY = 4;
 
-    private static final double LEAST_SCORE = 0;
+    private static final double LEAST_SCORE = 0.5;
     private static final double MOST_SCORE = 4;
 
     private final Long2ObjectOpenHashMap<List<Stray>> byTile = new Long2ObjectOpenHashMap<>();

@@ -21,14 +21,15 @@ final class Filters {
     private static final int STILL = AGILE + Gaussian.FLOATS;
     private static final int STRIDE = 64;
 
-    private static final double MEAN_STEADY_S = 80;
-    private static final double MEAN_AGILE_S = 20;
-    private static final double MEAN_STILL_S = 1500;
-    private static final double MEAN_STOPPING_S = 40;
+    private static final double MEAN_STEADY_S = 60;
+    private static final double MEAN_AGILE_S = 50;
+    private static final double MEAN_STILL_S = 800;
+    private static final double MEAN_STOPPING_S = 100;
     static final double USUAL_AGILITY = MEAN_AGILE_S / (MEAN_STEADY_S + MEAN_AGILE_S);
-    private static final double STOPPING_MPS = 0.5;
-    private static final double STILL_DRIFT_M2_PER_S = 0.15;
+    private static final double STOPPING_MPS = 0.9;
+    private static final double STILL_DRIFT_M2_PER_S = 0.08;
     private static final double STILL_MPS = 0.1;
+    private static final double UNKNOWN_MPS = 4;
     private static final double LEAST_WEIGHT = 1e-3;
     private static final double LEAST_STILLNESS = 1e-5;
     private static final double LONGEST_PREDICTION_S = 900;
@@ -52,8 +53,13 @@ final class Filters {
             states = Arrays.copyOf(states, 2 * at);
         }
         belief.store(states, at + MIXTURE);
-        belief.store(states, at + STEADY);
-        belief.store(states, at + AGILE);
+        // A mixture that mostly lies still says little of how fast the object is, should it be moving.
+        second.load(states, at + MIXTURE);
+        double doubt = Math.min((belief.uu + belief.vv) / 2 * stillShare / (1.02 - stillShare), square(UNKNOWN_MPS));
+        second.uu += doubt;
+        second.vv += doubt;
+        second.store(states, at + STEADY);
+        second.store(states, at + AGILE);
         still.load(states, at + MIXTURE).halt(square(STILL_MPS), 0).store(states, at + STILL);
         summarise(track, belief, agileShare, stillShare);
     }

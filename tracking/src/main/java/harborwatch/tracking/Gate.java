@@ -9,11 +9,12 @@ final class Gate {
 
     private static final double SEARCH_SIGMAS = 4;
     /** Beyond this squared distance the cost grows slowly, since manoeuvres and bad plots give errors a long tail. */
-    private static final double TAIL_START = 9;
+    private static final double TAIL_START = 14;
 
-    private static final double TAIL_SLOPE = 0.5;
+    private static final double TAIL_SLOPE = 0.6;
     private static final double MANOEUVRE_SQUARED = 80;
-    private static final double MANOEUVRE_COST = 2;
+    private static final int SURELY_STILL_HITS = 15;
+    private static final double MANOEUVRE_COST = 1.1;
     private static final double LONG_SILENCE_S = 15;
     private static final double WRONG_KIND_COST = 6;
     private static final double WRONG_HEIGHT_COST = 8;
@@ -44,11 +45,7 @@ final class Gate {
     /** Sets {@link #residual}, and returns the report's place as measured from the track's position. */
     Offset compare(Track track, Report report) {
         offset.between(track.latE7, track.lonE7, report.position.latE7, report.position.lonE7);
-        onTrail = track.timeMs - report.timeMs >= Trails.PAST_MS
-                && tracks.trails.locate(track, report.timeMs, tracks.filters.stillness(track), predicted);
-        if (!onTrail) {
-            tracks.filters.predict(track, report.timeMs, predicted);
-        }
+        onTrail = tracks.locate(track, report.timeMs, predicted);
         setResidual(report);
         return offset;
     }
@@ -70,7 +67,7 @@ final class Gate {
         if (!onTrail
                 && distanceSquared > TAIL_START
                 && distanceSquared < MANOEUVRE_SQUARED
-                && tracks.filters.stillness(track) < 0.5) {
+                && (track.hits < SURELY_STILL_HITS || tracks.filters.stillness(track) < 0.5)) {
             tracks.filters.predictManoeuvre(track, report.timeMs, predicted);
             setResidual(report);
             cost = Math.min(cost, costWithin(report, widestSquared) + MANOEUVRE_COST);
@@ -78,13 +75,14 @@ final class Gate {
         return cost + natureCost(track, report);
     }
 
-    /** True if a track that has long been silent could have got to the report, by any course at its speeds. */
+    /** True if a track could have got to or from a report that is far from it in time, by any course at its speeds. */
     boolean couldHaveSailedTo(Track track, Report report) {
         double seconds = (report.timeMs - track.timeMs) * 1e-3;
         double speedMps = Math.max(track.speedMps(), Math.hypot(report.velocity.east, report.velocity.north));
         double distanceM = offset.between(track.latE7, track.lonE7, report.position.latE7, report.position.lonE7)
                 .length();
-        return seconds > LONG_SILENCE_S && distanceM < (1.5 * speedMps + 1) * seconds;
+        return (seconds > LONG_SILENCE_S || seconds * 1000 < -Trails.PAST_MS)
+                && distanceM < (1.5 * speedMps + 1) * Math.abs(seconds);
     }
 
     private double costWithin(Report report, double widestSquared) {

@@ -101,7 +101,7 @@ final class Identities {
         Track loser = null;
         if (track.identity != report.identity) {
             Track holder = firstHolder(report.identity);
-            if (holder != null && track.hits > 0) {
+            if (holder != null && track.hits > 0 && (holder.hits > 1 || !track.isLive())) {
                 if (track.claimedIdentity != report.identity) {
                     track.claimedIdentity = report.identity;
                     track.claimTimeMs = report.timeMs;
@@ -140,5 +140,17 @@ final class Identities {
 
     private boolean areNear(Track one, Track other) {
         return offset.between(one.latE7, one.lonE7, other.latE7, other.lonE7).length() < SWAP_M;
+    }
+
+    /** True if a namesake goes on reporting, from where this track's object could be, while this one is silent. */
+    boolean isOutpacedByNamesake(Track track) {
+        Track namesake = namesake(track);
+        if (namesake == null || namesake.identityTimeMs - track.timeMs < track.overdueMs()) {
+            return false;
+        }
+        double seconds = (namesake.timeMs - track.timeMs) * 1e-3;
+        double distanceM = offset.between(track.latE7, track.lonE7, namesake.latE7, namesake.lonE7)
+                .length();
+        return distanceM < SWAP_M + 3 * namesake.speedMps() * seconds;
     }
 }

@@ -7,21 +7,21 @@ import java.util.List;
 
 /** Keeps each track's score, and by it shows, hides and ends tracks. */
 final class Lifecycle {
-    static final double IDENTITY_EVIDENCE = 4;
+    static final double IDENTITY_EVIDENCE = 3;
 
-    private static final double MOST_EVIDENCE = 4;
-    private static final double LEAST_EVIDENCE = -2;
-    private static final double LATE_EVIDENCE_SHARE = 0.4;
-    private static final double SHOW_SCORE = 7;
-    private static final double LONE_FIX_SCORE = 5;
+    private static final double MOST_EVIDENCE = 5.6;
+    private static final double LEAST_EVIDENCE = -1.3;
+    private static final double LATE_EVIDENCE_SHARE = 0.2;
+    private static final double SHOW_SCORE = 10.5;
+    private static final double LONE_FIX_SCORE = 8;
     private static final long NAMESAKE_ANSWER_MS = 400;
-    private static final double TOP_SCORE = 14;
-    private static final double HIDE_SCORE = 0;
-    private static final double END_SCORE = -8;
+    private static final double TOP_SCORE = 16;
+    private static final double HIDE_SCORE = 1;
+    private static final double END_SCORE = -11;
     private static final double END_UNPROVEN_SCORE = -3;
-    private static final double DOUBT_PER_POINT = 0.25;
-    private static final double MOST_DOUBT = 3;
-    private static final double SHORTFALL_WEIGHT = 1.2;
+    private static final double DOUBT_PER_POINT = 0.2;
+    private static final double MOST_DOUBT = 6;
+    private static final double SHORTFALL_WEIGHT = 0.9;
     private static final long PACE_MEMORY_MS = 8_000;
     private static final int HITS_TO_SHOW = 3;
     /** Radars that look at almost the same moment cannot tell a slow object from a fast one. */
@@ -30,8 +30,9 @@ final class Lifecycle {
     private static final int FAST_REPEATS = 2;
     private static final long SPAN_TO_SHOW_MS = 4_500;
 
+    private static final int SETTLED_HITS = 8;
     private static final int MISSES_TO_HIDE = 4;
-    private static final long QUIET_TO_HIDE_MS = 5_000;
+    private static final long QUIET_TO_HIDE_MS = 5_500;
     private static final long QUIET_TO_COAST_MS = 8_000;
     /** With no look to say that an object has gone, its track outlasts the longest storm silence. */
     private static final long QUIET_TO_END_MS = 75_000;
@@ -79,11 +80,13 @@ final class Lifecycle {
         }
     }
 
-    /** One fix is believed unless there is reason to think it wild: its identity is elsewhere, or radar sees nothing. */
+    /** One fix is believed unless there is reason to think it wild: its identity is elsewhere, or radars are about and see nothing. A ship under way will soon report again, so it is doubted sooner than one at anchor. */
     private boolean isProven(Track track) {
         if (track.hasIdentity() && track.hits == 1) {
-            return tracks.identities.namesake(track) == null
-                    && (track.firstReceiver == null || !track.firstReceiver.isUsuallyCorroborated());
+            boolean unseen = track.speedMps() > ANCHORED_MPS
+                    ? clock.awakeMs() < tracks.plottedAwakeMs + QUIET_TO_END_MS
+                    : track.firstReceiver != null && track.firstReceiver.isUsuallyCorroborated();
+            return !unseen && tracks.identities.namesake(track) == null;
         }
         if (track.score - shortfall(track) < SHOW_SCORE) {
             return false;
@@ -92,7 +95,9 @@ final class Lifecycle {
         boolean paceIsKnown =
                 track.repeats >= (track.speedMps() > Motion.FASTEST_VESSEL_MPS ? FAST_REPEATS : SLOW_REPEATS)
                         || track.spanMs() >= SPAN_TO_SHOW_MS;
-        return unrivalled || (track.hits >= HITS_TO_SHOW && paceIsKnown);
+        boolean oneFix =
+                track.hasIdentity() && track.identityIntervalS == 0 && track.repeats == 0 && !track.wasEverLive;
+        return unrivalled || (track.hits >= HITS_TO_SHOW && paceIsKnown && !oneFix);
     }
 
     void credit(Track track, double evidence, boolean timely) {
@@ -150,13 +155,23 @@ final class Lifecycle {
             reviewLoneFix(track, quietMs);
         } else if (track.isLive()) {
             boolean gone = track.missesInARow >= MISSES_TO_HIDE && quietMs > QUIET_TO_HIDE_MS;
-            if (!vouchedFor && (gone || track.score <= HIDE_SCORE)) {
+            boolean stillborn = track.hits < SETTLED_HITS
+                    && !track.hasIdentity()
+                    && quietMs > Math.max(QUIET_TO_HIDE_MS, track.overdueMs() + track.usualGapMs / 2.0);
+            boolean forsaken = (track.flags & TrackRows.FLAG_IDENTITY_CONFLICT) != 0
+                    && track.isOverdue(clock.awakeMs())
+                    && tracks.identities.isOutpacedByNamesake(track);
+            if (forsaken || (!vouchedFor && (gone || stillborn || track.score <= HIDE_SCORE))) {
                 track.score = (float) Math.min(track.score, SHOW_SCORE / 2);
                 setStatus(track, Status.TENTATIVE);
             } else {
                 flag(track, quietMs);
-                if (track.score < TOP_SCORE - 1 || (track.reviews + track.slot) % 3 == 0) {
-                    duplicates.review(track);
+                if (track.score < TOP_SCORE - 1
+                        || track.isOverdue(clock.awakeMs())
+                        || track.hits < 2 * SETTLED_HITS
+                        || track.neighbours.length > 0
+                        || (track.reviews + track.slot) % 3 == 0) {
+                    hideIfDouble(track);
                 }
             }
         }
@@ -174,6 +189,8 @@ final class Lifecycle {
     private void reviewLoneFix(Track track, long quietMs) {
         if (track.isLive() && !isProven(track)) {
             setStatus(track, Status.TENTATIVE);
+        } else if (track.isLive()) {
+            hideIfDouble(track);
         } else if (!track.wasEverLive && quietMs > NAMESAKE_ANSWER_MS && quietMs < 3_000) {
             ready.add(track);
         }
@@ -222,6 +239,12 @@ final class Lifecycle {
         if (flags != track.flags) {
             track.flags = flags;
             changes.touch(track);
+        }
+    }
+
+    private void hideIfDouble(Track track) {
+        if (!duplicates.review(track)) {
+            setStatus(track, Status.TENTATIVE);
         }
     }
 

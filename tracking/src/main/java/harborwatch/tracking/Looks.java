@@ -21,14 +21,19 @@ final class Looks {
     private static final int ENTRY = 4;
     private static final int STRIDE = SENSORS_PER_TRACK * ENTRY;
     private static final int MISS_MASK = 0xff;
+    private static final double USUAL_PERIOD_MS = 2_500;
     private static final int EMPTY = 0;
     /** After this many misses of a track that others still see, the track has left the sensor's cover. */
     private static final int MISSES_TO_LEAVE = 2;
 
     private int[] entries = new int[16 * STRIDE];
 
-    /** Of two tracks' recent looks, how many saw either and how many saw both. */
-    record Overlap(int either, int both) {}
+    /**
+     * Of two tracks' recent looks, how many saw either and how many saw both.
+     *
+     * @param telling false if each track has one sensor of its own, which may not cover the other
+     */
+    record Overlap(int either, int both, boolean telling) {}
 
     void clear(Track track) {
         int start = track.slot * STRIDE;
@@ -39,6 +44,7 @@ final class Looks {
     }
 
     void copy(Track from, Track to) {
+        to.watchedSinceMs = from.watchedSinceMs;
         System.arraycopy(entries, from.slot * STRIDE, entries, to.slot * STRIDE, STRIDE);
     }
 
@@ -124,30 +130,36 @@ final class Looks {
         return charge;
     }
 
-    /** Compares the looks of the last {@code windowMs}, or the last {@code leastLooks} of a slow sensor. */
+    /**
+     * Compares the looks of the last {@code windowMs}, or the last {@code leastLooks} of a slow sensor, as far back as
+     * both tracks were watched.
+     */
     Overlap overlap(Track first, Track second, Sensors sensors, int windowMs, int leastLooks) {
         int endMs = (int) Math.max(first.timeMs, second.timeMs);
+        int watchedMs = Math.min(first.watchedFor(endMs), second.watchedFor(endMs));
         int hits = 0;
         int both = 0;
+        int seers = 0;
+        int shared = 0;
         for (int side = 0; side < 2; side++) {
             int start = (side == 0 ? first : second).slot * STRIDE;
             for (int at = start; at < start + STRIDE && entries[at + SENSOR] != EMPTY; at += ENTRY) {
                 Sensor sensor = sensors.withKey(entries[at + SENSOR]);
-                if (sensor == null || sensor.rhythm.periodMs() == 0) {
-                    continue;
-                }
-                int looks = Math.max(leastLooks, sensor.rhythm.looksIn(windowMs));
-                int inWindow =
-                        Math.clamp(looks - (long) ((endMs - entries[at + TIME]) / sensor.rhythm.periodMs()), 0, 31);
-                int seen = entries[at + SEEN] & ((1 << inWindow) - 1);
+                double periodMs =
+                        sensor == null || sensor.rhythm.periodMs() == 0 ? USUAL_PERIOD_MS : sensor.rhythm.periodMs();
+                double spanMs = Math.min(Math.max(windowMs, leastLooks * periodMs), watchedMs);
+                int looks = (int) Numbers.clamp(Math.ceil((spanMs - (endMs - entries[at + TIME])) / periodMs), 0, 31);
+                int seen = entries[at + SEEN] & ((1 << looks) - 1);
                 hits += Integer.bitCount(seen);
-                int other = side == 0 ? find(second, sensor.key) : -1;
+                seers++;
+                int other = side == 0 ? find(second, entries[at + SENSOR]) : -1;
                 if (other >= 0) {
-                    both += Integer.bitCount(seen & alignedTo(at, other, sensor));
+                    shared++;
+                    both += Integer.bitCount(seen & alignedTo(at, other, periodMs));
                 }
             }
         }
-        return new Overlap(hits - both, both);
+        return new Overlap(hits - both, both, shared > 0 || seers > 2);
     }
 
     /** The pace of the sensors that have seen the track lately. */
@@ -169,7 +181,7 @@ final class Looks {
         while (end < start + STRIDE && entries[end + SENSOR] != EMPTY) {
             end += ENTRY;
         }
-        out.putByte(end - start);
+        out.putByte(end - start).putInt(track.watchedSinceMs);
         for (int at = start; at < end; at++) {
             out.putInt(entries[at]);
         }
@@ -179,17 +191,18 @@ final class Looks {
         clear(track);
         int start = track.slot * STRIDE;
         int end = start + in.getByte();
+        track.watchedSinceMs = in.getInt();
         for (int at = start; at < end; at++) {
             entries[at] = in.getInt();
         }
     }
 
     static void skip(ByteReader in) {
-        in.take((long) in.getByte() * Integer.BYTES);
+        in.take((in.getByte() + 1L) * Integer.BYTES);
     }
 
-    private int alignedTo(int at, int other, Sensor sensor) {
-        int shift = sensor.rhythm.looksIn(entries[at + TIME] - entries[other + TIME]);
+    private int alignedTo(int at, int other, double periodMs) {
+        int shift = (int) Math.rint((entries[at + TIME] - entries[other + TIME]) / periodMs);
         if (Math.abs(shift) >= Integer.SIZE) {
             return 0;
         }

@@ -9,10 +9,10 @@ final class Motion {
     static final double FASTEST_VESSEL_MPS = 40;
     static final double FASTEST_AIRCRAFT_MPS = 350;
 
-    private static final double STEADY_NOISE = 0.003;
-    private static final double STEADY_TURN_RATE = 0.004;
+    private static final double STEADY_NOISE = 0.002;
+    private static final double STEADY_TURN_RATE = 0.003;
     private static final double AGILE_NOISE = 0.2;
-    private static final double AGILE_TURN_RATE = 0.12;
+    private static final double AGILE_TURN_RATE = 0.16;
     private static final double DRONE_AGILE_NOISE = 6;
     private static final double MOST_AGILE_NOISE = 400;
     private static final double SURFACE_BIRTH_MPS = 6;

@@ -8,7 +8,7 @@ final class Patch implements ErrorModel {
     static final Tiling TILING = new Tiling(18);
 
     private static final double BIAS_PRIOR_M2 = 200;
-    private static final double BIAS_PRIOR_WEIGHT = 6;
+    private static final double BIAS_PRIOR_WEIGHT = 15;
     private static final double BIAS_MEMORY = 300;
     private static final double BIAS_SHRINKAGE = 0.1;
     static final double UNSTATED_ERROR_M = 25;
@@ -54,9 +54,9 @@ final class Patch implements ErrorModel {
     }
 
     @Override
-    public void learn(Report plot, Measurement residual) {
+    public void learn(Report plot, Measurement residual, boolean fedByOthers) {
         samples++;
-        double gain = 1 / Math.min(samples + BIAS_PRIOR_WEIGHT, BIAS_MEMORY);
+        double gain = fedByOthers ? 1 / Math.min(samples + BIAS_PRIOR_WEIGHT, BIAS_MEMORY) : 0;
         biasEast += gain * (residual.east - BIAS_SHRINKAGE * biasEast);
         biasNorth += gain * (residual.north - BIAS_SHRINKAGE * biasNorth);
         if (!plot.statesError) {

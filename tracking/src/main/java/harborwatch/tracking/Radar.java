@@ -48,12 +48,14 @@ final class Radar implements ErrorModel {
     }
 
     @Override
-    public void learn(Report plot, Measurement residual) {
+    public void learn(Report plot, Measurement residual, boolean fedByOthers) {
         double range = aim(plot);
         double outEast = -toSite.east / range;
         double outNorth = -toSite.north / range;
-        rangeM.learn(residual, outEast, outNorth);
-        bearingRad.learn(residual, -toSite.north, toSite.east);
+        if (fedByOthers) {
+            rangeM.learn(residual, outEast, outNorth);
+            bearingRad.learn(residual, -toSite.north, toSite.east);
+        }
         if (!plot.statesError) {
             samples++;
             rangeExcess += excess(rangeScatterM2, residual, outEast, outNorth);

@@ -13,7 +13,7 @@ final class Rhythm {
     private static final double REGULAR = 0.55;
     private static final double REMEMBERED_PERIODS = 10;
     private static final double REMEMBERED_MS = 20_000;
-    private static final double HEAVIEST_MISS = 2.0;
+    private static final double HEAVIEST_MISS = 3;
     private static final double LIGHTEST_MISS = 0.3;
 
     private final float[] counts = new float[BINS];

@@ -12,7 +12,7 @@ import harborwatch.model.TrackRows;
  * memo 0  factor xx, yx, yy, ux
  *      1  factor uy, uu, vx, vy
  *      2  factor vu, vv; birth time (32 bits)
- *      3  bytes: format and stillness, agility, score, hits, misses and whether ever live, identity interval; identity age (16)
+ *      3  bytes: format and stillness, agility, score, hits and usual gap, misses and whether ever live, identity interval; identity age (16)
  * </pre>
  */
 final class RowCodec {
@@ -21,6 +21,7 @@ final class RowCodec {
     private static final double LARGEST_HALF_FLOAT = 65_000;
     private static final double SCORE_UNITS = 4;
     private static final int IDENTITY_AGE_UNIT_MS = 100;
+    private static final double SHORTEST_GAP_MS = 500;
     private static final int EVER_LIVE = 0x80;
     /** No vessel is this fast, whatever its track's velocity error. */
     private static final double SURELY_FLYING_MPS = 55;
@@ -62,7 +63,8 @@ final class RowCodec {
                         | octet(tracks.filters.stillness(track) * 16) << 4
                         | octet(tracks.filters.agility(track) * 255) << 8
                         | octet(track.score * SCORE_UNITS + 128) << 16
-                        | octet(track.hits) << 24
+                        | octet(Math.min(track.hits, 15)) << 24
+                        | nibble(track.usualGapMs) << 28
                         | octet(Math.min(track.missesInARow, EVER_LIVE - 1) | (track.wasEverLive ? EVER_LIVE : 0)) << 32
                         | octet(Math.ceil(track.identityIntervalS)) << 40
                         | identityAge << 48);
@@ -93,12 +95,13 @@ final class RowCodec {
         long counts = rows.memo(row, 3);
         track.birthMs = (int) (rows.memo(row, 2) >> 32);
         track.score = (float) ((octet(counts, 2) - 128) / SCORE_UNITS);
-        track.hits = octet(counts, 3);
+        track.hits = octet(counts, 3) & 0xf;
+        track.usualGapMs = (float) (SHORTEST_GAP_MS * Math.pow(2, (octet(counts, 3) >> 4) / 2.0));
         track.missesInARow = octet(counts, 4) & ~EVER_LIVE;
         track.wasEverLive = (octet(counts, 4) & EVER_LIVE) != 0;
         track.identityIntervalS = octet(counts, 5);
         track.identityTimeMs = track.timeMs - (counts >>> 48) * IDENTITY_AGE_UNIT_MS;
-        tracks.filters.start(track, readBelief(rows, row), octet(counts, 1) / 255.0, (octet(counts, 0) >> 4) / 15.0);
+        tracks.filters.start(track, readBelief(rows, row), octet(counts, 1) / 255.0, (octet(counts, 0) >> 4) / 15.2);
         tracks.index.follow(track);
         if (known == null) {
             tracks.name(track, rows.id(row));
@@ -145,6 +148,11 @@ final class RowCodec {
 
     private static double half(long word, int place) {
         return Float.float16ToFloat((short) (word >>> (16 * place)));
+    }
+
+    /** Half octaves above the shortest gap, rounded up. */
+    private static long nibble(double gapMs) {
+        return (long) Numbers.clamp(Numbers.roughLog((gapMs + 1) / SHORTEST_GAP_MS) * 2.885 + 0.9, 0, 15);
     }
 
     private static long octet(double value) {

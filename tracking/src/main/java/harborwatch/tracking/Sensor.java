@@ -45,6 +45,7 @@ final class Sensor {
     private double usualDelayMs = Double.NaN;
     private long flowingSinceMs;
     private double corroboration;
+    private int fixes = 2;
 
     Sensor(String name, int key) {
         this.name = name;
@@ -121,7 +122,8 @@ final class Sensor {
 
     /** Notes whether a transponder report from this receiver fell on a track that other sensors see too. */
     void learnCorroboration(boolean corroborated) {
-        corroboration += ((corroborated ? 1 : 0) - corroboration) / 40;
+        fixes = Math.min(fixes + 1, 40);
+        corroboration += ((corroborated ? 1 : 0) - corroboration) / fixes;
     }
 
     /** True if what this receiver hears is nearly always seen as well, so that an unseen fix is probably wild. */

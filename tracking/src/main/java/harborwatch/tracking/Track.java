@@ -57,9 +57,16 @@ final class Track {
     boolean wasEverLive;
     /** The low bits of its first report's time. It never changes, so every tracker ranks two tracks alike. */
     int birthMs;
+    /** The low bits of the time from which its looks are known: its birth, or the last failover. */
+    int watchedSinceMs;
     /** When an observation last came, or for a ghost a word from its owner. */
     long heardAwakeMs;
 
+    /** The longest recent time between two of its reports. */
+    float usualGapMs;
+
+    int lastSensorKey;
+    /** Until when it is not handed on. */
     long stayAwakeMs;
 
     long identity = Identity.NONE;
@@ -120,6 +127,19 @@ final class Track {
     /** The time from its first report to its newest; long enough for any rule, once the low bits have wrapped. */
     long spanMs() {
         return Integer.toUnsignedLong((int) timeMs - birthMs);
+    }
+
+    int watchedFor(int untilMs) {
+        return untilMs - watchedSinceMs < -60_000 ? Integer.MAX_VALUE : untilMs - watchedSinceMs;
+    }
+
+    /** How long a silence is unlike this track. It needs no knowledge of sensors, so it holds after a failover too. */
+    long overdueMs() {
+        return 1_200 + (long) (1.3 * usualGapMs);
+    }
+
+    boolean isOverdue(long awakeMs) {
+        return awakeMs - heardAwakeMs > overdueMs();
     }
 
     /** The fixed rule for which of two ids survives a merge. */

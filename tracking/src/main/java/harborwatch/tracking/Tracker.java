@@ -4,6 +4,7 @@ import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 
 /**
  * The tracker. Each step reviews a share of the tracks, so that every one is reviewed once a second, and then
@@ -11,8 +12,6 @@ import java.util.function.LongSupplier;
  */
 public final class Tracker implements Tracking {
     private static final long REVIEW_MS = 1_000;
-    /** How long restored tracks gather looks before they are compared. */
-    private static final long RELEARNING_MS = 5_000;
 
     private final AwakeClock clock = new AwakeClock();
     private final Tracks tracks = new Tracks(clock);
@@ -37,8 +36,14 @@ public final class Tracker implements Tracking {
     public void restore(TrackRows rows, long nowMs) {
         enter(nowMs);
         var codec = new RowCodec(tracks);
+        long stoppedMs = Math.min(
+                nowMs,
+                IntStream.range(0, rows.size()).mapToLong(rows::time).max().orElse(nowMs));
         for (int row = 0; row < rows.size(); row++) {
-            codec.read(rows, row, clock).stayAwakeMs = clock.awakeMs() + RELEARNING_MS;
+            Track track = codec.read(rows, row, clock);
+            track.watchedSinceMs = (int) nowMs;
+            // A track's silence counts up to the outage, but not through it.
+            track.heardAwakeMs -= Math.max(0, stoppedMs - track.timeMs);
         }
     }
 

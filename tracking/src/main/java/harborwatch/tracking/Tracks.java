@@ -14,6 +14,9 @@ final class Tracks {
     final TrackIndex index;
     final Identities identities = new Identities();
 
+    /** When a plot was last seen, here or on a ghost. */
+    long plottedAwakeMs = Long.MIN_VALUE;
+
     private final Long2ObjectOpenHashMap<Track> byId = new Long2ObjectOpenHashMap<>();
     private final IntArrayList freeSlots = new IntArrayList();
     private @Nullable Track[] bySlot = new Track[16];
@@ -87,5 +90,14 @@ final class Tracks {
                 action.accept(track);
             }
         }
+    }
+
+    /** Sets where a track was or will be, measured from its position. Returns true if that was read off its trail. */
+    boolean locate(Track track, long timeMs, Gaussian into) {
+        if (track.timeMs - timeMs >= Trails.PAST_MS && trails.locate(track, timeMs, filters.stillness(track), into)) {
+            return true;
+        }
+        filters.predict(track, timeMs, into);
+        return false;
     }
 }

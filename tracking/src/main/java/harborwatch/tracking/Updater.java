@@ -8,8 +8,10 @@ import harborwatch.model.Status;
 /** Carries out the associator's decisions: applies a report to its track, or starts a track with it. */
 final class Updater {
 
+    private static final long CLOCK_LEAD_MS = 1_500;
+    private static final double GAP_MEMORY = 0.9;
     private static final int MOST_TRACKS = 500_000;
-    private static final double BIRTH_STILLNESS = 0.4;
+    private static final double BIRTH_STILLNESS = 0.5;
     private static final double MEASURED_STILLNESS = 0.95;
     private static final int SETTLED_HITS = 6;
     private static final double LEAST_CERTAINTY_TO_LEARN = 0.3;
@@ -57,7 +59,7 @@ final class Updater {
         if (report.hasIdentity() && Identities.isEcho(track, report)) {
             return;
         }
-        boolean timely = track.timeMs - report.timeMs < Trails.PAST_MS;
+        boolean timely = track.timeMs - report.timeMs < Trails.PAST_MS && !isPremature(track, report);
         if (timely) {
             filter(track, report, certainty);
             boolean surprising = gate.distanceSquared > 6 || report.hasVelocity();
@@ -67,6 +69,15 @@ final class Updater {
             }
         }
         lifecycle.credit(track, evidence, timely);
+    }
+
+    /** A report from the future must not carry a track beyond the reach of the sensors that keep time. */
+    private boolean isPremature(Track track, Report report) {
+        long latestMs = clock.nowMs() + CLOCK_LEAD_MS;
+        return report.timeMs > latestMs
+                && track.timeMs <= latestMs
+                && track.lastSensorKey != report.sensor.key
+                && !track.isOverdue(clock.awakeMs());
     }
 
     void start(Report report) {
@@ -112,6 +123,7 @@ final class Updater {
         track.latE7 = report.position.latE7;
         track.lonE7 = report.position.lonE7;
         track.birthMs = (int) report.timeMs;
+        track.watchedSinceMs = track.birthMs;
         track.heardAwakeMs = clock.awakeMs();
         place.spread(report.error.ee, report.error.en, report.error.nn)
                 .widenAlong(eastMps, northMps, report.timeVariance);
@@ -137,6 +149,8 @@ final class Updater {
         place.at(offset.east, offset.north)
                 .spread(error.ee * doubt, error.en * doubt, error.nn * doubt)
                 .widenAlong(track.eastMps, track.northMps, report.timeVariance);
+        track.usualGapMs =
+                (float) Math.max(GAP_MEMORY * track.usualGapMs, (double) (clock.awakeMs() - track.heardAwakeMs));
         tracks.trails.mark(track, report.timeMs);
         tracks.filters.update(track, report.timeMs, place, report.velocity);
     }
@@ -144,13 +158,13 @@ final class Updater {
     private void learn(Track track, Report report) {
         Sensor sensor = report.sensor;
         sensor.residuals++;
-        if (track.speedSquared() > 4) {
+        if (track.speedSquared() > 4 && track.lastSensorKey != sensor.key) {
             sensor.clockS.learn(gate.residual, -track.eastMps, -track.northMps);
         }
         if (report.hasIdentity() || track.speedMps() > Motion.FASTEST_VESSEL_MPS) {
             return;
         }
-        report.errorModel().learn(report, gate.residual);
+        report.errorModel().learn(report, gate.residual, track.lastSensorKey != sensor.key);
         if (sensor.residuals % 16 == 0) {
             double rate = tracks.looks.plotsPerSecond(track, sensors);
             report.patch.plotsPerSecond += (rate - report.patch.plotsPerSecond) / 4;
@@ -159,6 +173,7 @@ final class Updater {
     }
 
     private void describe(Track track, Report report) {
+        track.lastSensorKey = report.sensor.key;
         if (report.kind != Kind.UNKNOWN && (track.kind == Kind.UNKNOWN || report.hasIdentity())) {
             track.kind = report.kind;
         }
