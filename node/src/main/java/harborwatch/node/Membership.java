@@ -14,8 +14,6 @@ import harborwatch.node.gossip.Gossip;
 import harborwatch.node.link.Address;
 import harborwatch.node.link.PeerLinks;
 import java.net.InetSocketAddress;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -25,15 +23,12 @@ import org.slf4j.LoggerFactory;
 /** Keeps this node linked to the cluster's members, and listed among them as its own settings describe it. */
 final class Membership {
     private static final Logger log = LoggerFactory.getLogger(Membership.class);
-    // Long enough for a removed node to hear of it, and stop by itself.
-    private static final long SHUT_OUT_AFTER_MS = 2000;
 
     private final NodeConfig config;
     private final PeerLinks links;
     private final StateCopy copy;
     private final Gossip gossip;
     private final ControllerClient controller;
-    private final Map<Integer, Long> removedAtMs = new HashMap<>();
     private CompletableFuture<Void> joining = CompletableFuture.completedFuture(null);
 
     Membership(NodeConfig config, PeerLinks links, StateCopy copy, Gossip gossip, ControllerClient controller) {
@@ -54,16 +49,12 @@ final class Membership {
     }
 
     /** On one thread. */
-    void step(long nowMs) {
+    void step() {
         Topology topology = copy.get().topology();
         for (int node : topology.members().keySet()) {
             member(node).ifPresent(member -> links.connect(node, Address.parse(member.peers())));
         }
-        for (int node : topology.nodesThatAre(Standing.REMOVED)) {
-            if (nowMs - removedAtMs.computeIfAbsent(node, _ -> nowMs) >= SHUT_OUT_AFTER_MS) {
-                links.shutOut(node);
-            }
-        }
+        topology.nodesThatAre(Standing.REMOVED).forEach(links::shutOut);
         boolean listed = config.self().equals(topology.members().get(config.id()));
         if (!listed && !isRemoved() && isInformed() && joining.isDone()) {
             log.info("joining node={} url={}", config.id(), config.self().url());
@@ -72,7 +63,7 @@ final class Membership {
     }
 
     boolean isRemoved() {
-        return copy.get().topology().is(config.id(), Standing.REMOVED);
+        return links.isShutOut() || copy.get().topology().is(config.id(), Standing.REMOVED);
     }
 
     /** Whether this node hears at least half of the members, and none of them knows a newer state. */
@@ -94,7 +85,9 @@ final class Membership {
 
     /** The settings come first, so that an operator can always say where a node now is. */
     private Optional<Member> member(int node) {
+        Topology topology = copy.get().topology();
         return config.listed(node)
-                .or(() -> Optional.ofNullable(copy.get().topology().members().get(node)));
+                .or(() -> Optional.ofNullable(topology.members().get(node)))
+                .filter(_ -> node == config.id() || !topology.is(node, Standing.REMOVED));
     }
 }

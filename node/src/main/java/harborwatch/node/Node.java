@@ -170,7 +170,7 @@ public final class Node implements Closeable {
     }
 
     private void reconcile() {
-        membership.step(Timers.monotonicMs());
+        membership.step();
         boolean informed = membership.isInformed();
         if (informed) {
             mayServe.complete(null);

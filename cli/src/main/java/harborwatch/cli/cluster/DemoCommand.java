@@ -94,7 +94,7 @@ final class DemoCommand implements Callable<Integer> {
                 FeedRun.replay(client, path.resolve("feed"), "demo", timeline);
             }
         }
-        System.err.println("The recording has ended; the map can still play it back. Stop with Ctrl-C.");
+        System.err.println("The replay is over; the map can still play it back. Stop with Ctrl-C.");
         Thread.currentThread().join();
         return 0;
     }

@@ -52,6 +52,9 @@ public final class NodeFile {
     }
 
     static JsonNode tree(Path file) throws IOException {
+        if (Files.isDirectory(file)) {
+            throw new FormatException("is a folder; name a node's file, such as " + file.resolve("node-1.yaml"));
+        }
         try {
             return YAML.readTree(Files.readAllBytes(file));
         } catch (JacksonException e) {

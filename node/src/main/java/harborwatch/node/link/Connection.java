@@ -107,7 +107,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         Frame frame = Frame.decode(bytes);
         switch (frame.kind()) {
             case REPLY, FAILURE -> answer(frame);
-            case HELLO, MESSAGE, REQUEST -> owner.onFrame(this, frame);
+            case HELLO, MESSAGE, REQUEST, SHUT_OUT -> owner.onFrame(this, frame);
             case PING -> {}
         }
     }

@@ -17,6 +17,8 @@ record Frame(Kind kind, long request, String channel, ByteBuffer body) {
     static final int MAX_BYTES = 128 << 20;
     static final Frame PING = new Frame(Kind.PING, 0, "", ByteBuffer.allocate(0));
 
+    static final Frame SHUT_OUT = new Frame(Kind.SHUT_OUT, 0, "", ByteBuffer.allocate(0));
+
     private static final int VERSION = 1;
 
     /** The ordinals are sent. */
@@ -28,7 +30,9 @@ record Frame(Kind kind, long request, String channel, ByteBuffer body) {
         REQUEST,
         REPLY,
         /** The channel is the reason. */
-        FAILURE
+        FAILURE,
+        /** Tells the dialler that it was removed from the cluster. */
+        SHUT_OUT
     }
 
     static Frame failure(long request, Throwable failure) {

@@ -16,11 +16,13 @@ final class Link implements Connection.Owner {
     private final int node;
     private final Address address;
     private final Frame hello;
+    private final Runnable onShutOut;
     private final Bootstrap dialler;
     private final Thread thread;
     private volatile @Nullable Connection connection;
 
-    Link(int node, Address address, Frame hello, Bootstrap template, SslContext tls) {
+    Link(int node, Address address, Frame hello, Bootstrap template, SslContext tls, Runnable onShutOut) {
+        this.onShutOut = onShutOut;
         this.node = node;
         this.address = address;
         this.hello = hello;
@@ -57,7 +59,9 @@ final class Link implements Connection.Owner {
 
     @Override
     public void onFrame(Connection from, Frame frame) {
-        throw new IllegalStateException("node " + node + " sent a " + frame.kind() + " on a link that it did not dial");
+        if (frame.kind() == Frame.Kind.SHUT_OUT) {
+            onShutOut.run();
+        }
     }
 
     private void keepOpen() {

@@ -52,6 +52,7 @@ public final class PeerLinks implements Peers, AutoCloseable {
     private final Map<String, Listener> listeners = new ConcurrentHashMap<>();
     private final Map<String, Responder> responders = new ConcurrentHashMap<>();
     private final LongAdder dropped = new LongAdder();
+    private volatile boolean unwelcome;
     private boolean closed;
 
     public PeerLinks(Credentials credentials, Address advertised, int threadCount) throws IOException {
@@ -92,7 +93,10 @@ public final class PeerLinks implements Peers, AutoCloseable {
                 .bind(address.resolve())
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {
-            throw new IOException("cannot listen for peers on " + address + ": " + bound.cause(), bound.cause());
+            throw new IOException(
+                    "cannot listen for peers on " + address + ": "
+                            + bound.cause().getMessage(),
+                    bound.cause());
         }
     }
 
@@ -108,7 +112,7 @@ public final class PeerLinks implements Peers, AutoCloseable {
         links.put(
                 node,
                 Arrays.stream(Lane.values())
-                        .map(_ -> new Link(node, address, hello, dialler, clientTls))
+                        .map(_ -> new Link(node, address, hello, dialler, clientTls, () -> unwelcome = true))
                         .toList());
     }
 
@@ -116,6 +120,11 @@ public final class PeerLinks implements Peers, AutoCloseable {
     public synchronized void shutOut(int node) {
         shutOut.add(node);
         disconnect(node);
+    }
+
+    /** Whether a peer has shut this node out. */
+    public boolean isShutOut() {
+        return unwelcome;
     }
 
     /** The other nodes that this one keeps links to. */
@@ -219,7 +228,7 @@ public final class PeerLinks implements Peers, AutoCloseable {
         public void onFrame(Connection connection, Frame frame) {
             int from = connection.peer();
             if (shutOut.contains(from)) {
-                connection.close();
+                connection.send(Frame.SHUT_OUT);
             } else if (frame.kind() == Frame.Kind.MESSAGE) {
                 deliver(from, frame.channel(), frame.body());
             } else if (frame.kind() == Frame.Kind.REQUEST) {

@@ -92,9 +92,10 @@ final class PeerLinksTest {
 
         await(() -> {
             senders.forEach(sender -> sender.send(1, CHANNEL, text("hello")));
-            return heard.size() >= 50;
+            return heard.size() >= 50 && removed.isShutOut();
         });
 
+        assertThat(member.isShutOut()).isFalse();
         assertThat(List.copyOf(heard)).containsOnly("4: hello");
         assertThat(node.nodes()).containsExactly(4);
     }
