@@ -18,7 +18,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,6 +36,7 @@ final class Keeper implements RaftMember.Owner {
     private static final Duration TICK = Duration.ofSeconds(1);
     private static final Duration SLOW_RETRY = Duration.ofSeconds(3);
     private static final Duration FAILURES_COUNT_FOR = Duration.ofSeconds(10);
+    private static final Duration CLOSE_WITHIN = Duration.ofMinutes(2);
     private static final Duration GATED_TICK = Duration.ofMillis(100);
     private static final Duration GATE_NOTICE_EVERY = Duration.ofSeconds(10);
 
@@ -127,8 +130,15 @@ final class Keeper implements RaftMember.Owner {
             return;
         }
         Optional<Progress> floor = gate.seekFloor();
-        while (floor.isEmpty()) {
-            if (!running) {
+        while (floor.isEmpty()
+                || !gate.mayRunWith(
+                        disk.members() == null ? List.of(gate.voters()) : voters,
+                        disk.progress().end())) {
+            Optional<Checkpoint> copy = floor.isEmpty() ? Optional.empty() : fetch(gate.voters(), 0);
+            if (copy.isPresent()) {
+                install(copy.get());
+            }
+            if (copy.isPresent() || !running) {
                 return;
             }
             pause(GATED_TICK);
@@ -142,6 +152,7 @@ final class Keeper implements RaftMember.Owner {
         RaftMember.Parts parts =
                 new RaftMember.Parts(group, services.self(), yields, folder, services.disk(), gate, delivery);
         Optional<Checkpoint> copy;
+        CompletableFuture<Void> closed = new CompletableFuture<>();
         try (RaftMember raft = new RaftMember(parts, gate.voters(), services.links(), services.workers(), this)) {
             try {
                 leadership = raft.leadership();
@@ -152,13 +163,24 @@ final class Keeper implements RaftMember.Owner {
             } finally {
                 member = null;
                 gate.shut("checking its disk");
+                var _ = closed.orTimeout(CLOSE_WITHIN.toSeconds(), TimeUnit.SECONDS)
+                        .exceptionally(this::onStuck);
             }
         } finally {
+            closed.complete(null);
             delivery.follower();
         }
         if (copy.isPresent()) {
             install(copy.get());
         }
+    }
+
+    private @Nullable Void onStuck(Throwable timeout) {
+        services.listener()
+                .onFatal(
+                        group,
+                        new IOException("its log has not closed in " + CLOSE_WITHIN.toSeconds() + " s", timeout));
+        return null;
     }
 
     /** Returns when Ratis should stop, with a copy if there is one to install. */

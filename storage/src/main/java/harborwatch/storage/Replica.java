@@ -141,6 +141,7 @@ public final class Replica<M extends LogMachine> implements LogReader {
 
     /** Answers another replica of this log. May block. */
     MessageLite answer(Request.Incoming request) throws IOException {
+        gate.onCallFrom(request.from());
         return switch (request.kind()) {
             case REPORT -> Reports.answer(gate);
             case COPY_BEGIN -> Copies.answerBegin(keeper.exports(), request.argument());

@@ -46,6 +46,25 @@ class BadDiskTest extends LogFixture {
         awaitComplete(1, 2, 3);
     }
 
+    @ParameterizedTest(name = "rebooted: {0}")
+    @ValueSource(booleans = {true, false})
+    void theWipedFounderOfALogThatHasGrownDoesNotFoundItAgain(boolean rebooted) throws Exception {
+        start(1, List.of(1));
+        write(3, 100);
+        start(2, List.of(1));
+        start(3, List.of(1));
+        setMembers(THREE);
+        stop(1);
+        write(1, 100);
+        DurableFiles.delete(nodes.data(1));
+        if (rebooted) {
+            nodes.clearMarks(1);
+        }
+
+        start(1, List.of(1));
+        awaitComplete(1, 2, 3);
+    }
+
     @Test
     void besideADeadPeerARestartCarriesOnButARebootNeedsTheOperator() throws Exception {
         start(1, 2, 3);
@@ -123,9 +142,15 @@ class BadDiskTest extends LogFixture {
 
         start(1, List.of(1));
         await("the reason", () -> replica(1).status().gate().contains("the checkpoint does not match its checksum"));
+        Thread.sleep(2500);
         assertThat(currentLeader()).isEmpty();
         assertThat(files(1, "checkpoint")).singleElement().asString().contains("damaged");
         assertThatThrownBy(() -> replica(1).read(0, 1)).isInstanceOf(IOException.class);
+
+        written.clear();
+        nodes.server(1).vouch();
+        write(1, 100);
+        awaitComplete(1);
     }
 
     /** A folder in the way of the next log file makes the write fail, as a full disk does. */

@@ -100,6 +100,15 @@ abstract class LogFixture {
         return ask(node, ledger -> ledger.numbers.contains(number));
     }
 
+    void setMembers(List<Integer> members) throws Exception {
+        await(
+                "members " + members,
+                () -> replica(leader())
+                        .setMembers(members)
+                        .handle((_, failure) -> failure == null)
+                        .join());
+    }
+
     /** Writes until every running replica has cut the start of its log. */
     void writeUntilCut() throws Exception {
         write(20, 1 << 20);

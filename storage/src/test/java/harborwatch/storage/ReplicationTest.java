@@ -128,13 +128,4 @@ class ReplicationTest extends LogFixture {
         stop(broken);
         write(1, 100);
     }
-
-    private void setMembers(List<Integer> members) throws Exception {
-        await(
-                "members " + members,
-                () -> replica(leader())
-                        .setMembers(members)
-                        .handle((_, failure) -> failure == null)
-                        .join());
-    }
 }

@@ -10,6 +10,9 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +25,7 @@ public final class ProgressMark implements Closeable {
     // Not a channel: an interrupt of any writer would close that for all.
     private final RandomAccessFile file;
     private volatile @Nullable Progress progress;
+    private Set<Integer> members = Set.of();
 
     public ProgressMark(Path path) throws IOException {
         file = new RandomAccessFile(path.toFile(), "rw");
@@ -29,6 +33,7 @@ public final class ProgressMark implements Closeable {
             ByteReader in = new ByteReader(DurableFiles.unseal(Files.readAllBytes(path), "the progress mark"))
                     .expectVersion("progress mark", VERSION);
             progress = new Progress(in.getLong(), new LogEnd(in.getLong(), in.getLong()));
+            members = Stream.generate(in::getVarintAsInt).limit(in.getCount()).collect(Collectors.toSet());
         } catch (DamageException e) {
             // A new or unreadable mark proves nothing, which is safe.
             file.setLength(0);
@@ -47,14 +52,30 @@ public final class ProgressMark implements Closeable {
     }
 
     public synchronized void set(Progress promised) throws IOException {
-        file.seek(0);
-        file.write(DurableFiles.seal(new ByteWriter(32)
+        ByteWriter out = new ByteWriter(64)
                 .putByte(VERSION)
                 .putLong(promised.term())
                 .putLong(promised.end().term())
                 .putLong(promised.end().index())
-                .toBytes()));
+                .putVarint(members.size());
+        members.forEach(out::putVarint);
+        file.seek(0);
+        file.write(DurableFiles.seal(out.toBytes()));
         progress = promised;
+    }
+
+    /** The log's members as last noted, or none. A disk that has lost entries may name the wrong ones. */
+    public synchronized Set<Integer> members() {
+        return members;
+    }
+
+    public synchronized void noteMembers(Set<Integer> nodes) throws IOException {
+        Progress known = progress;
+        if (known != null && !nodes.equals(members)) {
+            members = nodes;
+            set(known);
+            file.setLength(file.getFilePointer());
+        }
     }
 
     @Override

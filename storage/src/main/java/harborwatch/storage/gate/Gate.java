@@ -7,12 +7,14 @@ import harborwatch.stream.log.VoteGate.LogEnd;
 import harborwatch.stream.log.VoteGate.Progress;
 import harborwatch.stream.log.VoteGate.Report;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,6 +26,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Gate {
     private static final Logger log = LoggerFactory.getLogger(Gate.class);
+    private static final Duration LISTEN_IF_ALONE = Duration.ofMillis(1500);
 
     /** What the replica holds now. */
     public record Holdings(Progress progress, List<Set<Integer>> voters) {}
@@ -35,6 +38,8 @@ public final class Gate {
     private final Reports reports;
     private final Set<Integer> nodesToAsk = new TreeSet<>();
     private final Map<Integer, Report> heard = new HashMap<>();
+    private final Set<Integer> callers = ConcurrentHashMap.newKeySet();
+    private long inspectedNs;
     private volatile @Nullable Supplier<Holdings> holdings;
     private volatile @Nullable Progress floor;
     private volatile boolean open;
@@ -50,6 +55,13 @@ public final class Gate {
         nodesToAsk.addAll(members);
     }
 
+    /** Another node holds a replica of this log, whatever this disk says of the members. */
+    public void onCallFrom(int node) {
+        if (!open) {
+            callers.add(node);
+        }
+    }
+
     /** Shuts the gate, and answers no peer until the disk has been {@link #inspected}. */
     public void shut(String why) {
         holdings = null;
@@ -59,11 +71,16 @@ public final class Gate {
 
     public void inspected(Holdings disk) throws IOException {
         floor = mark.get().orElse(null);
-        if (floor != null && !admits(disk.progress().end())) {
+        boolean behind = floor != null && !admits(disk.progress().end());
+        if (behind) {
             folder.markIncomplete("its disk is older than what it acknowledged");
         }
         heard.clear();
-        holdings = () -> disk;
+        callers.clear();
+        inspectedNs = System.nanoTime();
+        Holdings held =
+                behind && !mark.members().isEmpty() ? new Holdings(disk.progress(), List.of(mark.members())) : disk;
+        holdings = () -> held;
     }
 
     /** From now on, the log is running and changes. */
@@ -78,11 +95,11 @@ public final class Gate {
             return Optional.ofNullable(floor);
         }
         VoteGate.voters(own, heard).forEach(nodesToAsk::addAll);
+        nodesToAsk.addAll(callers);
         nodesToAsk.remove(self);
         Map<Integer, Report> answers = reports.ask(group, nodesToAsk);
         heard.putAll(answers);
-        Optional<Progress> found =
-                vouched ? Optional.of(VoteGate.highest(own, answers)) : VoteGate.floor(own, self, heard);
+        Optional<Progress> found = vouched ? Optional.of(VoteGate.highest(own, answers)) : provenFloor(own);
         Progress known = floor;
         if (found.isPresent() && (known == null || found.get().end().isBefore(known.end()))) {
             if (known != null && found.get().end().equals(LogEnd.EMPTY)) {
@@ -96,6 +113,15 @@ public final class Gate {
         return Optional.ofNullable(floor);
     }
 
+    /** A log that was founded with one member may have grown since. Its other members soon call, if so. */
+    private Optional<Progress> provenFloor(Report own) {
+        boolean alone = VoteGate.voters(own, heard).equals(List.of(Set.of(self)));
+        boolean listened = System.nanoTime() - inspectedNs > LISTEN_IF_ALONE.toNanos();
+        return alone && !(listened && heard.keySet().containsAll(callers))
+                ? Optional.empty()
+                : VoteGate.floor(own, self, heard);
+    }
+
     /** Opens the gate if the running log has reached the floor. */
     public void review() throws IOException {
         if (!open && seekFloor().isPresent() && admits(report().progress().end())) {
@@ -104,11 +130,15 @@ public final class Gate {
             vouched = false;
             log.info("gate open group={}", group);
         }
+        if (open) {
+            mark.noteMembers(report().voters().getFirst());
+        }
     }
 
     private void explain(Report own, Map<Integer, Report> answers) throws IOException {
         Set<Integer> silent = new TreeSet<>();
         VoteGate.voters(own, heard).forEach(silent::addAll);
+        silent.addAll(callers);
         silent.remove(self);
         silent.removeAll(answers.keySet());
         Progress known = floor;
@@ -124,6 +154,11 @@ public final class Gate {
     public boolean admits(LogEnd candidate) {
         Progress known = floor;
         return open || (known != null && VoteGate.admits(known, candidate));
+    }
+
+    /** A sole member elects itself without a message that could be refused, so it must not run while it is behind. */
+    public boolean mayRunWith(List<Set<Integer>> voters, LogEnd own) {
+        return admits(own) || !voters.contains(Set.of(self));
     }
 
     /** Must return before the promise leaves the node. */

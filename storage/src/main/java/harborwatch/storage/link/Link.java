@@ -63,9 +63,10 @@ public final class Link implements Closeable {
     }
 
     /** The other side may be silent for {@code patience} at a time. {@code onAlive} hears that it is still working. */
-    Request.Body call(int node, Request request, Duration patience, Runnable onAlive) throws IOException {
+    Request.Body call(int self, int node, Request request, Duration patience, Runnable onAlive) throws IOException {
         allow(patience);
         out().writeByte(VERSION);
+        out().writeInt(self);
         out().writeInt(node);
         out().writeByte(request.kind().ordinal());
         out().writeInt(request.group());
@@ -86,12 +87,14 @@ public final class Link implements Closeable {
 
     Request.Incoming receive(int self) throws IOException {
         int version = in().readUnsignedByte();
+        int from = in().readInt();
         int node = in().readInt();
         int kind = in().readUnsignedByte();
         if (version != VERSION || node != self || kind >= Request.Kind.values().length) {
             throw new IOException("a request of version " + version + " for node " + node + " is not for this node");
         }
-        return new Request.Incoming(Request.Kind.values()[kind], in().readInt(), in().readLong(), readBody(), this);
+        return new Request.Incoming(
+                from, Request.Kind.values()[kind], in().readInt(), in().readLong(), readBody(), this);
     }
 
     void answer(MessageLite body) throws IOException {

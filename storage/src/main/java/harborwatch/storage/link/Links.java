@@ -100,7 +100,7 @@ public final class Links implements Closeable {
             link = connect(node, patience);
         }
         try {
-            Request.Body answer = link.call(node, request, patience, onAlive);
+            Request.Body answer = link.call(self, node, request, patience, onAlive);
             release(link, pool);
             return answer;
         } catch (Link.Refusal e) {

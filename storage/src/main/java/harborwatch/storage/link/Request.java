@@ -27,7 +27,7 @@ public record Request(Kind kind, int group, long argument, MessageLite body) {
     }
 
     /** A request as it arrives. Its link stays open for as long as the sender lives and has use for it. */
-    public record Incoming(Kind kind, int group, long argument, Body body, Link link) {}
+    public record Incoming(int from, Kind kind, int group, long argument, Body body, Link link) {}
 
     /** A request's or an answer's bytes. What is made from them shares them. */
     public record Body(byte[] encoded) {

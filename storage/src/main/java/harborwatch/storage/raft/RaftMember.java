@@ -13,6 +13,7 @@ import harborwatch.stream.log.VoteGate.Progress;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,9 +44,11 @@ import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
 import org.apache.ratis.server.protocol.RaftServerProtocol;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.BoolValue;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.util.AwaitToRun;
 import org.apache.ratis.util.ProtoUtils;
 
 /** One run of Ratis on one replica. Every message in or out passes here, to be gated and marked. */
@@ -205,6 +208,12 @@ public final class RaftMember implements Closeable {
 
     private AppendEntriesReplyProto append(AppendEntriesRequestProto request, long leadersFirstIndex, Link link)
             throws IOException {
+        for (LogEntryProto entry : request.getEntriesList()) {
+            if (entry.hasConfigurationEntry() && !gate.mayRunWith(Ids.voters(entry), end())) {
+                owner.onTooFarBehind(entry.getIndex() + 1);
+                throw new IOException("log " + group + " needs a checkpoint from after it had one member");
+            }
+        }
         takeover.beginAppend();
         try {
             if (division.getInfo().isCandidate() && request.getLeaderTerm() >= term()) {
@@ -291,6 +300,17 @@ public final class RaftMember implements Closeable {
 
     void onLeader(int node) {
         owner.onLeader(node, term());
+    }
+
+    /** Ratis closes a log holding a lock that its cache thread may be waiting for, and then waits for that thread. */
+    void stopCacheThread() {
+        try {
+            Field cacheThread = SegmentedRaftLog.class.getDeclaredField("cacheEviction");
+            cacheThread.setAccessible(true);
+            ((AwaitToRun) cacheThread.get(log())).close();
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("this is not the Ratis that the log was written for", e);
+        }
     }
 
     void fail(Throwable cause) {

@@ -30,7 +30,8 @@ final class Sender extends LogAppenderBase {
     static final long IN_REACH = -1;
 
     private static final Logger log = LoggerFactory.getLogger(Sender.class);
-    private static final Duration HEARTBEAT = Duration.ofMillis(100);
+    private static final Duration HEARTBEAT = Duration.ofMillis(150);
+    private static final Duration RETRY = Duration.ofMillis(100);
     private static final Duration PATIENCE = Duration.ofSeconds(3);
 
     private final RaftMember member;
@@ -59,7 +60,7 @@ final class Sender extends LogAppenderBase {
                 if (placeKnown && waitNs > 0 && !hasNews()) {
                     LockSupport.parkNanos(waitNs);
                 } else if (!exchange()) {
-                    Thread.sleep(HEARTBEAT);
+                    Thread.sleep(RETRY);
                 }
                 failing = false;
             } catch (IOException | RuntimeException e) {
@@ -71,7 +72,7 @@ final class Sender extends LogAppenderBase {
                             e.toString());
                 }
                 // The first failure may be only a link that had gone stale in the pool.
-                Thread.sleep(failing ? HEARTBEAT : Duration.ZERO);
+                Thread.sleep(failing ? RETRY : Duration.ZERO);
                 failing = true;
                 placeKnown = false;
             }
