@@ -10,7 +10,6 @@ import harborwatch.control.topology.Topology;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.node.gossip.Gossip;
-import harborwatch.node.link.PeerLinks;
 import harborwatch.stream.cluster.Peers;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -20,7 +19,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** The {@link Cluster} as this node's parts know it between them. */
-record ClusterView(PeerLinks peers, StateCopy copy, Gossip gossip, ControllerClient controller, Workers workers)
+record ClusterView(Peers peers, StateCopy copy, Gossip gossip, ControllerClient controller, Workers workers)
         implements Cluster {
     private static final String VOUCH = "vouch";
     private static final int VERSION = 1;

@@ -24,7 +24,6 @@ import harborwatch.control.topology.Member;
 import harborwatch.node.config.NodeConfig;
 import harborwatch.node.link.Address;
 import harborwatch.node.tls.Pem;
-import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
@@ -72,11 +71,6 @@ final class HttpFront implements AutoCloseable {
                 new TokenEndpoints(tokens, InstantSource.system()),
                 new MonitoringEndpoints(metrics, () -> ClusterStatus.whyNotReady(cluster)));
         ClusterMetrics.register(metrics, cluster);
-        CounterWithCallback.builder()
-                .name("harborwatch_peer_messages_dropped_total")
-                .help("Messages to other nodes that met a link which was down or full.")
-                .callback(counter -> counter.call((double) cluster.peers().dropped()))
-                .register(metrics);
     }
 
     void open() throws IOException {

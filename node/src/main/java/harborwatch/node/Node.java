@@ -14,6 +14,7 @@ import harborwatch.node.hosting.Hosting;
 import harborwatch.node.hosting.NodeMachines;
 import harborwatch.node.hosting.RemoteWorkers;
 import harborwatch.node.link.Address;
+import harborwatch.node.link.Detours;
 import harborwatch.node.link.PeerLinks;
 import harborwatch.picture.Picture;
 import harborwatch.storage.Credentials;
@@ -44,6 +45,7 @@ public final class Node implements Closeable {
 
     private final NodeConfig config;
     private final PeerLinks links;
+    private final Detours peers;
     private final StateCopy copy;
     private final StateKeeper stateKeeper;
     private final Gossip gossip;
@@ -66,6 +68,7 @@ public final class Node implements Closeable {
         // The port is taken first, so that a second start of a running node touches none of its files.
         links = new PeerLinks(config.credentials(), Address.parse(config.self().peers()), LINK_THREADS);
         links.bind(config.listen().peers());
+        peers = new Detours(links, links::isConnected, Timers::monotonicMs);
         Files.writeString(config.pidFile(), ProcessHandle.current().pid() + "\n");
         Files.createDirectories(config.data());
 
@@ -73,20 +76,21 @@ public final class Node implements Closeable {
         var stateFile = new StateFile(config.data(), "node " + config.id() + " of cluster " + config.clusterId());
         ClusterState saved = stateFile.load().orElse(ClusterState.initial(founding));
         stateKeeper = new StateKeeper(stateFile, saved, Timers::monotonicMs);
-        copy = new StateCopy(saved, links, ForkJoinPool.commonPool());
-        gossip = new Gossip(links, links::nodes, copy, System::currentTimeMillis, Timers::monotonicMs);
-        var controller = new ControllerClient(links, copy, this::controllerLeader);
+        copy = new StateCopy(saved, peers, ForkJoinPool.commonPool());
+        gossip = new Gossip(peers, links::nodes, copy, System::currentTimeMillis, Timers::monotonicMs);
+        var controller = new ControllerClient(peers, copy, this::controllerLeader);
         membership = new Membership(config, links, copy, gossip, controller);
 
         var shards = new HostedShards(Executors.newFixedThreadPool(
                 DISK_READ_THREADS,
                 Thread.ofPlatform().name("log-read-", 1).daemon().factory()));
         var names = new NameDirectory(controller, InstantSource.system());
-        data = DataPath.create(config.tuning(), links, gossip.directory(), shards, names);
-        var workers = new RemoteWorkers(links, gossip.directory(), shards);
+        data = DataPath.create(config.tuning(), peers, gossip.directory(), shards, names);
+        var workers = new RemoteWorkers(peers, gossip.directory(), shards);
         logs = startLogs(onFatal);
         long rebuildAfterMs = config.tuning().rebuildAfter().toMillis();
         var metrics = new PrometheusRegistry();
+        links.register(metrics);
         var machines = new NodeMachines(
                 logs,
                 new Controller.Context(founding, rebuildAfterMs, copy, gossip::health, workers, Timers::monotonicMs),
@@ -99,10 +103,10 @@ public final class Node implements Closeable {
                         new PromiseWatch(metrics),
                         config.tuning().tickMs()));
         hosting = new Hosting(config.id(), logs, machines, shards);
-        ControllerClient.serve(links, machines::decide);
-        ClusterView.serveVouching(links, logs::vouch);
+        ControllerClient.serve(peers, machines::decide);
+        ClusterView.serveVouching(peers, logs::vouch);
         startTimers();
-        http = new HttpFront(config, new ClusterView(links, copy, gossip, controller, workers), data, metrics);
+        http = new HttpFront(config, new ClusterView(peers, copy, gossip, controller, workers), data, metrics);
     }
 
     /** Serves clients, and returns only if the node is removed from the cluster. */
@@ -165,6 +169,7 @@ public final class Node implements Closeable {
     }
 
     private void beat() {
+        peers.review(links.nodes());
         gossip.describe(hosting.condition(stopping));
         gossip.beat();
     }

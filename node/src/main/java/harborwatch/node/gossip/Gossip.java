@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
 public final class Gossip {
     public static final long BEAT_EVERY_MS = 200;
     static final long DOWN_AFTER_MS = 1500;
+    private static final String CHANNEL = Lane.HEARTBEAT.channel("gossip");
     private static final Logger log = LoggerFactory.getLogger(Gossip.class);
 
     private record Heard(Heartbeat heartbeat, long atMs, long upSinceMs) {}
@@ -50,7 +51,7 @@ public final class Gossip {
         directory = new ClusterDirectory(copy);
         clocks = new PeerClocks(peers.self(), wallMs, monotonicMs);
         startedAtMs = monotonicMs.getAsLong();
-        peers.listen(Lane.HEARTBEAT.channel(), (from, bytes) -> onHeartbeat(from, Heartbeat.decode(bytes)));
+        peers.listen(CHANNEL, (from, bytes) -> onHeartbeat(from, Heartbeat.decode(bytes)));
     }
 
     public ClusterDirectory directory() {
@@ -93,7 +94,7 @@ public final class Gossip {
                 new Heartbeat(times, directory.ledBy(peers.self()), copy.get().version(), condition);
         onHeartbeat(peers.self(), heartbeat);
         ByteBuffer bytes = heartbeat.encode();
-        nodes.forEach(node -> peers.send(node, Lane.HEARTBEAT.channel(), bytes));
+        nodes.forEach(node -> peers.send(node, CHANNEL, bytes));
     }
 
     /** Whether this node is the newest leader that it knows the group to have had. */

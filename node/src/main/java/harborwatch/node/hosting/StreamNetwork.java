@@ -11,6 +11,8 @@ import java.util.function.LongSupplier;
 
 /** Carries messages between this node's router and shards and those of the others. Local ones are not encoded. */
 public final class StreamNetwork implements Network {
+    private static final String CHANNEL = Lane.STREAM.channel("shards");
+
     private final Peers peers;
     private final HostedShards shards;
     private final Router router;
@@ -20,7 +22,7 @@ public final class StreamNetwork implements Network {
         this.peers = peers;
         this.shards = shards;
         router = new Router(peers.self(), directory, this, nanoTime, firstRequestId);
-        peers.listen(Lane.STREAM.channel(), (_, bytes) -> deliver(MessageCodec.decode(bytes)));
+        peers.listen(CHANNEL, (_, bytes) -> deliver(MessageCodec.decode(bytes)));
     }
 
     public Router router() {
@@ -32,7 +34,7 @@ public final class StreamNetwork implements Network {
         if (node == peers.self()) {
             deliver(message);
         } else {
-            peers.send(node, Lane.STREAM.channel(), MessageCodec.encode(message));
+            peers.send(node, CHANNEL, MessageCodec.encode(message));
         }
     }
 

@@ -6,12 +6,12 @@ public enum Lane {
     STREAM,
     BULK;
 
-    /** The channel that has this lane to itself. All other channels share {@link #BULK}. */
-    public String channel() {
-        return name();
+    /** A channel in this lane. Channels that are named any other way are in {@link #BULK}. */
+    public String channel(String topic) {
+        return name() + "/" + topic;
     }
 
     static Lane of(String channel) {
-        return channel.equals(STREAM.channel()) ? STREAM : channel.equals(HEARTBEAT.channel()) ? HEARTBEAT : BULK;
+        return channel.startsWith(STREAM.name()) ? STREAM : channel.startsWith(HEARTBEAT.name()) ? HEARTBEAT : BULK;
     }
 }

@@ -44,6 +44,11 @@ final class Link implements Connection.Owner {
         return connection;
     }
 
+    boolean isOpen() {
+        Connection current = connection;
+        return current != null && current.isOpen();
+    }
+
     void close() {
         thread.interrupt();
     }

@@ -17,6 +17,8 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -132,14 +134,18 @@ public final class PeerLinks implements Peers, AutoCloseable {
         return Set.copyOf(links.keySet());
     }
 
+    /** Whether every lane to another node is open. */
     public boolean isConnected(int node) {
-        Connection connection = connection(node, Lane.HEARTBEAT.channel());
-        return node == self || (connection != null && connection.isOpen());
+        List<Link> lanes = links.get(node);
+        return lanes != null && lanes.stream().allMatch(Link::isOpen);
     }
 
-    /** How many messages met a link that was down or full. */
-    public long dropped() {
-        return dropped.sum();
+    public void register(PrometheusRegistry metrics) {
+        CounterWithCallback.builder()
+                .name("harborwatch_peer_messages_dropped_total")
+                .help("Messages to other nodes that met a link which was down or full.")
+                .callback(counter -> counter.call((double) dropped.sum()))
+                .register(metrics);
     }
 
     @Override

@@ -7,16 +7,13 @@ import harborwatch.control.plan.Placer;
 import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.StateCopy;
 import harborwatch.control.topology.Member;
+import harborwatch.node.FakeNetwork;
 import harborwatch.node.gossip.Heartbeat.Condition;
 import harborwatch.stream.cluster.Directory.Leader;
-import harborwatch.stream.cluster.Peers;
-import java.nio.ByteBuffer;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,7 +24,7 @@ final class GossipTest {
     private static final long HOUR_MS = 3_600_000;
 
     private final Map<Integer, Gossip> running = new TreeMap<>();
-    private final Map<Integer, Peers.Listener> listeners = new HashMap<>();
+    private final FakeNetwork network = new FakeNetwork((_, to) -> running.containsKey(to));
     private long trueTimeMs = 1_799_100_000_000L;
 
     @ParameterizedTest
@@ -112,7 +109,7 @@ final class GossipTest {
     }
 
     private void start(int id, long clockErrorMs) {
-        var peers = new Wire(id);
+        var peers = network.peersOf(id);
         var members =
                 NODES.stream().map(node -> new Member(node, "", "", "", "")).toList();
         var copy = new StateCopy(ClusterState.initial(Placer.found(members, 9)), peers, Runnable::run);
@@ -120,38 +117,5 @@ final class GossipTest {
         var others = NODES.stream().filter(node -> node != id).collect(Collectors.toSet());
         running.put(
                 id, new Gossip(peers, () -> others, copy, () -> trueTimeMs + clockErrorMs, () -> trueTimeMs - bootMs));
-    }
-
-    private final class Wire implements Peers {
-        private final int self;
-
-        Wire(int self) {
-            this.self = self;
-        }
-
-        @Override
-        public int self() {
-            return self;
-        }
-
-        @Override
-        public void send(int node, String channel, ByteBuffer message) {
-            if (running.containsKey(node)) {
-                Objects.requireNonNull(listeners.get(node)).onMessage(self, message);
-            }
-        }
-
-        @Override
-        public void listen(String channel, Listener listener) {
-            listeners.put(self, listener);
-        }
-
-        @Override
-        public CompletableFuture<ByteBuffer> request(int node, String channel, ByteBuffer request, long timeoutMs) {
-            return new CompletableFuture<>();
-        }
-
-        @Override
-        public void respond(String channel, Responder responder) {}
     }
 }

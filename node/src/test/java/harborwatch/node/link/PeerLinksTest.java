@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 final class PeerLinksTest {
-    private static final String CHANNEL = Lane.HEARTBEAT.channel();
+    private static final String CHANNEL = "test";
     private static final long TIMEOUT_MS = 30_000;
 
     private final Authority authority = Authority.create(Instant.now());
