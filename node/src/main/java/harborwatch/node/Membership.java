@@ -75,7 +75,8 @@ final class Membership {
 
     /** A node with an empty disk must not found again what the cluster has since moved. */
     boolean mayHost(ClusterState state) {
-        return state.version() > 0 || (isInformed() && copy.get().version() == 0);
+        boolean heardAny = config.nodes().size() == 1 || links.nodes().stream().anyMatch(gossip::isUp);
+        return state.version() > 0 || (heardAny && isInformed() && copy.get().version() == 0);
     }
 
     @Nullable

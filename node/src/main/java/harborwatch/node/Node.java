@@ -39,6 +39,7 @@ public final class Node implements Closeable {
     private static final Logger log = LoggerFactory.getLogger(Node.class);
     private static final int LINK_THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 2);
     private static final int DISK_READ_THREADS = 4;
+    private static final int LOAD_FOR_A_COLD_WORKER = 10_000;
     private static final long RECONCILE_EVERY_MS = 100;
     private static final long REFRESH_REPORTS_EVERY_MS = 500;
     private static final long SERVE_UNINFORMED_AFTER_MS = 3000;
@@ -58,6 +59,7 @@ public final class Node implements Closeable {
     private final Timers reconciler;
     private final CompletableFuture<Void> mayServe = new CompletableFuture<>();
     private final CompletableFuture<Void> removed = new CompletableFuture<>();
+    private volatile boolean warm;
     private volatile boolean stopping;
 
     /** {@code onFatal} is told of a broken invariant, after which the process must not go on. */
@@ -109,8 +111,12 @@ public final class Node implements Closeable {
         http = new HttpFront(config, new ClusterView(peers, copy, gossip, controller, workers), data, metrics);
     }
 
-    /** Serves clients, and returns only if the node is removed from the cluster. */
-    public void serve() throws IOException {
+    /**
+     * Serves clients, and returns only if the node is removed from the cluster.
+     *
+     * @param warmUp gets the workers' code compiled; it is run before taking workers from a busy cluster
+     */
+    public void serve(Runnable warmUp) throws IOException {
         // A node that has been away first learns of new shards and revoked tokens. If it cannot, it can still say why.
         if (copy.get().topology().shardCount() > 0) {
             var _ = mayServe.completeOnTimeout(null, SERVE_UNINFORMED_AFTER_MS, TimeUnit.MILLISECONDS);
@@ -118,6 +124,12 @@ public final class Node implements Closeable {
         mayServe.join();
         http.open();
         log.info("serving node={} url={}", config.id(), config.self().url());
+        if (gossip.health().reports().values().stream().anyMatch(report -> report.load() > LOAD_FOR_A_COLD_WORKER)) {
+            long startedMs = Timers.monotonicMs();
+            warmUp.run();
+            log.info("warmed-up took_ms={}", Timers.monotonicMs() - startedMs);
+        }
+        warm = true;
         removed.join();
         log.warn("removed node={}", config.id());
     }
@@ -170,7 +182,7 @@ public final class Node implements Closeable {
 
     private void beat() {
         peers.review(links.nodes());
-        gossip.describe(hosting.condition(stopping));
+        gossip.describe(hosting.condition(stopping || !warm));
         gossip.beat();
     }
 

@@ -31,7 +31,7 @@ final class NodeCommand implements Callable<Integer> {
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> halt(failure));
         var node = new Node(NodeFile.read(file), NodeCommand::halt);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "stop"));
-        node.serve();
+        node.serve(Rehearsal::run);
         return 0;
     }
 

@@ -5,7 +5,7 @@ import java.util.Map;
 /**
  * The cluster as one node hears it.
  *
- * @param upForMs the nodes that are up and not about to stop
+ * @param upForMs the nodes that are up and want work
  * @param downForMs the nodes that are silent, counted from this node's own start at the earliest
  * @param reports by group, for those groups whose newest leader is up and still leads
  */

@@ -99,6 +99,12 @@ public record ClusterFolder(Path path) {
         var authority = new Authority(
                 Pem.key(Files.readString(authorityKey())), Pem.certificate(Files.readString(authorityCertificate())));
         writeNode(template, members.getLast(), members, authority);
+        if (known.size() == 1) {
+            // With an empty disk, a founder that knew of no other node would start the cluster afresh.
+            var founder = (ObjectNode) NodeFile.tree(nodeFile(known.getFirst()));
+            founder.set("nodes", NodeFile.YAML.valueToTree(members));
+            writePrivate(nodeFile(known.getFirst()), NodeFile.YAML.writeValueAsString(founder));
+        }
         return id;
     }
 

@@ -146,7 +146,7 @@ public final class Gossip {
             Heard last = heard.get(node);
             if (last == null || !isUp(node)) {
                 downForMs.put(node, nowMs - (last == null ? startedAtMs : last.atMs()));
-            } else if (!last.heartbeat().condition().stopping()) {
+            } else if (!last.heartbeat().condition().standingBy()) {
                 upForMs.put(node, nowMs - last.upSinceMs());
             }
         }
@@ -166,7 +166,7 @@ public final class Gossip {
         }
         Heard last = heard.get(from);
         long upSinceMs =
-                last != null && isUp(from) && !last.heartbeat().condition().stopping() ? last.upSinceMs() : nowMs;
+                last != null && isUp(from) && !last.heartbeat().condition().standingBy() ? last.upSinceMs() : nowMs;
         heard.put(from, new Heard(heartbeat, nowMs, upSinceMs));
         copy.onPeerAt(from, heartbeat.stateVersion());
     }

@@ -30,18 +30,19 @@ public record Heartbeat(List<Reading> clocks, List<Reading> claims, long stateVe
     /**
      * How a node's replicas are doing.
      *
+     * @param standingBy it wants no work, because it is starting or stopping
      * @param waiting why some may not vote yet, or empty
      * @param reports of the groups that it leads
      */
-    public record Condition(boolean stopping, String waiting, List<GroupReport> reports) {
-        public static final Condition STARTING = new Condition(false, "", List.of());
+    public record Condition(boolean standingBy, String waiting, List<GroupReport> reports) {
+        public static final Condition STARTING = new Condition(true, "", List.of());
     }
 
     ByteBuffer encode() {
         var out = new ByteWriter().putByte(VERSION);
         Lists.write(out, clocks, Reading::write);
         Lists.write(out, claims, Reading::write);
-        out.putVarint(stateVersion).putByte(condition.stopping() ? 1 : 0).putString(condition.waiting());
+        out.putVarint(stateVersion).putByte(condition.standingBy() ? 1 : 0).putString(condition.waiting());
         Lists.write(out, condition.reports(), GroupReport::write);
         return out.view();
     }

@@ -72,7 +72,7 @@ public final class Hosting {
         });
     }
 
-    public Condition condition(boolean stopping) {
+    public Condition condition(boolean standingBy) {
         var waiting = new ArrayList<String>();
         var reports = new ArrayList<GroupReport>();
         failures.forEach((group, reason) -> waiting.add(nameOf(group) + ": " + reason));
@@ -86,7 +86,7 @@ public final class Hosting {
             }
         });
         String more = waiting.size() > 1 ? " (and " + (waiting.size() - 1) + " more)" : "";
-        return new Condition(stopping, waiting.isEmpty() ? "" : waiting.getFirst() + more, reports);
+        return new Condition(standingBy, waiting.isEmpty() ? "" : waiting.getFirst() + more, reports);
     }
 
     private void start(int group, Placement placement) {

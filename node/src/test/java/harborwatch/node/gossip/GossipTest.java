@@ -77,7 +77,7 @@ final class GossipTest {
     @Test
     void aStoppingNodeIsUpButTakesNoWork() {
         NODES.forEach(node -> start(node, 0));
-        node(2).describe(new Condition(true, "", List.of()));
+        NODES.forEach(node -> node(node).describe(new Condition(node == 2, "", List.of())));
         pass(1000);
 
         assertThat(node(1).isUp(2)).isTrue();

@@ -1,0 +1,135 @@
+package harborwatch.cli.cluster;
+
+import harborwatch.model.CellMap;
+import harborwatch.simulator.Simulation;
+import harborwatch.simulator.scenario.Scenarios;
+import harborwatch.stream.cluster.Directory;
+import harborwatch.stream.gateway.Router;
+import harborwatch.stream.log.ReplicatedLog;
+import harborwatch.stream.message.Message;
+import harborwatch.stream.message.MessageCodec;
+import harborwatch.stream.message.Network;
+import harborwatch.stream.shard.ShardConfig;
+import harborwatch.stream.shard.ShardContext;
+import harborwatch.stream.shard.ShardReplica;
+import harborwatch.tracking.Tracker;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Runs the workers' code on a simulated coast, in memory and on a clock of its own, so that the JVM has compiled it
+ * before a busy cluster hands this node a worker. Standbys never run that code, and cold it cannot keep up.
+ */
+final class Rehearsal implements Directory, Network {
+    private static final int NODE = 1;
+    private static final int SHARDS = 3;
+    private static final int CELL_LEVEL = 10;
+    private static final int OBJECTS = 4000;
+    private static final int OBSERVATIONS_PER_SECOND = 20_000;
+    private static final long START_MS = 1_800_000_000_000L;
+    private static final long LENGTH_MS = 40_000;
+    private static final long STEP_MS = 100;
+    // Taking over is part of what is rehearsed.
+    private static final long EPOCH_MS = 8000;
+
+    private final CellMap cells = new CellMap(CELL_LEVEL, SHARDS);
+    private final List<ShardReplica> replicas = new ArrayList<>();
+    private final Queue<Runnable> events = new ArrayDeque<>();
+    private final Router router = new Router(NODE, this, this, this::nanoTime, 0);
+    private long nowMs = START_MS;
+    private long epoch;
+    private long lastIndex;
+
+    private Rehearsal() {
+        var context = new ShardContext(this::nanoTime, () -> nowMs, this, this, Tracker::new);
+        for (int shard = 0; shard < SHARDS; shard++) {
+            var config = new ShardConfig(shard, cells, ShardConfig.DEFAULT_TICK_MS);
+            replicas.add(new ShardReplica(config, new InstantLog(shard), context, _ -> {}));
+        }
+    }
+
+    /** Returns the number of live tracks that it ended with. */
+    static int run() {
+        return new Rehearsal().play();
+    }
+
+    private int play() {
+        var coast = new Simulation(Scenarios.named("tessaly", OBJECTS).withRate(OBSERVATIONS_PER_SECOND), START_MS);
+        for (; nowMs < START_MS + LENGTH_MS; nowMs += STEP_MS) {
+            if ((nowMs - START_MS) % EPOCH_MS == 0) {
+                epoch++;
+                replicas.forEach(replica -> replica.onLeader(epoch));
+            }
+            coast.advanceTo(
+                    nowMs,
+                    packet -> {
+                        var _ = router.submit(packet.rows());
+                    },
+                    _ -> {});
+            router.poll();
+            do {
+                for (Runnable event; (event = events.poll()) != null; ) {
+                    event.run();
+                }
+                replicas.forEach(ShardReplica::poll);
+            } while (!events.isEmpty());
+        }
+        return replicas.stream()
+                .mapToInt(replica -> replica.report().liveTracks())
+                .sum();
+    }
+
+    @Override
+    public void send(int node, Message message) {
+        events.add(() -> {
+            switch (MessageCodec.decode(MessageCodec.encode(message))) {
+                case Message.ToRouter reply -> router.receive(reply);
+                case Message.ToShard toShard -> replicas.get(toShard.shard()).receive(toShard);
+            }
+        });
+    }
+
+    @Override
+    public CellMap cells() {
+        return cells;
+    }
+
+    @Override
+    public int shardCount() {
+        return SHARDS;
+    }
+
+    @Override
+    public List<Integer> replicas(int shard) {
+        return List.of(NODE);
+    }
+
+    @Override
+    public Leader leader(int shard) {
+        return new Leader(NODE, epoch);
+    }
+
+    private long nanoTime() {
+        return TimeUnit.MILLISECONDS.toNanos(nowMs - START_MS);
+    }
+
+    private final class InstantLog implements ReplicatedLog {
+        private final int shard;
+
+        InstantLog(int shard) {
+            this.shard = shard;
+        }
+
+        @Override
+        public void append(long term, ByteBuffer entry) {
+            events.add(() -> replicas.get(shard).onCommitted(++lastIndex, term, entry));
+        }
+
+        @Override
+        public void resign(long term) {}
+    }
+}

@@ -1,0 +1,12 @@
+package harborwatch.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+final class RehearsalTest {
+    @Test
+    void itsWorkersReallyTrackTheCoast() {
+        assertThat(Rehearsal.run()).isBetween(3600, 4400);
+    }
+}
