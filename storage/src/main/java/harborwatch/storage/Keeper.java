@@ -47,7 +47,7 @@ final class Keeper implements RaftMember.Owner {
     private final Gate gate;
     private final Delivery delivery;
     private final Exports exports;
-    private final LogCutter cutter;
+
     private final Thread thread;
     private volatile boolean running = true;
     private volatile @Nullable RaftMember member;
@@ -56,6 +56,7 @@ final class Keeper implements RaftMember.Owner {
     private volatile long neededIndex = -1;
     private long nextCutNs = System.nanoTime();
     private long nextCheckpointNs;
+    private boolean shortOfRoom;
     private long nextNoticeNs = System.nanoTime() + GATE_NOTICE_EVERY.toNanos();
 
     Keeper(
@@ -72,7 +73,7 @@ final class Keeper implements RaftMember.Owner {
         this.gate = gate;
         this.delivery = delivery;
         exports = new Exports(folder, delivery);
-        cutter = new LogCutter(services.retention());
+
         // Logs that start together should not all write their checkpoints together.
         nextCheckpointNs = System.nanoTime()
                 + ThreadLocalRandom.current()
@@ -148,6 +149,7 @@ final class Keeper implements RaftMember.Owner {
         folder.prepare(Math.max(disk.progress().term(), floor.get().term()), services.self());
         failure = null;
         neededIndex = -1;
+        LogCutter cutter = new LogCutter(services.retention(), folder.raft().segmentTimes());
         boolean yields = membersHint.getFirst() != services.self();
         RaftMember.Parts parts =
                 new RaftMember.Parts(group, services.self(), yields, folder, services.disk(), gate, delivery);
@@ -159,7 +161,7 @@ final class Keeper implements RaftMember.Owner {
                 raft.start();
                 gate.watch(raft::holdings);
                 member = raft;
-                copy = serve(raft);
+                copy = serve(raft, cutter);
             } finally {
                 member = null;
                 gate.shut("checking its disk");
@@ -184,7 +186,7 @@ final class Keeper implements RaftMember.Owner {
     }
 
     /** Returns when Ratis should stop, with a copy if there is one to install. */
-    private Optional<Checkpoint> serve(RaftMember raft) throws IOException {
+    private Optional<Checkpoint> serve(RaftMember raft, LogCutter cutter) throws IOException {
         while (running) {
             Throwable failed = failure;
             if (failed != null) {
@@ -210,7 +212,7 @@ final class Keeper implements RaftMember.Owner {
                 pause(TICK);
             }
             checkpointIfDue();
-            cutIfDue(raft);
+            cutIfDue(raft, cutter);
             pause(gate.isOpen() ? TICK : GATED_TICK);
         }
         return Optional.empty();
@@ -231,10 +233,15 @@ final class Keeper implements RaftMember.Owner {
         }
     }
 
-    private void cutIfDue(RaftMember raft) throws IOException {
+    private void cutIfDue(RaftMember raft, LogCutter cutter) throws IOException {
         if (System.nanoTime() - nextCutNs >= 0) {
             nextCutNs = System.nanoTime() + TICK.toNanos();
-            long expired = cutter.lastExpired(raft.commitIndex(), folder.raft().segmentStarts());
+            boolean wasShort = shortOfRoom;
+            shortOfRoom = folder.raft().isShortOfRoom();
+            if (shortOfRoom && !wasShort) {
+                log.warn("the disk is nearly full, so the log is cut early and cursors may expire group={}", group);
+            }
+            long expired = cutter.lastExpired(raft.commitIndex(), folder.raft().segmentStarts(), shortOfRoom);
             // The checkpoint's own entry stays, so the log is never empty.
             raft.cut(Math.min(
                     Math.min(expired, exports.expire()), folder.checkpointEnd().index() - 1));

@@ -101,5 +101,7 @@ final class Ledger implements LogMachine {
         while (in.hasRemaining()) {
             numbers.add(in.getLong());
         }
+        // As the track history does, so that damage can strike in the middle of a call.
+        store.scan(key(0), key(Long.MAX_VALUE), (_, _) -> true);
     }
 }

@@ -4,24 +4,41 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.storage.raft.RaftSettings;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class LogCutterTest {
-    private final LogCutter cutter =
-            new LogCutter(new Retention(Duration.ofSeconds(3), 2L * RaftSettings.SEGMENT_BYTES, Duration.ZERO));
+    private static final Retention TEN_SECONDS =
+            new Retention(Duration.ofSeconds(10), 6L * RaftSettings.SEGMENT_BYTES, Duration.ZERO);
+    private static final List<Long> ONE_FILE = List.of(0L);
+
+    private final LogCutter cutter = new LogCutter(TEN_SECONDS, new TreeMap<>());
 
     @Test
     void onlySecondsInWhichTheLogGrewAgeIt() {
-        for (long index : new long[] {10, 20, 20, 20, 20, 20, 30}) {
-            assertThat(cutter.lastExpired(index, List.of(0L))).isEqualTo(-1);
+        for (long second = 0; second < 100; second++) {
+            assertThat(cutter.lastExpired(Math.min(second, 9), ONE_FILE, false)).isEqualTo(-1);
         }
-        assertThat(cutter.lastExpired(40, List.of(0L))).isEqualTo(10);
-        assertThat(cutter.lastExpired(50, List.of(0L))).isEqualTo(20);
+        assertThat(cutter.lastExpired(10, ONE_FILE, false)).isEqualTo(0);
+        assertThat(cutter.lastExpired(11, ONE_FILE, false)).isEqualTo(1);
     }
 
     @Test
-    void theByteCapCutsWholeFilesSooner() {
-        assertThat(cutter.lastExpired(35, List.of(0L, 10L, 20L, 30L))).isEqualTo(19);
+    void aRestartKeepsTheCountButNotTheOutage() {
+        TreeMap<Long, Instant> files = new TreeMap<>();
+        for (long file = 0; file < 20; file++) {
+            files.put(100 * file, Instant.ofEpochSecond(file < 18 ? file : 3600 + file));
+        }
+        assertThat(new LogCutter(TEN_SECONDS, files).lastExpired(2000, ONE_FILE, false))
+                .isEqualTo(1199);
+    }
+
+    @Test
+    void theByteCapAndAFullDiskCutWholeFilesSooner() {
+        assertThat(cutter.lastExpired(75, List.of(0L, 10L, 20L, 30L, 40L, 50L, 60L, 70L), false))
+                .isEqualTo(19);
+        assertThat(cutter.lastExpired(75, List.of(40L, 50L, 60L, 70L), true)).isEqualTo(49);
     }
 }

@@ -16,6 +16,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -69,7 +71,14 @@ abstract class LogFixture {
     }
 
     <T> T ask(int node, Function<Ledger, T> question) {
-        return replica(node).ask(question).join();
+        while (true) {
+            try {
+                return replica(node).ask(question).join();
+            } catch (CompletionException e) {
+                assertThat(e).hasMessageContaining("waiting for its damaged store");
+                LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
+            }
+        }
     }
 
     Optional<Integer> currentLeader() {

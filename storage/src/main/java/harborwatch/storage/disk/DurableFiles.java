@@ -19,9 +19,13 @@ public final class DurableFiles {
     /** Leaves either the old content or the new. */
     public static void write(Path file, byte[] content) throws IOException {
         Path draft = file.resolveSibling(file.getFileName() + ".draft");
-        Files.write(draft, content);
-        sync(draft);
-        move(draft, file);
+        try {
+            Files.write(draft, content);
+            sync(draft);
+            move(draft, file);
+        } finally {
+            Files.deleteIfExists(draft);
+        }
     }
 
     public static void move(Path from, Path to) throws IOException {

@@ -3,13 +3,18 @@ package harborwatch.storage.disk;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import harborwatch.stream.log.VoteGate.LogEnd;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -41,9 +46,18 @@ public final class RaftFiles {
         return root;
     }
 
-    /** Keeps the one unbroken run of sound entries that carries on from the checkpoint, and deletes the rest. */
+    /**
+     * Keeps the one unbroken run of sound entries that carries on from the checkpoint, and deletes the rest. On a full
+     * disk it also deletes what the checkpoint covers, or the log could never start and be cut.
+     */
     public Contents repair(LogEnd checkpoint, BeforeLoss beforeLoss) throws IOException {
         DurableFiles.createFolder(folder);
+        if (isShortOfRoom()) {
+            NavigableMap<Long, Path> covered = Segment.list(folder).headMap(checkpoint.index(), true);
+            while (covered.size() > 1) {
+                Files.delete(covered.pollFirstEntry().getValue());
+            }
+        }
         List<Segment> all = Segment.readAll(folder);
         List<Segment> run = runAfter(checkpoint, all);
         LogEnd end = run.isEmpty()
@@ -112,7 +126,22 @@ public final class RaftFiles {
 
     /** The first index of each log file, in order. Safe while Ratis runs. */
     public List<Long> segmentStarts() throws IOException {
-        return Segment.starts(folder);
+        return List.copyOf(Segment.list(folder).keySet());
+    }
+
+    /** When each log file was last written, by its first index. */
+    public NavigableMap<Long, Instant> segmentTimes() throws IOException {
+        NavigableMap<Long, Instant> times = new TreeMap<>();
+        for (Map.Entry<Long, Path> file : Segment.list(folder).entrySet()) {
+            times.put(file.getKey(), Files.getLastModifiedTime(file.getValue()).toInstant());
+        }
+        return times;
+    }
+
+    /** Whether less than 1 GiB is free, or less than a tenth of a small disk. */
+    public boolean isShortOfRoom() {
+        File disk = folder.toFile();
+        return disk.getUsableSpace() < Math.min(1L << 30, disk.getTotalSpace() / 10);
     }
 
     /** Keeps only the term. */

@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -35,14 +37,16 @@ record Segment(
         boolean cutShort) {
     private static final Pattern NAME = Pattern.compile("log_(?:inprogress_(\\d{1,18})|(\\d{1,18})-(\\d{1,18}))");
 
-    /** The first index of each log file in a folder, in order. */
-    static List<Long> starts(Path folder) throws IOException {
-        return DurableFiles.list(folder).stream()
-                .map(Segment::name)
-                .filter(Matcher::matches)
-                .map(Segment::start)
-                .sorted()
-                .toList();
+    /** A folder's log files by their first index. */
+    static NavigableMap<Long, Path> list(Path folder) throws IOException {
+        NavigableMap<Long, Path> files = new TreeMap<>();
+        for (Path file : DurableFiles.list(folder)) {
+            Matcher name = name(file);
+            if (name.matches()) {
+                files.put(start(name), file);
+            }
+        }
+        return files;
     }
 
     static List<Segment> readAll(Path folder) throws IOException {

@@ -63,7 +63,7 @@ public final class Delivery {
         thread.enqueue(() -> {
             room.release(bytes);
             applied = new LogEnd(entry.term(), entry.index());
-            machine.onCommitted(entry.index(), entry.term(), entry.bytes());
+            thread.call(() -> machine.onCommitted(entry.index(), entry.term(), entry.bytes()));
         });
     }
 
@@ -83,13 +83,13 @@ public final class Delivery {
         thread.enqueue(() -> {
             if (term > ledTerm && stillLeads.getAsBoolean()) {
                 ledTerm = term;
-                machine.onLeader(term);
+                thread.call(() -> machine.onLeader(term));
             }
         });
     }
 
     public void follower() {
-        thread.enqueue(machine::onFollower);
+        thread.enqueue(() -> thread.call(machine::onFollower));
     }
 
     /** Waits for the state after all that has been delivered. The store's part is not yet durable. */
@@ -113,7 +113,7 @@ public final class Delivery {
             readyStore.run();
             applied = checkpoint.end();
             members = checkpoint.members();
-            machine.restore(checkpoint.state());
+            thread.restore(checkpoint.state());
             restored.complete(null);
         });
         return restored;

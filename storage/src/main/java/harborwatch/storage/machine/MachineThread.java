@@ -1,6 +1,8 @@
 package harborwatch.storage.machine;
 
+import harborwatch.storage.disk.DamageException;
 import harborwatch.stream.log.LogMachine;
+import java.io.UncheckedIOException;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -10,7 +12,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** The one thread that calls a machine: it runs tasks in order, and polls after each and when the machine asks. */
+/**
+ * The one thread that calls a machine: it runs tasks in order, and polls after each and when the machine asks. A call
+ * that throws is fatal, unless it met a damaged store: then the machine gets no more calls until it is restored.
+ */
 public final class MachineThread<M extends LogMachine> {
     private static final int MAX_POSTED_TASKS = 10_000;
 
@@ -20,6 +25,8 @@ public final class MachineThread<M extends LogMachine> {
     private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
     private final AtomicInteger posted = new AtomicInteger();
     private volatile boolean running = true;
+    private boolean awaitsRestore;
+    private long pollInMs;
 
     public MachineThread(String name, M machine, Consumer<Throwable> onFatal) {
         this.machine = machine;
@@ -43,7 +50,7 @@ public final class MachineThread<M extends LogMachine> {
         posted.incrementAndGet();
         enqueue(() -> {
             posted.decrementAndGet();
-            task.accept(machine);
+            call(() -> task.accept(machine));
         });
         return true;
     }
@@ -68,6 +75,29 @@ public final class MachineThread<M extends LogMachine> {
         }
     }
 
+    /** On this thread. */
+    void call(Runnable onMachine) {
+        try {
+            if (!awaitsRestore) {
+                onMachine.run();
+            }
+        } catch (UncheckedIOException e) {
+            if (!(e.getCause() instanceof DamageException)) {
+                throw e;
+            }
+            awaitsRestore = true;
+        }
+    }
+
+    /** On this thread. */
+    void restore(byte[] checkpoint) {
+        if (awaitsRestore) {
+            awaitsRestore = false;
+            call(machine::onFollower);
+        }
+        call(() -> machine.restore(checkpoint));
+    }
+
     boolean isRunning() {
         return running;
     }
@@ -80,7 +110,9 @@ public final class MachineThread<M extends LogMachine> {
                 if (task != null) {
                     task.run();
                 }
-                task = tasks.poll(machine.poll(), TimeUnit.MILLISECONDS);
+                pollInMs = Long.MAX_VALUE;
+                call(() -> pollInMs = machine.poll());
+                task = tasks.poll(pollInMs, TimeUnit.MILLISECONDS);
             }
             if (task != null) {
                 tasks.add(task);
@@ -122,6 +154,10 @@ public final class MachineThread<M extends LogMachine> {
         @Override
         public void run() {
             posted.decrementAndGet();
+            if (awaitsRestore) {
+                refuse(thread.getName() + " is waiting for its damaged store to be replaced");
+                return;
+            }
             try {
                 answer.complete(question.apply(machine));
             } catch (RuntimeException e) {
