@@ -57,7 +57,8 @@ public final class Judge {
     /** A null verdict means that the outcome is unknown. */
     public void answered(
             Observations rows, IntFunction<@Nullable Verdict> verdicts, long sentMs, long nowMs, Tally tally) {
-        ledger.answered(rows, verdicts, sentMs, nowMs, tally);
+        tally.packetAnsweredAfter(nowMs - sentMs, rows.size());
+ledger.answered(rows, verdicts, sentMs, nowMs, tally);
     }
 
     public void checkOrder(Witness witness, Updates updates, long nowMs) {

@@ -1,5 +1,7 @@
 package harborwatch.checker.promise;
 
+import org.HdrHistogram.Histogram;
+
 import harborwatch.model.Verdict;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -7,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /** How many observations were sent, and how they were answered. A repeat counts again. */
 public final class Tally {
     private final long[] byVerdict = new long[Verdict.values().length];
-    private long sent;
+    private final Histogram answerMs = new Histogram(2);
+private long sent;
     private long unknown;
     private long timely;
     private long timelyUnsaved;
@@ -16,7 +19,9 @@ public final class Tally {
         sent += rows;
     }
 
-    void answered(@Nullable Verdict verdict, boolean wasTimely) {
+    void packetAnsweredAfter(long waitMs, int rows) {answerMs.recordValueWithCount(Math.max(0, waitMs), rows);}
+
+void answered(@Nullable Verdict verdict, boolean wasTimely) {
         if (verdict == null) {
             unknown++;
         } else {
@@ -43,13 +48,14 @@ public final class Tally {
     public String toString() {
         return String.format(
                 Locale.ROOT,
-                "sent %,d: saved %,d, late %,d, future %,d, overload %,d, unknown %,d; %.3f%% of timely reports unsaved",
+                "sent %,d: saved %,d, late %,d, future %,d, overload %,d, unknown %,d; %.3f%% of timely reports unsaved"
+ + "; p99 to an answer %,d ms",
                 sent,
                 count(Verdict.SAVED),
                 count(Verdict.LATE),
                 count(Verdict.FUTURE),
                 count(Verdict.OVERLOAD),
                 unknown,
-                100 * timelyUnsavedShare());
+                100 * timelyUnsavedShare(), answerMs.getValueAtPercentile(99));
     }
 }

@@ -94,12 +94,12 @@ final class Sample {
         return doubled;
     }
 
-    /** The tracks that match an object or are fed by it. */
+    /** The tracks that match an object, are fed by it or are blamed on it. */
     String describeTracksOf(int slot) {
         int object = truth.ids()[slot];
         return shown.stream()
                 .filter(one ->
-                        one.track().object == object || one.track().owner().object() == object)
+                        one.track().object == object || one.track().owner().object() == object || (one.track().object == Truth.NOBODY && blame(one) == slot))
                 .map(one -> one.track().describe(Math.sqrt(missSquared(one.at(), slot)), truth.timeMs()))
                 .collect(Collectors.joining("; "));
     }
