@@ -58,7 +58,7 @@ public final class Judge {
     public void answered(
             Observations rows, IntFunction<@Nullable Verdict> verdicts, long sentMs, long nowMs, Tally tally) {
         tally.packetAnsweredAfter(nowMs - sentMs, rows.size());
-ledger.answered(rows, verdicts, sentMs, nowMs, tally);
+        ledger.answered(rows, verdicts, sentMs, nowMs, tally);
     }
 
     public void checkOrder(Witness witness, Updates updates, long nowMs) {

@@ -1,16 +1,15 @@
 package harborwatch.checker.promise;
 
-import org.HdrHistogram.Histogram;
-
 import harborwatch.model.Verdict;
 import java.util.Locale;
+import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /** How many observations were sent, and how they were answered. A repeat counts again. */
 public final class Tally {
     private final long[] byVerdict = new long[Verdict.values().length];
     private final Histogram answerMs = new Histogram(2);
-private long sent;
+    private long sent;
     private long unknown;
     private long timely;
     private long timelyUnsaved;
@@ -19,9 +18,11 @@ private long sent;
         sent += rows;
     }
 
-    void packetAnsweredAfter(long waitMs, int rows) {answerMs.recordValueWithCount(Math.max(0, waitMs), rows);}
+    void packetAnsweredAfter(long waitMs, int rows) {
+        answerMs.recordValueWithCount(Math.max(0, waitMs), rows);
+    }
 
-void answered(@Nullable Verdict verdict, boolean wasTimely) {
+    void answered(@Nullable Verdict verdict, boolean wasTimely) {
         if (verdict == null) {
             unknown++;
         } else {
@@ -49,13 +50,14 @@ void answered(@Nullable Verdict verdict, boolean wasTimely) {
         return String.format(
                 Locale.ROOT,
                 "sent %,d: saved %,d, late %,d, future %,d, overload %,d, unknown %,d; %.3f%% of timely reports unsaved"
- + "; p99 to an answer %,d ms",
+                        + "; p99 to an answer %,d ms",
                 sent,
                 count(Verdict.SAVED),
                 count(Verdict.LATE),
                 count(Verdict.FUTURE),
                 count(Verdict.OVERLOAD),
                 unknown,
-                100 * timelyUnsavedShare(), answerMs.getValueAtPercentile(99));
+                100 * timelyUnsavedShare(),
+                answerMs.getValueAtPercentile(99));
     }
 }

@@ -98,8 +98,9 @@ final class Sample {
     String describeTracksOf(int slot) {
         int object = truth.ids()[slot];
         return shown.stream()
-                .filter(one ->
-                        one.track().object == object || one.track().owner().object() == object || (one.track().object == Truth.NOBODY && blame(one) == slot))
+                .filter(one -> one.track().object == object
+                        || one.track().owner().object() == object
+                        || (one.track().object == Truth.NOBODY && blame(one) == slot))
                 .map(one -> one.track().describe(Math.sqrt(missSquared(one.at(), slot)), truth.timeMs()))
                 .collect(Collectors.joining("; "));
     }

@@ -46,7 +46,8 @@ final class AddCommand implements Callable<Integer> {
         int node = folder.add(new Host(host, Objects.requireNonNullElse(zone, usualZone)), replaces);
         System.out.println(InitCommand.howToStart(folder, node, host));
         if (folder.nodes().size() == 2) {
-            System.out.println(folder.nodeFile(folder.nodes().getFirst()) + " has changed too; replace any copy of it.");
+            System.out.println(
+                    folder.nodeFile(folder.nodes().getFirst()) + " has changed too; replace any copy of it.");
         }
         return 0;
     }
