@@ -1,8 +1,8 @@
 # The first version
 
-The tag `first-version` is commit `7835cd7`. Later versions are measured against it.
+The tag `first-version` is commit `ed44447`. Later versions are measured against it.
 
-It was run on three separate 8-core machines with a fourth for the clients, over TLS: 60,000 objects, 153,000 observations
+Its nodes were run, by the fault suite of a few commits later, on three separate 8-core machines with a fourth for the clients, over TLS: 60,000 objects, 153,000 observations
 a second for 120 s, with five update streams, views and snapshots under the checker.
 
 | run | result |
