@@ -19,8 +19,13 @@ final class Packet {
      * Rows that travel together.
      *
      * @param failedAttempts how many attempts had an unknown outcome; any of them may yet save the rows
+     * @param refusedAttempts how many attempts since then were refused
      */
-    record Part(Packet packet, IntList rows, int failedAttempts) {}
+    record Part(Packet packet, IntList rows, int failedAttempts, int refusedAttempts) {
+        Part withRows(IntList others) {
+            return new Part(packet, others, failedAttempts, refusedAttempts);
+        }
+    }
 
     final Observations observations;
     final CompletableFuture<Receipt> result = new CompletableFuture<>();
@@ -49,7 +54,7 @@ final class Packet {
             }
         }
         settled(observations.size() - valid.size());
-        return new Part(this, valid, 0);
+        return new Part(this, valid, 0, 0);
     }
 
     void record(int row, @Nullable Verdict verdict, @Nullable String detail) {

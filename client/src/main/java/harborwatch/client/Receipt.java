@@ -19,7 +19,7 @@ public final class Receipt {
         return verdicts.length;
     }
 
-    /** Null if the cluster could not be reached in time to learn it: the row may or may not be saved. */
+    /** Null if an attempt got no answer and no later one settled it: the row may or may not be saved. */
     public @Nullable Verdict verdict(int row) {
         return verdicts[row];
     }

@@ -95,7 +95,7 @@ public final class Sender implements AutoCloseable {
             Lane lane = lanes.computeIfAbsent(worker, id -> new Lane());
             for (int from = 0; from < rows.size(); from += ObservationFormat.MAX_PER_REQUEST) {
                 int to = Math.min(rows.size(), from + ObservationFormat.MAX_PER_REQUEST);
-                lane.add(new Part(part.packet(), rows.subList(from, to), part.failedAttempts()));
+                lane.add(part.withRows(rows.subList(from, to)));
             }
         });
     }

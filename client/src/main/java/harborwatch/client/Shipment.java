@@ -21,6 +21,8 @@ import tools.jackson.databind.json.JsonMapper;
 final class Shipment {
     private static final int BINARY_ROW_BYTES = 72;
     private static final int JSON_ROW_BYTES = 200;
+    /** To insist for longer would add to the overload. */
+    private static final int MAX_REFUSED_ATTEMPTS = 2;
 
     private final List<Part> parts;
     private final int size;
@@ -76,7 +78,7 @@ final class Shipment {
                 part.rows().forEach(row -> part.packet().record(row, null, "the outcome is unknown: " + cause));
                 part.packet().settled(part.rows().size());
             } else {
-                again.add(new Part(part.packet(), part.rows(), part.failedAttempts() + 1));
+                again.add(new Part(part.packet(), part.rows(), part.failedAttempts() + 1, part.refusedAttempts()));
             }
         }
         return again;
@@ -97,7 +99,7 @@ final class Shipment {
             for (int i = 0; i < part.rows().size(); i++, line++) {
                 int row = part.rows().getInt(i);
                 boolean mayYetBeSaved = inDoubt && packet.mayYetBeSaved(row, verdicts[line], now);
-                if (mayYetBeSaved && !packet.isExpired(now)) {
+                if (mayYetBeSaved && part.refusedAttempts() < MAX_REFUSED_ATTEMPTS) {
                     open.add(row);
                 } else if (mayYetBeSaved || (inDoubt && packet.mayHaveBeenSaved(row, verdicts[line], now))) {
                     packet.record(row, null, "an unanswered attempt may have saved it; the last: " + details[line]);
@@ -107,7 +109,7 @@ final class Shipment {
             }
             packet.settled(part.rows().size() - open.size());
             if (!open.isEmpty()) {
-                again.add(new Part(packet, open, part.failedAttempts()));
+                again.add(new Part(packet, open, part.failedAttempts(), part.refusedAttempts() + 1));
             }
         }
         return again;

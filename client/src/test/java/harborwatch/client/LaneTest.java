@@ -42,6 +42,6 @@ class LaneTest {
     }
 
     private static Part part(int failedAttempts) {
-        return new Part(new Packet(new Observations(), 0), IntArrayList.wrap(new int[10_000]), failedAttempts);
+        return new Part(new Packet(new Observations(), 0), IntArrayList.wrap(new int[10_000]), failedAttempts, 0);
     }
 }

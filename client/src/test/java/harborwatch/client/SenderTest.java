@@ -121,6 +121,13 @@ class SenderTest {
     }
 
     @Test
+    void aRowInDoubtIsNotPressedOnAnOverloadedCluster() {
+        bothNodes(exchange -> reply(exchange, attempts.incrementAndGet() == 1 ? 503 : 429, "{}"));
+        assertThat(sender.send(packet(1)).join().verdict(0)).isNull();
+        assertThat(attempts).hasValue(4);
+    }
+
+    @Test
     void lateIsNotBelievedOnceTheClusterMayHaveForgottenTheSavedCopy() {
         bothNodes(exchange -> {
             now.addAndGet(29_000);

@@ -53,21 +53,25 @@ public final class IngestEndpoints implements Endpoints {
     private Future<Submission> save(RoutingContext request, Submission submission) {
         long start = System.nanoTime();
         screenSensors(submission, Routes.caller(request));
-        Observations batch = submission.batch();
-        return Future.fromCompletionStage(workers.apply(batch), request.vertx().getOrCreateContext())
-                .map(outcome -> {
-                    for (Outcome.Refusal refusal : outcome.refusals()) {
-                        String detail =
-                                Refusal.explain(refusal.verdict(), batch.time[refusal.row()], refusal.logTime());
-                        submission.refuse(refusal.row(), refusal.verdict(), detail);
-                    }
-                    submission
-                            .refusals()
-                            .forEach(
-                                    refusal -> sensors.onRefused(refusal.sensor(), refusal.reason(), refusal.detail()));
-                    metrics.onAnswered(submission, System.nanoTime() - start);
-                    return submission;
-                });
+        return Future.fromCompletionStage(
+                        workers.apply(submission.batch()), request.vertx().getOrCreateContext())
+                .map(outcome -> account(submission, outcome, System.nanoTime() - start));
+    }
+
+    private Submission account(Submission submission, Outcome outcome, long tookNanos) {
+        long[] times = submission.batch().time;
+        for (Outcome.Refusal refusal : outcome.refusals()) {
+            String detail = Refusal.explain(refusal.verdict(), times[refusal.row()], refusal.logTime());
+            submission.refuse(refusal.row(), refusal.verdict(), detail);
+        }
+        if (outcome.refusals().stream().anyMatch(refusal -> refusal.verdict() == Verdict.OVERLOAD)) {
+            LoopGuard.onShed(tookNanos);
+        }
+        submission
+                .refusals()
+                .forEach(refusal -> sensors.onRefused(refusal.sensor(), refusal.reason(), refusal.detail()));
+        metrics.onAnswered(submission, tookNanos);
+        return submission;
     }
 
     private void screenSensors(Submission submission, Grant caller) {

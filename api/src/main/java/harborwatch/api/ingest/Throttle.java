@@ -4,28 +4,34 @@ import harborwatch.api.http.Limits;
 import java.util.random.RandomGenerator;
 
 /**
- * Refuses requests before they are read while one event loop is behind. Workers shed load by themselves, but cannot
- * see what waits in front of the gateway. Every request gets the same share of bytes: a smaller one always passes, and
- * a larger one by chance, so a flood does not crowd out a modest sender. For that loop's thread only.
+ * Refuses requests before they are read, which costs far less than a worker's refusal. It closes while one event
+ * loop stays behind, or while workers are both shedding and slow. Every request gets the same share of bytes: a
+ * smaller one always passes, and a larger one by chance, so a flood does not crowd out a modest sender. For that
+ * loop's thread only.
  */
 final class Throttle {
     private static final long BEHIND_MS = 200;
-    private static final long CAUGHT_UP_MS = 50;
+    private static final long SLOW_ANSWER_MS = 1_500;
+    /** A cut shows in the workers' answers only after about this long. */
+    private static final long BETWEEN_CUTS_MS = 400;
+
+    private static final double DOUBLING_MS = 1_000;
     private static final double OPEN = Limits.MAX_OBSERVATION_BODY_BYTES;
     private static final double LEAST_SHARE = 64;
-    private static final double GROWTH = 1.1;
 
     private final RandomGenerator random;
-    private double share = OPEN;
+    private double shareAtCut = OPEN;
+    private long cutAt;
     private long largestAdmitted;
     private boolean wasBehind;
 
-    Throttle(RandomGenerator random) {
+    Throttle(RandomGenerator random, long now) {
         this.random = random;
+        cutAt = now - BETWEEN_CUTS_MS;
     }
 
-    boolean admits(long bytes) {
-        boolean admitted = bytes <= share || random.nextDouble() * bytes < share;
+    boolean admits(long bytes, long now) {
+        boolean admitted = random.nextDouble() * bytes <= share(now);
         if (admitted) {
             largestAdmitted = Math.max(largestAdmitted, bytes);
         }
@@ -33,18 +39,30 @@ final class Throttle {
     }
 
     /** Takes how late a timer ran. It must be late twice in a row, so that one pause refuses nothing. */
-    void onLag(long lagMs) {
+    void onLag(long lagMs, long now) {
         boolean behind = lagMs > BEHIND_MS;
-        if (behind && wasBehind && largestAdmitted > 0) {
-            share = Math.max(LEAST_SHARE, Math.min(share, (double) largestAdmitted) / 2);
-        } else if (lagMs < CAUGHT_UP_MS) {
-            share = Math.min(OPEN, share * GROWTH);
+        if (behind && wasBehind) {
+            cut(now);
         }
         wasBehind = behind;
-        largestAdmitted = 0;
     }
 
-    boolean isAtRest() {
-        return share >= OPEN && !wasBehind;
+    /** A worker refused some of a request for overload. While it answers quickly, it is the better judge of which. */
+    void onShed(long tookMs, long now) {
+        if (tookMs > SLOW_ANSWER_MS) {
+            cut(now);
+        }
+    }
+
+    private void cut(long now) {
+        if (now - cutAt >= BETWEEN_CUTS_MS && largestAdmitted > 0) {
+            shareAtCut = Math.max(LEAST_SHARE, Math.min(share(now), (double) largestAdmitted) / 2);
+            cutAt = now;
+            largestAdmitted = 0;
+        }
+    }
+
+    private double share(long now) {
+        return shareAtCut >= OPEN ? OPEN : Math.min(OPEN, shareAtCut * Math.pow(2, (now - cutAt) / DOUBLING_MS));
     }
 }

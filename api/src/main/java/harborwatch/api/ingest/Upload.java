@@ -56,7 +56,7 @@ final class Upload {
             long length = Long.parseLong(header(request, HttpHeaders.CONTENT_LENGTH, ASSUMED_LENGTH));
             checkLength(length);
             if (!LoopGuard.admits(vertx, length)) {
-                throw new ApiException(429, "this node is receiving more than it can read");
+                throw new ApiException(429, "the cluster is receiving more than it can publish in time");
             }
             memory.add(FIXED_BYTES);
         } catch (RuntimeException e) {
