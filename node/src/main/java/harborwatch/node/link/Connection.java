@@ -31,6 +31,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private static final int MAX_QUEUED_BYTES = 32 << 20;
     private static final int MAX_FRAMES_PER_FLUSH = 64;
     private static final int PING_AFTER_S = 1;
+    private static final long SUSPECT_AFTER_NS = TimeUnit.MILLISECONDS.toNanos(1300);
     // After a partition TCP's own retries can be minutes apart, whereas a new connection is up at once.
     private static final int CLOSE_AFTER_S = 4;
 
@@ -48,6 +49,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private final AtomicLong lastRequest = new AtomicLong();
     private final Map<Long, CompletableFuture<ByteBuffer>> awaited = new ConcurrentHashMap<>();
     private volatile int peer;
+    private volatile long heardAtNs;
 
     private Connection(Channel channel, SslHandler tls, Owner owner) {
         this.channel = channel;
@@ -74,8 +76,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         return peer;
     }
 
-    boolean isOpen() {
-        return channel.isActive();
+    /** Whether the peer has been heard here lately, as it is on any connection that works. */
+    boolean isLive() {
+        return channel.isActive() && System.nanoTime() - heardAtNs < SUSPECT_AFTER_NS;
     }
 
     /** False if the frame was dropped, because the connection is closed or its queue is full. */
@@ -113,10 +116,16 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        heardAtNs = System.nanoTime();
+    }
+
+    @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) throws IOException {
         if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
             peer = Credentials.nodeOf(
                     (X509Certificate) tls.engine().getSession().getPeerCertificates()[0]);
+            heardAtNs = System.nanoTime();
             owner.onOpen(this);
         } else if (event instanceof IdleStateEvent idle && peer != 0) {
             if (idle.state() == IdleState.READER_IDLE) {

@@ -23,7 +23,7 @@ record Frame(Kind kind, long request, String channel, ByteBuffer body) {
 
     /** The ordinals are sent. */
     enum Kind {
-        /** Opens a link. The channel is the dialler's own address. */
+        /** Opens a link. The channel is the dialler's own address, and the request is the lane. */
         HELLO,
         PING,
         MESSAGE,

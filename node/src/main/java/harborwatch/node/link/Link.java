@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.handler.ssl.SslContext;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps one outgoing connection to a peer open, by dialling again whenever it closes. */
@@ -16,13 +17,19 @@ final class Link implements Connection.Owner {
     private final int node;
     private final Address address;
     private final Frame hello;
-    private final Runnable onShutOut;
+    private final BiConsumer<Connection, Frame> frames;
     private final Bootstrap dialler;
     private final Thread thread;
     private volatile @Nullable Connection connection;
 
-    Link(int node, Address address, Frame hello, Bootstrap template, SslContext tls, Runnable onShutOut) {
-        this.onShutOut = onShutOut;
+    Link(
+            int node,
+            Address address,
+            Frame hello,
+            Bootstrap template,
+            SslContext tls,
+            BiConsumer<Connection, Frame> frames) {
+        this.frames = frames;
         this.node = node;
         this.address = address;
         this.hello = hello;
@@ -44,11 +51,6 @@ final class Link implements Connection.Owner {
         return connection;
     }
 
-    boolean isOpen() {
-        Connection current = connection;
-        return current != null && current.isOpen();
-    }
-
     void close() {
         thread.interrupt();
     }
@@ -64,9 +66,7 @@ final class Link implements Connection.Owner {
 
     @Override
     public void onFrame(Connection from, Frame frame) {
-        if (frame.kind() == Frame.Kind.SHUT_OUT) {
-            onShutOut.run();
-        }
+        frames.accept(from, frame);
     }
 
     private void keepOpen() {

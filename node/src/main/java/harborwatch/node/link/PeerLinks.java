@@ -35,12 +35,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * {@link Peers} over TCP with mutual TLS. A node sends on the connections that it dialled, and only replies on those
- * that it accepted. It dials back any node of the cluster that it has not heard of, which is how newcomers get in.
+ * {@link Peers} over TCP with mutual TLS. A node sends on the connections that it dialled, or, if those fail, on the
+ * ones that the peer did. It dials back any node of the cluster that it has not heard of, which lets newcomers in.
  */
 public final class PeerLinks implements Peers, AutoCloseable {
     private static final Logger log = LoggerFactory.getLogger(PeerLinks.class);
     private static final int CONNECT_TIMEOUT_MS = 1000;
+
+    private record Way(int node, Lane lane) {}
 
     private final int self;
     private final Address advertised;
@@ -50,6 +52,8 @@ public final class PeerLinks implements Peers, AutoCloseable {
     private final Executor localDelivery;
     private final Bootstrap dialler;
     private final Map<Integer, List<Link>> links = new ConcurrentHashMap<>();
+    private final Map<Way, Connection> accepted = new ConcurrentHashMap<>();
+    private final Inbound inbound = new Inbound();
     private final Set<Integer> shutOut = ConcurrentHashMap.newKeySet();
     private final Map<String, Listener> listeners = new ConcurrentHashMap<>();
     private final Map<String, Responder> responders = new ConcurrentHashMap<>();
@@ -82,7 +86,6 @@ public final class PeerLinks implements Peers, AutoCloseable {
     }
 
     public void bind(Address address) throws IOException {
-        var inbound = new Inbound();
         ChannelFuture bound = new ServerBootstrap()
                 .group(threads)
                 .channel(NioServerSocketChannel.class)
@@ -110,11 +113,12 @@ public final class PeerLinks implements Peers, AutoCloseable {
             return;
         }
         disconnect(node);
-        var hello = new Frame(Frame.Kind.HELLO, 0, advertised.toString(), ByteBuffer.allocate(0));
         links.put(
                 node,
                 Arrays.stream(Lane.values())
-                        .map(_ -> new Link(node, address, hello, dialler, clientTls, () -> unwelcome = true))
+                        .map(lane -> new Frame(
+                                Frame.Kind.HELLO, lane.ordinal(), advertised.toString(), ByteBuffer.allocate(0)))
+                        .map(hello -> new Link(node, address, hello, dialler, clientTls, inbound::onFrame))
                         .toList());
     }
 
@@ -134,10 +138,11 @@ public final class PeerLinks implements Peers, AutoCloseable {
         return Set.copyOf(links.keySet());
     }
 
-    /** Whether every lane to another node is open. */
+    /** Whether every lane to another node works. */
     public boolean isConnected(int node) {
-        List<Link> lanes = links.get(node);
-        return lanes != null && lanes.stream().allMatch(Link::isOpen);
+        return Arrays.stream(Lane.values())
+                .map(lane -> connection(node, lane))
+                .allMatch(connection -> connection != null && connection.isLive());
     }
 
     public void register(PrometheusRegistry metrics) {
@@ -159,7 +164,7 @@ public final class PeerLinks implements Peers, AutoCloseable {
             localDelivery.execute(() -> deliver(self, channel, message.slice()));
             return;
         }
-        Connection connection = connection(node, channel);
+        Connection connection = connection(node, Lane.of(channel));
         if (connection == null || !connection.send(new Frame(Frame.Kind.MESSAGE, 0, channel, message))) {
             dropped.increment();
         }
@@ -177,7 +182,7 @@ public final class PeerLinks implements Peers, AutoCloseable {
                     .thenCompose(body -> answer(self, channel, body))
                     .orTimeout(timeoutMs, TimeUnit.MILLISECONDS);
         }
-        Connection connection = connection(node, channel);
+        Connection connection = connection(node, Lane.of(channel));
         return connection == null
                 ? CompletableFuture.failedFuture(new IOException("the link to node " + node + " is down"))
                 : connection.request(channel, request, timeoutMs);
@@ -202,9 +207,17 @@ public final class PeerLinks implements Peers, AutoCloseable {
         }
     }
 
-    private @Nullable Connection connection(int node, String channel) {
+    private @Nullable Connection connection(int node, Lane lane) {
         List<Link> lanes = links.get(node);
-        return lanes == null ? null : lanes.get(Lane.of(channel).ordinal()).connection();
+        if (lanes == null) {
+            return null;
+        }
+        Connection dialled = lanes.get(lane.ordinal()).connection();
+        if (dialled != null && dialled.isLive()) {
+            return dialled;
+        }
+        Connection theirs = accepted.get(new Way(node, lane));
+        return theirs != null && theirs.isLive() ? theirs : dialled;
     }
 
     private void deliver(int from, String channel, ByteBuffer message) {
@@ -233,18 +246,29 @@ public final class PeerLinks implements Peers, AutoCloseable {
         @Override
         public void onFrame(Connection connection, Frame frame) {
             int from = connection.peer();
-            if (shutOut.contains(from)) {
+            if (shutOut.contains(from) && frame.kind() != Frame.Kind.SHUT_OUT) {
                 connection.send(Frame.SHUT_OUT);
-            } else if (frame.kind() == Frame.Kind.MESSAGE) {
-                deliver(from, frame.channel(), frame.body());
-            } else if (frame.kind() == Frame.Kind.REQUEST) {
-                var _ = answer(from, frame.channel(), frame.body())
-                        .thenApply(reply -> new Frame(Frame.Kind.REPLY, frame.request(), "", reply))
-                        .exceptionally(failure -> Frame.failure(frame.request(), failure))
-                        .thenAccept(connection::send);
-            } else if (!links.containsKey(from)) {
-                connect(from, Address.parse(frame.channel()));
+                return;
             }
+            switch (frame.kind()) {
+                case MESSAGE -> deliver(from, frame.channel(), frame.body());
+                case REQUEST -> reply(connection, frame);
+                case HELLO -> {
+                    accepted.put(new Way(from, Lane.values()[(int) frame.request()]), connection);
+                    if (!links.containsKey(from)) {
+                        connect(from, Address.parse(frame.channel()));
+                    }
+                }
+                case SHUT_OUT -> unwelcome = true;
+                default -> throw new IllegalStateException("a connection passed on a " + frame.kind());
+            }
+        }
+
+        private void reply(Connection connection, Frame request) {
+            var _ = answer(connection.peer(), request.channel(), request.body())
+                    .thenApply(reply -> new Frame(Frame.Kind.REPLY, request.request(), "", reply))
+                    .exceptionally(failure -> Frame.failure(request.request(), failure))
+                    .thenAccept(connection::send);
         }
     }
 }

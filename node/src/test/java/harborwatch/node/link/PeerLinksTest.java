@@ -76,6 +76,21 @@ final class PeerLinksTest {
     }
 
     @Test
+    void aNodeThatCannotBeDialledIsReachedOnItsOwnConnections() throws Exception {
+        Address address = freeAddress();
+        PeerLinks open = start(credentials(1), address);
+        var walledIn = new PeerLinks(credentials(2), freeAddress(), 1);
+        started.add(walledIn);
+        BlockingQueue<String> heard = listen(walledIn);
+        walledIn.connect(1, address);
+
+        await(() -> open.isConnected(2));
+        open.send(2, CHANNEL, text("got you"));
+
+        assertThat(heard.poll(30, SECONDS)).isEqualTo("1: got you");
+    }
+
+    @Test
     void strangersAndRemovedNodesAreNotHeard() throws Exception {
         Address address = freeAddress();
         PeerLinks node = start(credentials(1), address);
