@@ -47,9 +47,10 @@ final class CotEvents {
         return open("ping", "t-x-c-t", TrackProperties.timeText(nowMs), nowMs) + NOWHERE + "</event>\n";
     }
 
-    private static String open(String id, String type, String time, long nowMs) {
+    /** An event's time is when it was made. It starts at the moment that its position describes. */
+    private static String open(String id, String type, String start, long nowMs) {
         return "<event version=\"2.0\" uid=\"" + CotIds.OWN_UID_PREFIX + id + "\" type=\"" + type
-                + "\" how=\"m-f\" time=\"" + time + "\" start=\"" + time + "\" stale=\""
+                + "\" how=\"m-f\" time=\"" + TrackProperties.timeText(nowMs) + "\" start=\"" + start + "\" stale=\""
                 + TrackProperties.timeText(nowMs + STALE_AFTER_MS) + "\">";
     }
 

@@ -19,7 +19,7 @@ public final class Fuzz {
     private static final DecodeOptions WITH_SITE =
             new DecodeOptions(null, null, null, null, Map.of(DecodeOptions.ANY_RADAR, new Site(60, 179.9, 30)));
     private static final @Nullable Format FORMAT =
-            System.getProperty("format") == null ? null : Format.valueOf(System.getProperty("format"));
+            System.getProperty("format", "").isEmpty() ? null : Format.valueOf(System.getProperty("format"));
 
     private Fuzz() {}
 

@@ -28,6 +28,7 @@ public final class AisCsvDecoder extends LineDecoder {
     private static final Skip SHIFTED = Skip.damaged("the row has more fields than the header");
     private static final Skip CUT_SHORT = Skip.damaged("the file ends in the middle of a row");
     private static final Skip BAD_POSITION = Skip.damaged("the latitude or longitude is not a number");
+    private static final Skip ROUNDED_MMSI = Skip.damaged("a spreadsheet has rounded the MMSI, as in 3.67E+08");
     private static final Skip BAD_TIME = Skip.damaged("the time is not a date with a time of day");
     private static final Skip BAD_MMSI = Skip.damaged("the MMSI is not a whole number of up to nine digits");
 
@@ -161,6 +162,9 @@ public final class AisCsvDecoder extends LineDecoder {
             skip(BAD_TIME);
         } else if (mmsi != Math.rint(mmsi) || mmsi < 0 || mmsi >= 1 << 30) {
             skip(BAD_MMSI);
+        } else if (mmsi % 1_000_000 == 0
+                && fields.text(header.field(Column.MMSI)).contains("E")) {
+            skip(ROUNDED_MMSI);
         } else {
             Kind kind = stationType.equalsIgnoreCase("SAR Airborne") ? Kind.AIRCRAFT : Kind.VESSEL;
             int row = out.begin(sensor, timeMs, lat, lon, kind, place);

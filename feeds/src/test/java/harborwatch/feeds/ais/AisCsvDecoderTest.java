@@ -89,12 +89,13 @@ final class AisCsvDecoderTest {
                 + ROW
                 + ROW.replace("39.5", "n/a")
                 + ROW.replace("39.5", "39,5")
+                + ROW.replace("240000123", "2.4E+08")
                 + ROW.replace("03-15", "02-30")
                 + ROW.replace("240000123", "24000012x")
                 + ROW
                 + ROW.substring(0, ROW.indexOf("3.25")));
 
         assertThat(heard.rows.size()).isEqualTo(2);
-        assertThat(heard.damage()).hasSize(6).doesNotHaveDuplicates();
+        assertThat(heard.damage()).hasSize(7).doesNotHaveDuplicates();
     }
 }
