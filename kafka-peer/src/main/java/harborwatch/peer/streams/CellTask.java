@@ -21,6 +21,8 @@ final class CellTask {
     private static final int PARTITION_BITS = 16;
     private static final long MIN_GATHER_MS = 8;
     private static final long IDLE_STEP_MS = 1_000;
+    /** A backlog taken in one step could outlast the transaction's timeout, again on every retry. */
+    private static final long MAX_STEP_BYTES = 8 << 20;
 
     private final ProcessorContext<Integer, byte[]> context;
     private final int partition;
@@ -31,6 +33,7 @@ final class CellTask {
     private final Observations admitted = new Observations();
     private final ByteWriter scratch = new ByteWriter();
     private long waitingCount;
+    private long waitingBytes;
     private long firstInputMs;
 
     private record Share(CellMap cells, int self) implements Territory {
@@ -68,6 +71,10 @@ final class CellTask {
             firstInputMs = context.currentSystemTimeMs();
         }
         waiting.put(waitingCount++, input);
+        waitingBytes += input.length;
+        if (waitingBytes >= MAX_STEP_BYTES) {
+            step(context.currentSystemTimeMs());
+        }
     }
 
     /**
@@ -91,6 +98,7 @@ final class CellTask {
             }
         }
         waitingCount = 0;
+        waitingBytes = 0;
         tracker.observe(admitted, nowMs);
         Step step = tracker.finishStep(nowMs);
 
@@ -99,7 +107,7 @@ final class CellTask {
         byte[] updates = new UpdateFrame.Updates(partition, 0, step.changes(), step.lineage()).toBytes();
         context.forward(new Record<>(partition, updates, nowMs), TrackingApp.UPDATES);
         store.save(step, nowMs);
-        repeats.save(nowMs);
+        repeats.save();
         context.commit();
     }
 

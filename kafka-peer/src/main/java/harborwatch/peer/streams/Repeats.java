@@ -8,7 +8,10 @@ import harborwatch.stream.commit.IdSet;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import org.apache.kafka.streams.state.KeyValueStore;
 
-/** Removes the reports that a sensor sent twice, which Kafka's exactly-once knows nothing about. */
+/**
+ * Removes the reports that a sensor sent twice, which Kafka's exactly-once knows nothing about. Ids expire by the
+ * input's own times, because a task can be any distance behind the clock.
+ */
 final class Repeats {
     private static final long KEPT_MS = Verdict.REPEAT_WINDOW_MS + Verdict.FUTURE_AFTER_MS;
 
@@ -17,13 +20,15 @@ final class Repeats {
     private final IdSet seen = new IdSet();
     private IdSet unsaved = new IdSet();
     private long savedAtMs;
+    private long newestMs;
 
     Repeats(KeyValueStore<Long, byte[]> idsByTime) {
         this.idsByTime = idsByTime;
         try (var steps = idsByTime.all()) {
             steps.forEachRemaining(step -> {
                 seen.addAll(IdSet.read(new ByteReader(step.value)));
-                storedTimes.enqueue((long) step.key);
+                savedAtMs = step.key;
+                storedTimes.enqueue(savedAtMs);
             });
         }
     }
@@ -36,11 +41,13 @@ final class Repeats {
                 seen.addNew(group, rows.seq[row]);
                 unsaved.addNew(group, rows.seq[row]);
                 into.add(rows, row);
+                newestMs = Math.max(newestMs, rows.time[row]);
             }
         }
     }
 
-    void save(long timeMs) {
+    void save() {
+        long timeMs = Math.max(newestMs, savedAtMs + 1);
         var out = new ByteWriter();
         unsaved.write(out);
         unsaved = new IdSet();
