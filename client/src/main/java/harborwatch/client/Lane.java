@@ -16,7 +16,11 @@ import java.util.Queue;
  * too slow builds no queue here, while through a takeover, when nothing is answered, everything is kept.
  */
 final class Lane {
-    private static final int MAX_REQUESTS = 32;
+    private static final int MAX_REQUESTS = 64;
+    private static final int MAX_FULL_REQUESTS = 32;
+    /** Gives gaps of 4 ms at 8 requests and 64 ms at 32, so that 64 last five seconds. */
+    private static final int PACING = 16;
+
     private static final long LONGEST_WAIT_MS = 1_000;
 
     /** An answer came at {@code time}, when {@code added} fresh parts had joined. */
@@ -26,9 +30,12 @@ final class Lane {
     private final Queue<Part> fresh = new ArrayDeque<>();
     private final Deque<Mark> marks = new ArrayDeque<>();
     private long added;
+    private long waitingRows;
     private int requests;
+    private long lastRequestAt;
 
     synchronized void add(Part part) {
+        waitingRows += part.rows().size();
         if (part.failedAttempts() > 0) {
             resends.add(part);
         } else {
@@ -37,16 +44,25 @@ final class Lane {
         }
     }
 
-    /** The whole parts for one more request; none if nothing waits, or too many requests are under way. */
-    synchronized List<Part> takeRequest() {
-        var parts = new ArrayList<Part>();
+    /**
+     * The whole parts for one more request, if one is due. The more requests are under way, the longer a partial one
+     * waits to fill. Otherwise a slow spell would use them all up at its start, and the rest would queue behind it.
+     */
+    synchronized List<Part> takeRequest(long now) {
         Queue<Part> source = resends.isEmpty() ? fresh : resends;
-        int room = requests < MAX_REQUESTS ? ObservationFormat.MAX_PER_REQUEST : 0;
+        boolean due = Math.abs(now - lastRequestAt) >= (long) requests * requests / PACING
+                ? requests < MAX_REQUESTS
+                : requests < MAX_FULL_REQUESTS && waitingRows >= ObservationFormat.MAX_PER_REQUEST;
+        var parts = new ArrayList<Part>();
+        int room = due ? ObservationFormat.MAX_PER_REQUEST : 0;
         while (!source.isEmpty() && source.element().rows().size() <= room) {
             room -= source.element().rows().size();
-            parts.add(source.remove());
+            parts.add(take(source));
         }
-        requests += parts.isEmpty() ? 0 : 1;
+        if (!parts.isEmpty()) {
+            requests++;
+            lastRequestAt = now;
+        }
         return parts;
     }
 
@@ -63,9 +79,14 @@ final class Lane {
         while (!marks.isEmpty() && now - marks.element().time > LONGEST_WAIT_MS) {
             long overdue = marks.remove().added;
             while (added - fresh.size() < overdue) {
-                parts.add(fresh.remove());
+                parts.add(take(fresh));
             }
         }
         return parts;
+    }
+
+    private Part take(Queue<Part> source) {
+        waitingRows -= source.element().rows().size();
+        return source.remove();
     }
 }

@@ -15,14 +15,18 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes that a client knows, and which of them have failed it. Thread-safe. */
 final class Nodes {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+    private static final Executor AFTER_A_MOMENT = CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
 
     interface Call<T> {
         T on(URI node) throws IOException, InterruptedException;
@@ -119,18 +123,21 @@ final class Nodes {
 
     /** Asks failed nodes whether they are back, so that no observation has to wait to find out. */
     void probeFailed() {
-        for (URI node : failed) {
-            if (probing.add(node)) {
-                var _ = http.sendAsync(
-                                request(node, "/readyz").timeout(PROBE_TIMEOUT).build(),
-                                HttpResponse.BodyHandlers.discarding())
-                        .whenComplete((reply, failure) -> {
-                            if (failure == null && reply.statusCode() == 200) {
-                                onSuccess(node);
-                            }
-                            probing.remove(node);
-                        });
-            }
+        failed.forEach(node -> probe(node, () -> onSuccess(node)));
+    }
+
+    /** Asks whether a node can save observations, unless that is being asked, or was a moment ago. */
+    void probe(URI node, Runnable ifReady) {
+        if (probing.add(node)) {
+            var _ = http.sendAsync(
+                            request(node, "/readyz").timeout(PROBE_TIMEOUT).build(),
+                            HttpResponse.BodyHandlers.discarding())
+                    .thenAccept(reply -> {
+                        if (reply.statusCode() == 200) {
+                            ifReady.run();
+                        }
+                    })
+                    .whenCompleteAsync((done, failure) -> probing.remove(node), AFTER_A_MOMENT);
         }
     }
 }

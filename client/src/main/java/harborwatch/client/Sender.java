@@ -101,11 +101,14 @@ public final class Sender implements AutoCloseable {
     }
 
     private void dispatch() {
+        watchdog.quietNodes().forEach(node -> nodes.probe(node, () -> watchdog.onSignOfLife(node)));
         watchdog.abandonSilent();
         lanes.forEach((worker, lane) -> {
             var _ = new Shipment(lane.takeOverdue(clock.millis()))
                     .onOverload("the cluster is taking observations more slowly than they come", clock.millis());
-            for (List<Part> parts = lane.takeRequest(); !parts.isEmpty(); parts = lane.takeRequest()) {
+            for (List<Part> parts = lane.takeRequest(clock.millis());
+                    !parts.isEmpty();
+                    parts = lane.takeRequest(clock.millis())) {
                 ship(new Shipment(parts), lane, nodes.choose(routes.addresses().get(worker)));
             }
         });

@@ -11,20 +11,18 @@ import java.util.function.LongSupplier;
 
 /**
  * Gives up on requests to a node that has fallen silent. A plain timeout short enough for that would also fire on a
- * node that is busy but answering, and resending would then double its load. Thread-safe.
+ * node that is only busy, and resending would double its load and leave every refusal in doubt. Thread-safe.
  */
 final class Watchdog {
+    private static final long QUIET_NS = Duration.ofMillis(150).toNanos();
     private static final long LEAST_PATIENCE_NS = Duration.ofMillis(700).toNanos();
     private static final long LONGEST_WAIT_NS = Duration.ofSeconds(10).toNanos();
-    private static final int PATIENCE_IN_ROUND_TRIPS = 3;
 
     private record Watched(URI node, long startedAt, int failedAttempts) {}
 
-    private record Answer(long at, long roundTrip) {}
-
     private final LongSupplier nanoTime;
     private final IdentityHashMap<CompletableFuture<?>, Watched> requests = new IdentityHashMap<>();
-    private final Map<URI, Answer> lastAnswers = new HashMap<>();
+    private final Map<URI, Long> lastHeard = new HashMap<>();
 
     Watchdog(LongSupplier nanoTime) {
         this.nanoTime = nanoTime;
@@ -36,6 +34,20 @@ final class Watchdog {
         var _ = request.whenComplete((reply, failure) -> onEnd(request, watched, failure == null));
     }
 
+    /** The nodes that are worth asking for a sign of life. */
+    synchronized List<URI> quietNodes() {
+        long now = nanoTime.getAsLong();
+        return requests.values().stream()
+                .filter(watched -> silence(watched, now) > QUIET_NS)
+                .map(Watched::node)
+                .distinct()
+                .toList();
+    }
+
+    synchronized void onSignOfLife(URI node) {
+        lastHeard.put(node, nanoTime.getAsLong());
+    }
+
     void abandonSilent() {
         overdue().forEach(request -> request.cancel(true));
     }
@@ -43,8 +55,7 @@ final class Watchdog {
     private synchronized void onEnd(CompletableFuture<?> request, Watched watched, boolean answered) {
         requests.remove(request);
         if (answered) {
-            long now = nanoTime.getAsLong();
-            lastAnswers.put(watched.node, new Answer(now, now - watched.startedAt));
+            onSignOfLife(watched.node);
         }
     }
 
@@ -62,11 +73,12 @@ final class Watchdog {
                 .toList();
     }
 
+    /** Patience grows with each attempt, so that a slow link gets its answer in the end. */
     private boolean showsSilence(Watched watched, long now) {
-        Answer last = lastAnswers.getOrDefault(watched.node, new Answer(watched.startedAt, 0));
-        // Patience grows with each attempt, so that a slow link gets its first answer in the end.
-        long patience =
-                Math.max(LEAST_PATIENCE_NS * (1 + watched.failedAttempts), last.roundTrip * PATIENCE_IN_ROUND_TRIPS);
-        return Math.min(now - watched.startedAt, now - last.at) > patience;
+        return silence(watched, now) > LEAST_PATIENCE_NS * (1 + watched.failedAttempts);
+    }
+
+    private long silence(Watched watched, long now) {
+        return Math.min(now - watched.startedAt, now - lastHeard.getOrDefault(watched.node, watched.startedAt));
     }
 }

@@ -31,13 +31,27 @@ class LaneTest {
         lane.onRequestEnded(true, 1_000);
 
         assertThat(lane.takeOverdue(1_200)).hasSize(8);
-        assertThat(lane.takeRequest()).containsExactly(resend);
-        assertThat(lane.takeRequest()).containsExactly(recent);
+        assertThat(lane.takeRequest(1_200)).containsExactly(resend);
+        assertThat(lane.takeRequest(1_200)).containsExactly(recent);
+    }
+
+    @Test
+    void keepsSendingThroughASlowSpell() {
+        long longestGap = 0;
+        long lastSent = 0;
+        for (long now = 0; now < 3_000; now += 5) {
+            lane.add(new Part(new Packet(new Observations(), 0), IntArrayList.of(0), 0, 0));
+            lastSent = lane.takeRequest(now).isEmpty() ? lastSent : now;
+            longestGap = Math.max(longestGap, now - lastSent);
+        }
+        assertThat(longestGap).isLessThan(200);
     }
 
     private void fillAndShip(int parts) {
         IntStream.range(0, parts).forEach(i -> lane.add(part(0)));
-        assertThat(IntStream.range(0, parts).map(i -> lane.takeRequest().size()).sum())
+        assertThat(IntStream.range(0, parts)
+                        .map(i -> lane.takeRequest(0).size())
+                        .sum())
                 .isEqualTo(32);
     }
 

@@ -19,6 +19,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -104,6 +105,21 @@ class SenderTest {
         second.on(PATH, this::save);
         assertThat(sender.send(packet(3)).join().saved()).isEqualTo(3);
         assertThat(nodes.choose(first.url())).isEqualTo(second.url());
+    }
+
+    @Test
+    void waitsForANodeThatIsSlowButReady() {
+        var probes = new Semaphore(0);
+        first.on("/readyz", exchange -> {
+            probes.release();
+            reply(exchange, 200, "{}");
+        });
+        first.on(PATH, exchange -> {
+            probes.acquireUninterruptibly(10);
+            save(exchange);
+        });
+        second.on(PATH, exchange -> reply(exchange, 403, "{}"));
+        assertThat(sender.send(packet(3)).join().saved()).isEqualTo(3);
     }
 
     @Test
