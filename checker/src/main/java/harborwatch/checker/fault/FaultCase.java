@@ -26,7 +26,7 @@ public enum FaultCase {
     FULL_DISK(Faults::fullDisk, Gear.DISKS),
     TORN_TAIL((stage, node) -> Faults.damage(stage, node, Faults::tearTails)),
     FLIPPED_LOG_BYTE((stage, node) -> Faults.damage(stage, node, Faults::flipInLog)),
-    FLIPPED_STORE_BYTE((stage, node) -> Faults.damage(stage, node, Faults::flipInStore)),
+    FLIPPED_STORE_BYTE(Faults::flipInStore),
     EMPTY_DISK((stage, node) -> Faults.damage(stage, node, Faults::wipe)),
     OLD_DISK(Faults::oldDisk),
     EMPTY_DISK_PEER_DOWN((stage, node) -> Faults.forgetBesideStalePeer(stage, node, Faults::wipe)),

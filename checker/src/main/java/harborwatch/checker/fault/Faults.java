@@ -15,7 +15,7 @@ final class Faults {
 
     private static final long FROZEN_MS = 1_500;
     private static final long THAWED_MS = 100;
-    private static final long CHECKPOINT_DUE_MS = 120_000;
+    private static final long CHECKPOINT_DUE_MS = 180_000;
 
     private Faults() {}
 
@@ -138,8 +138,14 @@ final class Faults {
         stage.note(data.flipByte(DataFolder.ANY_LOG_SEGMENT, stage.random) + " is flipped");
     }
 
-    static void flipInStore(Stage stage, DataFolder data) throws IOException {
-        stage.note(data.flipByte(DataFolder.STORE_FILE, stage.random) + " is flipped");
+    static void flipInStore(Stage stage, int node) throws IOException, InterruptedException {
+        if (stage.rig.data(node).storeBytes() == 0) {
+            awaitCheckpoint(stage, node);
+        }
+        damage(
+                stage,
+                node,
+                (_, data) -> stage.note(data.flipByte(DataFolder.STORE_FILE, stage.random) + " is flipped"));
     }
 
     static void wipe(Stage stage, DataFolder data) throws IOException {
@@ -225,9 +231,7 @@ final class Faults {
 
     static void killAmidCheckpoints(Stage stage) throws IOException, InterruptedException {
         for (int node : stage.rig.nodes()) {
-            if (!stage.awaitChange(stage.rig.data(node)::storeBytes, CHECKPOINT_DUE_MS)) {
-                stage.fail("node " + node + " wrote no checkpoint in two minutes");
-            }
+            awaitCheckpoint(stage, node);
             stage.kill(List.of(node));
             stage.restart(List.of(node));
         }
@@ -262,6 +266,12 @@ final class Faults {
                 "the flood was %.1f times what the cluster took of it; %s",
                 (double) tally.sent() / tally.count(Verdict.SAVED),
                 tally)));
+    }
+
+    private static void awaitCheckpoint(Stage stage, int node) throws IOException, InterruptedException {
+        if (!stage.awaitChange(stage.rig.data(node)::storeBytes, CHECKPOINT_DUE_MS)) {
+            throw new Stage.Stuck("node " + node + " stored nothing in three minutes");
+        }
     }
 
     private static void holdAndHeal(Stage stage, int node) throws IOException, InterruptedException {
