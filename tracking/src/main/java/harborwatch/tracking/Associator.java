@@ -60,7 +60,7 @@ final class Associator {
             if (track == null) {
                 updater.start(report);
             } else {
-                updater.apply(track, report, 1, Lifecycle.IDENTITY_EVIDENCE);
+                updater.apply(track, report, 1, Score.IDENTITY_EVIDENCE);
             }
         }
         if (!plots.isEmpty()) {
@@ -98,7 +98,7 @@ final class Associator {
             if (track == null) {
                 continue;
             }
-            double cost = gate.cost(track, plot, GATE_SQUARED) + Lifecycle.doubt(track);
+            double cost = gate.cost(track, plot, GATE_SQUARED) + Score.doubt(track);
             if (cost < newTrackCost && edges.mayTake(track, plot) && !tracks.looks.isTaken(track, plot)) {
                 count = keepIfAmongNearest(count, track, cost);
             }
@@ -182,7 +182,7 @@ final class Associator {
                 tracks.looks.recordCover(columns.get(assignment.column(edge)), plot);
             }
         }
-        double evidence = worth[assignment.column(chosen)] + Lifecycle.doubt(track);
+        double evidence = worth[assignment.column(chosen)] + Score.doubt(track);
         updater.apply(track, plot, Math.max(1 / odds, LEAST_CERTAINTY), evidence);
     }
 
@@ -193,7 +193,10 @@ final class Associator {
                 holder != null;
                 holder = holder.nextWithIdentity) {
             if (edges.mayTake(holder, report)) {
-                double cost = gate.cost(holder, report, IDENTITY_GATE_SQUARED) + Lifecycle.doubt(holder);
+                if (Identities.isEcho(holder, report) && holder.isLive()) {
+                    return holder;
+                }
+                double cost = gate.cost(holder, report, IDENTITY_GATE_SQUARED) + Score.doubt(holder);
                 if (cost == Gate.NO_FIT && gate.couldHaveSailedTo(holder, report)) {
                     cost = IDENTITY_GATE_SQUARED / 2;
                 }
@@ -213,7 +216,7 @@ final class Associator {
             if (track == null || !edges.mayTake(track, report) || Identities.excludes(track, report)) {
                 continue;
             }
-            double cost = gate.cost(track, report, GATE_SQUARED) + Lifecycle.doubt(track);
+            double cost = gate.cost(track, report, GATE_SQUARED) + Score.doubt(track);
             cost += track.identity == report.identity
                     ? -SAME_IDENTITY_BONUS
                     : track.hasIdentity() ? OTHER_IDENTITY_COST : 0;

@@ -21,6 +21,8 @@ final class Duplicates {
     /** Closer than this, sensors seldom tell two objects apart, and a spare track can live on its neighbours' plots. */
     private static final double TOUCHING_M = 28;
 
+    private static final int YOUNG_HITS = 12;
+    private static final double YOUNG_NEAR_M = 220;
     private static final int WINDOW_MS = 4_500;
     private static final int LEAST_LOOKS = 3;
     private static final int LOOKS_TO_MERGE = 4;
@@ -31,6 +33,9 @@ final class Duplicates {
     private static final double PROOF_SHARE = 0.6;
     private static final double TOUCHING_PROOF_SHARE = 0.65;
     private static final int PROBATION_MS = 15_000;
+    /** A track this far behind is being fed from a backlog, if at all. */
+    private static final long BACKLOG_MS = 3_000;
+
     private static final long OVERLAP_MS = 1_500;
     private static final double LOST_SEARCH_M = 400;
 
@@ -64,7 +69,7 @@ final class Duplicates {
         for (int i = 0; i < slots.size(); i++) {
             Track other = tracks.at(slots.getInt(i));
             if (other != null && isLiveRival(track, other) && !isProvenApart(track, other)) {
-                if (shareOneObject(track, other)) {
+                if (shareOneObject(track, other, 1)) {
                     merge(track, other);
                 }
                 return false;
@@ -73,9 +78,20 @@ final class Duplicates {
         return true;
     }
 
+    /** Merges a live track into a namesake that has carried on from it, and then returns true. */
+    boolean yieldsToNamesake(Track track) {
+        Track namesake = track.hasIdentity() ? tracks.identities.namesake(track) : null;
+        if (namesake == null || !namesake.isLive() || !tracks.identities.isOutpacedBy(track, namesake)) {
+            return false;
+        }
+        merge(track, namesake);
+        return true;
+    }
+
     /** Merges a live track with a live neighbour that is the same object. Returns false if it should be hidden instead. */
     boolean review(Track track) {
-        boolean overdue = track.isOverdue(clock.awakeMs());
+        boolean overdue =
+                track.isOverdue(clock.awakeMs()) || clock.nowMs() - track.timeMs > track.overdueMs() + BACKLOG_MS;
         boolean mayStay = true;
         IntArrayList slots = neighbours(track, overdue ? LOST_SEARCH_M / 2 : 0);
         for (int i = 0; i < slots.size(); i++) {
@@ -84,7 +100,9 @@ final class Duplicates {
                 continue;
             }
             boolean junior = other.outranks(track);
-            if ((junior && shareOneObject(track, other)) || (overdue && tookOver(other, track))) {
+            // A ghost's owner should have acted by now, but may not be getting our ghosts.
+            int patience = junior ? 1 : other.isGhost() ? 2 : 0;
+            if ((patience > 0 && shareOneObject(track, other, patience)) || (overdue && tookOver(other, track))) {
                 merge(track, other);
                 return true;
             }
@@ -105,7 +123,8 @@ final class Duplicates {
 
     private IntArrayList neighbours(Track track, double extraM) {
         double variance = square(MARGIN_M) + square(track.errM) + square(MARGIN_S) * track.speedSquared();
-        double radius = Math.sqrt(variance * NEAR_SQUARED) + extraM;
+        double radius =
+                Math.max(Math.sqrt(variance * NEAR_SQUARED), track.hits < YOUNG_HITS ? YOUNG_NEAR_M : 0) + extraM;
         gap.spread(radius * radius, 0, radius * radius);
         return tracks.index.near(centre.set(track.latE7, track.lonE7), track.timeMs, gap, 1);
     }
@@ -122,34 +141,43 @@ final class Duplicates {
 
     private boolean isProvenApart(Track track, Track other) {
         compare(track, other, Math.max(track.timeMs, other.timeMs));
-        if (gap.distanceSquared() > NEAR_SQUARED) {
+        if (!isNear(track)) {
             return true;
         }
         Looks.Overlap looks = tracks.looks.overlap(track, other, sensors, WINDOW_MS, LEAST_LOOKS);
         if (!isClose()) {
-            return looks.both() > 0 || !looks.telling();
+            return looks.both() > looks.either() / 8 || !looks.telling();
         }
         return looks.both() >= LOOKS_TO_PROVE
                 && looks.both() >= (isTouching() ? TOUCHING_PROOF_SHARE : PROOF_SHARE) * looks.either();
     }
 
-    private boolean shareOneObject(Track track, Track other) {
+    /** {@code patience} multiplies the number of looks that it takes. */
+    private boolean shareOneObject(Track track, Track other, int patience) {
         compare(track, other, Math.max(track.timeMs, other.timeMs));
-        if (gap.distanceSquared() > NEAR_SQUARED) {
+        if (!isNear(track)) {
             return false;
         }
-        Looks.Overlap looks = tracks.looks.overlap(track, other, sensors, WINDOW_MS, LEAST_LOOKS);
-
+        Looks.Overlap looks = tracks.looks.overlap(track, other, sensors, patience * WINDOW_MS, patience * LEAST_LOOKS);
+        if (track.hasIdentity() && track.identity == other.identity && gap.distanceSquared() < NEAR_SQUARED / 2) {
+            return looks.both() <= TOUCHING_MERGE_SHARE * looks.either()
+                    && looks.either() >= (patience - 1) * LOOKS_TO_MERGE;
+        }
         if (!isClose()) {
-            return looks.both() == 0
+            return looks.both() <= looks.either() / 8
                     && looks.telling()
                     && !reportsItself(track, other.timeMs)
                     && !reportsItself(other, track.timeMs)
-                    && looks.either() >= LOOKS_TO_MERGE_NEAR;
+                    && looks.either() >= patience * LOOKS_TO_MERGE_NEAR;
         }
-        boolean namesakes = track.hasIdentity() && track.identity == other.identity;
-        return (namesakes || looks.either() >= (looks.both() == 0 ? LOOKS_TO_MERGE : LOOKS_TO_MERGE_NEAR))
+        return looks.either() >= patience * (looks.both() == 0 ? LOOKS_TO_MERGE : LOOKS_TO_MERGE_NEAR)
                 && looks.both() <= (isTouching() ? TOUCHING_MERGE_SHARE : MERGE_SHARE) * looks.either();
+    }
+
+    /** A young track can also live on the plots of one sensor whose bias and scatter are not yet known. */
+    private boolean isNear(Track track) {
+        return gap.distanceSquared() < NEAR_SQUARED
+                || (track.hits < YOUNG_HITS && square(gap.east) + square(gap.north) < square(YOUNG_NEAR_M));
     }
 
     /** True if a track that is being fed was where a silent one was last seen, and no look has seen the two. */

@@ -143,9 +143,10 @@ final class Identities {
     }
 
     /** True if a namesake goes on reporting, from where this track's object could be, while this one is silent. */
-    boolean isOutpacedByNamesake(Track track) {
-        Track namesake = namesake(track);
-        if (namesake == null || namesake.identityTimeMs - track.timeMs < track.overdueMs()) {
+    boolean isOutpacedBy(Track track, Track namesake) {
+        long patienceMs =
+                track.speedSquared() < 4 ? track.overdueMs() : Math.min(track.overdueMs(), 2 * namesake.overdueMs());
+        if (namesake.identityTimeMs - track.timeMs < patienceMs) {
             return false;
         }
         double seconds = (namesake.timeMs - track.timeMs) * 1e-3;

@@ -15,6 +15,7 @@ final class Sensor {
     private static final double CLOCK_DRIFT_S2 = 3e-5;
     private static final double CLOCK_JITTER_S2 = 0.002;
     private static final double SILENCE_MS = 2_500;
+    private static final double LATE_MS = 4_000;
     private static final double SETTLING_MS = 1_500;
     private static final double DELAY_MEMORY_MS = 60_000;
 
@@ -67,6 +68,10 @@ final class Sensor {
             usualDelayMs += stepMs / DELAY_MEMORY_MS * (nowMs - timeMs - usualDelayMs);
         }
         progressMs = timeMs;
+    }
+
+    boolean isLate(long timeMs, long nowMs) {
+        return nowMs - timeMs > Math.max(usualDelayMs, 0) + LATE_MS;
     }
 
     /** The time of its newest report. */

@@ -9,6 +9,7 @@ import harborwatch.model.Status;
 final class Updater {
 
     private static final long CLOCK_LEAD_MS = 1_500;
+    private static final double CREDIBLE_GAP_MS = 2_500;
     private static final double GAP_MEMORY = 0.9;
     private static final int MOST_TRACKS = 500_000;
     private static final double BIRTH_STILLNESS = 0.5;
@@ -67,8 +68,12 @@ final class Updater {
             if (track.hits < SETTLED_HITS || surprising || clock.awakeMs() - track.heardAwakeMs > 3_000) {
                 tracks.index.follow(track);
             }
+            lifecycle.countHit(track);
         }
-        lifecycle.credit(track, evidence, timely);
+        Score.credit(
+                track,
+                evidence,
+                !timely || (!track.isLive() && report.sensor.isLate(report.sensorTimeMs, clock.nowMs())));
     }
 
     /** A report from the future must not carry a track beyond the reach of the sensors that keep time. */
@@ -77,7 +82,7 @@ final class Updater {
         return report.timeMs > latestMs
                 && track.timeMs <= latestMs
                 && track.lastSensorKey != report.sensor.key
-                && !track.isOverdue(clock.awakeMs());
+                && !(track.isOverdue(clock.awakeMs()) && (report.hasIdentity() || report.sensor.rhythm.isRegular()));
     }
 
     void start(Report report) {
@@ -97,7 +102,6 @@ final class Updater {
         lifecycle.welcome(track);
         if (!report.hasIdentity()) {
             tracks.looks.recordHit(track, report);
-            track.firstPatch = report.patch;
             guessAtFastObject(report, track);
         }
     }
@@ -149,10 +153,20 @@ final class Updater {
         place.at(offset.east, offset.north)
                 .spread(error.ee * doubt, error.en * doubt, error.nn * doubt)
                 .widenAlong(track.eastMps, track.northMps, report.timeVariance);
-        track.usualGapMs =
-                (float) Math.max(GAP_MEMORY * track.usualGapMs, (double) (clock.awakeMs() - track.heardAwakeMs));
+        learnGap(track, report);
         tracks.trails.mark(track, report.timeMs);
         tracks.filters.update(track, report.timeMs, place, report.velocity);
+    }
+
+    /** One long gap, as after an outage, does not make a track a slow one, unless its sensor is slow. */
+    private void learnGap(Track track, Report report) {
+        Rhythm rhythm = report.sensor.rhythm;
+        double credibleMs = Math.max(
+                (track.isLive() ? 1.3 * track.usualGapMs : 0) + CREDIBLE_GAP_MS,
+                rhythm.isRegular() ? rhythm.periodMs() : 0);
+        double gapMs = (double) (clock.awakeMs() - track.heardAwakeMs);
+        track.usualGapMs = (float)
+                Math.max(GAP_MEMORY * track.usualGapMs, report.hasIdentity() ? gapMs : Math.min(gapMs, credibleMs));
     }
 
     private void learn(Track track, Report report) {
@@ -173,6 +187,9 @@ final class Updater {
     }
 
     private void describe(Track track, Report report) {
+        if (track.firstPatch == null && !report.hasIdentity()) {
+            track.firstPatch = report.patch;
+        }
         track.lastSensorKey = report.sensor.key;
         if (report.kind != Kind.UNKNOWN && (track.kind == Kind.UNKNOWN || report.hasIdentity())) {
             track.kind = report.kind;
