@@ -1,4 +1,4 @@
-import { computed } from '@preact/signals';
+import { computed, useSignal } from '@preact/signals';
 import { useEffect, useErrorBoundary, useRef } from 'preact/hooks';
 import { mountMap } from '../map/mount';
 import { token } from '../state/session';
@@ -40,8 +40,8 @@ export function App() {
         <div class="stage" key="stage">
           <MapView />
           {health ? <CellLegend /> : <Legend />}
-          {!health && <Details />}
-          {page.value === 'playback' ? <Playback /> : <Warning />}
+          {!health && token.value !== '' && <Details />}
+          {page.value === 'playback' && <Playback />}
         </div>
       </main>
       <Help />
@@ -53,14 +53,19 @@ export function App() {
 function MapView() {
   const map = useRef<HTMLDivElement>(null);
   const tags = useRef<HTMLDivElement>(null);
+  const graphicsLost = useSignal(false);
   useEffect(() => {
+    // Without this the chart would go blank under a sign that says LIVE.
+    map.current?.addEventListener('webglcontextlost', () => (graphicsLost.value = true), { capture: true });
     if (map.current && tags.current) mountMap(map.current, tags.current);
   }, []);
+  if (graphicsLost.value) throw new Error('The graphics card was reset.');
   return (
     <div class="chart" data-measuring={ruler.value !== undefined} data-following={following.value}>
       <div class="map" ref={map} />
       <div class="tags" ref={tags} />
       <div class="crosshair" />
+      {page.value !== 'playback' && <Warning />}
       {ruler.value && (
         <p class="hint">Range and bearing: click two points, or move the map and press Enter at each. Esc ends it.</p>
       )}
