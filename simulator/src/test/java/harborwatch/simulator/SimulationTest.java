@@ -79,6 +79,26 @@ class SimulationTest {
     }
 
     @Test
+    void aHotSpotHasHalfTheLoadAndJumps() {
+        Scenario scenario = Scenarios.named("hot-spot-jumps", 6_000);
+        Plane plane = Simulation.planeOf(scenario);
+        long[] surveyed = new long[2];
+        long all = 0;
+        for (Packet packet : packets(scenario, 60, 1_000)) {
+            all += packet.rows().size();
+            double x =
+                    plane.point(packet.rows().latE7[0], packet.rows().lonE7[0]).x();
+            if (packet.sensor().startsWith("survey")) {
+                assertThat(Math.abs(x)).isCloseTo(200_000, within(5_100.0));
+                surveyed[x < 0 ? 0 : 1] += packet.rows().size();
+            }
+        }
+
+        assertThat((double) surveyed[0] / all).isCloseTo(0.25, within(0.06));
+        assertThat((double) surveyed[1] / all).isCloseTo(0.25, within(0.06));
+    }
+
+    @Test
     void harborVesselsAreCrowdedButKeepClearOfEachOther() {
         var truths = new ArrayList<Truth>();
         new Simulation(Scenarios.named("harbor"), START_MS).advanceTo(START_MS + 30_000, _ -> {}, truths::add);

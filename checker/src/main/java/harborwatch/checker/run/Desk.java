@@ -22,22 +22,22 @@ final class Desk<T> implements AutoCloseable {
                 0,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
-                Thread.ofPlatform().name(name).daemon().factory());
+                Thread.ofPlatform().name(name).daemon().factory(),
+                new ThreadPoolExecutor.DiscardPolicy());
     }
 
     /** Does nothing once the desk is closed. If the call fails, so does every later {@link #ask}. */
     void post(Consumer<T> call) {
-        if (!thread.isShutdown()) {
-            thread.execute(() -> {
-                try {
-                    call.accept(owner);
-                } catch (RuntimeException e) {
-                    failure = e;
-                }
-            });
-        }
+        thread.execute(() -> {
+            try {
+                call.accept(owner);
+            } catch (RuntimeException e) {
+                failure = e;
+            }
+        });
     }
 
+    /** Waits for the answer. Not for a closed desk. */
     <R> R ask(Function<T, R> question) {
         return CompletableFuture.supplyAsync(
                         () -> {
