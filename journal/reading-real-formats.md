@@ -1,0 +1,63 @@
+# Reading real sensor formats
+
+**The problem.** Receivers send AIS, ASTERIX and BaseStation lines, which carry less than an observation needs: no date, no
+site, no scan number, no accuracy. The Java libraries for AIS and ASTERIX were unbuildable, non-commercial or GPL, so the
+decoders are ours. XML is Aalto's. For CSV we first meant to use FastCSV, and did not: a stray quote there runs on into the
+following rows, and a damaged row must cost only itself. Our splitter holds an open quote only until a line comes that is a
+whole row.
+
+All decoders pull from a fixed window and write into one reused batch. The first version met the speed targets, so nothing was
+tuned.
+
+## When was an AIS position measured?
+
+A report gives only its UTC second. Reception time less that second, for some 13,000 real reports:
+
+| difference | share | what it is |
+| --- | --- | --- |
+| −2 to 4 s | 92% | as expected |
+| 8 to 28 s | 3%; in the Danish network, a hump at 18 to 24 s | slow relays, and clocks that are behind |
+| 11 to 20 s ahead | 2% | transponder clocks that are wrong |
+
+| option | why not |
+| --- | --- |
+| Reception time | One transmission heard by three networks gets three times, and a slow relay puts a ship 100 m behind itself |
+| Always the nearest time with that second | Reports from clocks that are ahead would be refused as `future` |
+| **The second, if from 25 s before reception to 3 s after** | chosen |
+
+A log with no times at all is timed by those seconds. A clock that only moves forward would be pushed a whole minute ahead by
+two bad transponders in a row, so each report pulls it half way instead.
+
+## A recording without a date
+
+Refusing ASTERIX without `--date` is safe, and fails the first thing that anyone tries. The date changes no track, and a replay
+shifts it anyway, so we take the file's and say so. A missing radar site is different, since any guess gives wrong places: those
+plots are skipped, and the option is named. In the real capture the only site comes after that radar's first plots, which is why
+plots wait up to 15 s for one.
+
+## Scan numbers
+
+Counting a scan at each wrap of the plots' azimuths needs no CAT034, but a lone aircraft never wraps, so all its plots would
+claim one scan and become separate tracks. We number scans only from north markers and sector messages, and leave `scan` out
+when unsure. The same capture holds every datagram twice. Two plots of one scan are two objects to the tracker, so the repeat
+loses its `scan`.
+
+## What the checks found
+
+- ASTERIX has no checksum, so a block counts when its records fill it exactly. We thought that was strict. It was not: a zero
+  byte is a valid empty record, so a CAT021 block of the wrong edition passed as several records, and one damaged byte cost four
+  other plots. Requiring each record to name its source, as the standard does, mended both.
+- `tshark` disagreed on 38 of 126 real plots. We preferred a radar's 3D height to the flight level, and elsewhere the reverse, so
+  one aircraft would have had two altitudes. Now the flight level always comes first.
+- The Norwegian feed adds `g:` to tag blocks without redoing their checksums. Checking them would lose the times of all its
+  multi-part messages, and not checking lets one wrong digit move a report by years. A bad checksum now rejects only a time that
+  is over a minute from the last sound one.
+- Rewriting the tables as spreadsheets save them found one loss: a line break inside a quoted name.
+- The real recordings showed what the simulator could not. A ship under way fell silent for 105 s, and moored ships for up to
+  24 minutes, which split the 14-hour ship and 16 of 194 in New York until the tracker kept self-reporting vessels longer.
+- Fuzzing found nothing that the seeded tests had not.
+
+## `track` sorts the whole file
+
+A 30 s reordering window would match what the cluster sees. But exports are often sorted by ship, or not at all, and would lose
+most of their rows as late. An external merge sort costs a temporary file, and serves replays too.
