@@ -26,7 +26,7 @@ class ArchitectureTest {
             entry("tracking", List.of()),
             entry("stream", List.of("tracking")),
             entry("storage", List.of("stream")),
-            entry("picture", List.of("stream")),
+            entry("picture", List.of("tracking", "stream")),
             entry("history", List.of("stream")),
             entry("control", List.of("stream")),
             entry("api", List.of("tracking", "stream", "picture", "history", "control", "feeds")),

@@ -51,12 +51,6 @@ class PlantedBugTest {
                     "new Cargo.Cell(cell, new IdSet(),",
                     "EXACTLY_ONCE|TRUE_ANSWERS"),
             new Bug(
-                    "a refusal after an attempt of unknown outcome",
-                    "gateway/Router.java",
-                    "part.inDoubt() && !refusals.isEmpty()",
-                    "false",
-                    "TRUE_ANSWERS"),
-            new Bug(
                     "a handoff that names no cause",
                     "shard/Composer.java",
                     "dependencies = dependencies.raise(causes);",

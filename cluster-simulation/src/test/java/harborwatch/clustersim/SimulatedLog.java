@@ -28,6 +28,7 @@ final class SimulatedLog implements ReplicatedLog {
     private static final ByteBuffer NO_OP = ByteBuffer.allocate(0);
     private static final int ENTRIES_PER_READ = 30;
     private static final int HEARTBEAT_MS = 80;
+    private static final int HEARTBEATS_PER_ANNOUNCEMENT = 8;
     private static final int CHECKPOINT_EVERY_ENTRIES = 150;
 
     final ShardReplica machine;
@@ -45,6 +46,7 @@ final class SimulatedLog implements ReplicatedLog {
     private int applied = -1;
     private long electionAtMs;
     private long pollAtMs;
+    private int heartbeatsLed;
     private int appendsToLose;
     private @Nullable ByteBuffer straggler;
 
@@ -132,7 +134,9 @@ final class SimulatedLog implements ReplicatedLog {
             askForFloor();
         } else if (leads) {
             peers().forEach(this::replicate);
-            process.announce(shard, disk.term);
+            if (++heartbeatsLed % HEARTBEATS_PER_ANNOUNCEMENT == 0) {
+                process.announce(shard, disk.term);
+            }
         } else if (process.nowMs() >= electionAtMs && isCaughtUp()) {
             stand();
         }

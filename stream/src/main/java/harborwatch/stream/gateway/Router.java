@@ -34,8 +34,6 @@ public final class Router {
     public static final long POLL_INTERVAL_MS = 10;
 
     private static final long DEADLINE_MS = 4_000;
-    // Longer than a worker lets its queue grow, so only a lost message gets here.
-    private static final long RESEND_AFTER_MS = 2_500;
     private static final long RETRY_DECLINED_AFTER_MS = 20;
 
     /** A part that is with a worker, or that waits for one if not {@code sent}. */
@@ -120,8 +118,9 @@ public final class Router {
         } else if (leader.node() == Leader.UNKNOWN.node()) {
             hold(part, leader.epoch());
         } else {
+            // It is not sent to the same worker again: a slow worker is an overloaded one.
             long id = requestIds.incrementAndGet();
-            attempts.put(id, new Attempt(part, true, leader.epoch(), now + RESEND_AFTER_MS));
+            attempts.put(id, new Attempt(part, true, leader.epoch(), part.request().deadlineMs));
             network.send(leader.node(), new Submit(part.shard(), node, id, part.observations(), part.leaves()));
         }
     }

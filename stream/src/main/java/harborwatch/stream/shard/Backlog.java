@@ -15,10 +15,12 @@ import java.util.stream.Stream;
 final class Backlog {
     private static final int MAX_STEP_ROWS = 20_000;
     private static final int MIN_STEP_ROWS = 1_000;
+    // However slow it has been, a worker with nothing queued takes the largest request.
+    private static final int ROOM_WHEN_IDLE = 10_000;
     private static final double STEP_MS = 60;
     // Both leave room, within the 3 s promised, for a commit, a forward and a second commit.
-    private static final double OLD_REPORTS_WAIT_MS = 1_000;
-    private static final double LIVE_REPORTS_WAIT_MS = 1_600;
+    private static final double OLD_REPORTS_WAIT_MS = 800;
+    private static final double LIVE_REPORTS_WAIT_MS = 1_200;
     private static final double FIRST_GUESS_ROWS_PER_MS = 100;
     private static final double PACE_MEMORY_MS = 500;
 
@@ -48,8 +50,8 @@ final class Backlog {
     }
 
     /** The batches for one step, oldest first. */
-    List<Waiting> takeStep(long logTime) {
-        queueArrivals(logTime);
+    List<Waiting> takeStep(long logTime, long nowMs) {
+        queueArrivals(logTime, nowMs);
         long budget = Math.clamp((long) (rowsPerMs * STEP_MS), MIN_STEP_ROWS, MAX_STEP_ROWS);
         var taken = new ArrayList<Waiting>();
         long rows = 0;
@@ -74,11 +76,11 @@ final class Backlog {
         return Stream.concat(queue.stream(), arrivals.stream()).map(Waiting::submit);
     }
 
-    private void queueArrivals(long logTime) {
+    private void queueArrivals(long logTime, long nowMs) {
         long offered = arrivals.stream().mapToLong(Waiting::keptRows).sum();
-        long roomForOld = roomWithin(OLD_REPORTS_WAIT_MS);
+        long roomForOld = roomWithin(OLD_REPORTS_WAIT_MS, nowMs);
         if (offered > roomForOld) {
-            Shedding.mark(arrivals, logTime, roomWithin(LIVE_REPORTS_WAIT_MS), roomForOld);
+            Shedding.mark(arrivals, logTime, roomWithin(LIVE_REPORTS_WAIT_MS, nowMs), roomForOld);
         }
         for (Waiting arrival : arrivals) {
             queuedRows += arrival.keptRows();
@@ -87,7 +89,12 @@ final class Backlog {
         arrivals.clear();
     }
 
-    private long roomWithin(double waitMs) {
-        return Math.max(MAX_STEP_ROWS, (long) (rowsPerMs * waitMs)) - queuedRows;
+    private long roomWithin(double waitMs, long nowMs) {
+        long byPace = (long) (rowsPerMs * waitMs);
+        if (queue.isEmpty()) {
+            return Math.max(ROOM_WHEN_IDLE, byPace);
+        }
+        // The pace is only a forecast. A queue that has already waited too long has no room, whatever it says.
+        return nowMs - queue.getFirst().arrivedAtMs() > waitMs ? 0 : byPace - queuedRows;
     }
 }

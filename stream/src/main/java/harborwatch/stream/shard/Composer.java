@@ -76,7 +76,7 @@ final class Composer {
         territory.useHint(context.directory().cells());
 
         readInbox(record);
-        admit(record, backlog.takeStep(logTime), earlierIds);
+        admit(record, backlog.takeStep(logTime, context.monotonicMs()), earlierIds);
         tracker.observe(admitted, logTime);
         CellMove releasing = advanceMove(record);
         Step step = tracker.finishStep(logTime);

@@ -127,6 +127,18 @@ class ShardReplicaTest {
     }
 
     @Test
+    void aQueueThatHasWaitedTooLongTakesNothingMore() {
+        rig.submit(1, rig.reports("radar", 0, 10_000, 0));
+        rig.submit(2, rig.reports("radar", 10_000, 10_000, 0));
+        rig.tick();
+        rig.nowMs += 1_500;
+        rig.submit(3, rig.reports("radar", 20_000, 10, 0));
+
+        assertThat(rig.verdicts(5, 2, 10_000)).containsOnly(SAVED);
+        assertThat(rig.verdicts(5, 3, 10)).containsOnly(OVERLOAD);
+    }
+
+    @Test
     void refusesACheckpointOfAnotherFormat() {
         byte[] checkpoint = rig.replica.checkpoint();
         checkpoint[0] = 9;

@@ -1,0 +1,105 @@
+package harborwatch.stream.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.model.CellMap;
+import harborwatch.model.Observations;
+import harborwatch.model.Verdict;
+import harborwatch.stream.cluster.Directory;
+import harborwatch.stream.gateway.Outcome.Refusal;
+import harborwatch.stream.message.Message.Answered;
+import harborwatch.stream.message.Message.Dropped;
+import harborwatch.stream.message.Message.Submit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class RouterTest implements Directory {
+    private final List<Submit> sent = new ArrayList<>();
+    private Leader leader = new Leader(1, 5);
+    private long nowMs;
+    private final Router router =
+            new Router(1, this, (_, message) -> sent.add((Submit) message), () -> nowMs * 1_000_000, 0);
+    private final CompletableFuture<Outcome> outcome = router.submit(twoReports());
+
+    @Test
+    void followsARedirectAndReportsRefusalsByTheCallersRows() {
+        answer(new int[] {1}, Answered.redirectTo(3));
+        assertThat(sent.getLast().shard()).isEqualTo(3);
+        assertThat(sent.getLast().observations().seq).containsExactly(11);
+
+        answer(new int[] {0}, Verdict.LATE.code());
+        assertThat(outcome).isCompletedWithValue(new Outcome(List.of(new Refusal(1, Verdict.LATE, 0))));
+    }
+
+    @Test
+    void movesToANewerEpochAtOnce() {
+        leader = new Leader(2, 6);
+        router.poll();
+        assertThat(sent).hasSize(2);
+
+        answer(new int[0]);
+        assertThat(outcome).isCompletedWithValue(new Outcome(List.of()));
+    }
+
+    @Test
+    void neverRefusesWhatAnEarlierAttemptMayHaveSaved() {
+        leader = new Leader(2, 6);
+        router.poll();
+        answer(new int[] {0}, Verdict.OVERLOAD.code());
+
+        assertThat(outcome.exceptionNow()).isInstanceOf(UnavailableException.class);
+    }
+
+    @Test
+    void refusesAfterAnAttemptThatWasNeverAppended() {
+        router.receive(new Dropped(sent.getLast().requestId(), false));
+        nowMs += 50;
+        router.poll();
+        answer(new int[] {0}, Verdict.OVERLOAD.code());
+
+        assertThat(outcome).isCompletedWithValue(new Outcome(List.of(new Refusal(0, Verdict.OVERLOAD, 0))));
+    }
+
+    @Test
+    void givesUpOnASilentWorkerWithoutAddingToItsLoad() {
+        for (; nowMs <= 4_000; nowMs += Router.POLL_INTERVAL_MS) {
+            assertThat(outcome).isNotDone();
+            router.poll();
+        }
+        assertThat(sent).hasSize(1);
+        assertThat(outcome.exceptionNow()).isInstanceOf(UnavailableException.class);
+    }
+
+    private void answer(int[] rows, int... answers) {
+        router.receive(new Answered(sent.getLast().requestId(), 1, 0, rows, answers));
+    }
+
+    private static Observations twoReports() {
+        var batch = new Observations();
+        batch.add("radar", 10, 0, 0, 0);
+        batch.add("radar", 11, 0, 0, 0);
+        return batch;
+    }
+
+    @Override
+    public CellMap cells() {
+        return new CellMap(9, 1);
+    }
+
+    @Override
+    public int shardCount() {
+        return 4;
+    }
+
+    @Override
+    public List<Integer> replicas(int shard) {
+        return List.of(1, 2, 3);
+    }
+
+    @Override
+    public Leader leader(int shard) {
+        return leader;
+    }
+}
