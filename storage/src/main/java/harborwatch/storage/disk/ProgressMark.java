@@ -2,6 +2,7 @@ package harborwatch.storage.disk;
 
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.FormatException;
 import harborwatch.stream.log.VoteGate.LogEnd;
 import harborwatch.stream.log.VoteGate.Progress;
 import java.io.Closeable;
@@ -34,8 +35,9 @@ public final class ProgressMark implements Closeable {
                     .expectVersion("progress mark", VERSION);
             progress = new Progress(in.getLong(), new LogEnd(in.getLong(), in.getLong()));
             members = Stream.generate(in::getVarintAsInt).limit(in.getCount()).collect(Collectors.toSet());
-        } catch (DamageException e) {
+        } catch (DamageException | FormatException e) {
             // A new or unreadable mark proves nothing, which is safe.
+            progress = null;
             file.setLength(0);
         }
     }
