@@ -76,7 +76,6 @@ function showTraffic(traffic: Traffic): void {
 
 function followCamera(chart: Chart, traffic: Traffic): void {
   const { map } = chart;
-  store.camera.value = chart.camera();
   map.on('moveend', () => {
     const { lon, lat, zoom } = (store.camera.value = chart.camera());
     const stillAtOpening = lon === 0 && !store.settings.peek().at;
@@ -87,6 +86,7 @@ function followCamera(chart: Chart, traffic: Traffic): void {
     const place = store.destination.value;
     if (place) untracked(() => map.jumpTo({ center: [place.lon, place.lat], zoom: place.zoom }));
   });
+  store.camera.value = chart.camera();
   setInterval(() => {
     const center = store.following.peek() && !map.isMoving() && traffic.selectedPosition();
     if (!center) return;

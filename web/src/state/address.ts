@@ -1,7 +1,7 @@
 import { effect } from '@preact/signals';
 import { takeTokenFromAddress } from './session';
 import { formatSettings, parseSettings } from './settings';
-import { destination, settings } from './store';
+import { camera, destination, settings } from './store';
 
 /** Browsers refuse to change the address more than a few times a second. */
 const WRITE_AFTER_MS = 200;
@@ -14,7 +14,10 @@ export function bindAddress(): void {
     const timer = setTimeout(() => history.replaceState(null, '', fragment), WRITE_AFTER_MS);
     return () => clearTimeout(timer);
   });
-  destination.value = settings.peek().at;
+  const { at } = settings.peek();
+  destination.value = at;
+  // A guess at the screen, so that the picture is on its way while the map starts.
+  camera.value = at && { ...at, widthPx: innerWidth, heightPx: innerHeight };
   addEventListener('hashchange', () => {
     takeTokenFromAddress();
     settings.value = parseSettings(location.hash);
