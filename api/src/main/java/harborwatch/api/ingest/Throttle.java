@@ -17,7 +17,8 @@ final class Throttle {
 
     private static final double DOUBLING_MS = 1_000;
     private static final double OPEN = Limits.MAX_OBSERVATION_BODY_BYTES;
-    private static final double LEAST_SHARE = 64;
+    /** About a hundred observations. Refusing less than that saves next to nothing. */
+    private static final double LEAST_SHARE = 8 << 10;
 
     private final RandomGenerator random;
     private double shareAtCut = OPEN;
