@@ -2,7 +2,7 @@
 
 **The problem.** Receivers send AIS, ASTERIX and BaseStation lines, which carry less than an observation needs: no date, no
 site, no scan number, no accuracy. The Java libraries for AIS and ASTERIX were unbuildable, non-commercial or GPL, so the
-decoders are ours. XML is Aalto's. For CSV we first meant to use FastCSV, and did not: a stray quote there runs on into the
+decoders are ours. XML is Aalto's. For CSV we first meant to use FastCSV, and did not: in a strict reader a stray quote runs on into the
 following rows, and a damaged row must cost only itself. Our splitter holds an open quote only until a line comes that is a
 whole row.
 
@@ -15,9 +15,9 @@ A report gives only its UTC second. Reception time less that second, for some 13
 
 | difference | share | what it is |
 | --- | --- | --- |
-| −2 to 4 s | 92% | as expected |
+| −2 to 4 s | 95% | as expected |
 | 8 to 28 s | 3%; in the Danish network, a hump at 18 to 24 s | slow relays, and clocks that are behind |
-| 11 to 20 s ahead | 2% | transponder clocks that are wrong |
+| 10 to 24 s ahead | 2% | transponder clocks that are wrong |
 
 | option | why not |
 | --- | --- |

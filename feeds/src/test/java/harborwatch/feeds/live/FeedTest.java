@@ -75,7 +75,9 @@ final class FeedTest {
         long startMs = System.currentTimeMillis();
         try (Timeline first = Timeline.of(recording, _ -> {});
                 Timeline second = Timeline.of(recording, _ -> {})) {
+            node.status = 503;
             runUntil(() -> node.latitudeById.size() >= 3, new Replay(first));
+            node.status = 200;
             runToEnd(new Replay(second));
         }
 
