@@ -25,9 +25,20 @@ import picocli.CommandLine.Option;
         showDefaultValues = true,
         description = "Runs Harbor Watch and Kafka Streams in turn, on the same traffic and cores, and prints a table.")
 public final class Comparison implements Callable<Integer> {
+    /** Fewer, larger transactions, which cost less CPU and take longer. */
+    private static final Map<String, String> THRIFTY =
+            Map.of("streams.job.partitions", "3", "streams.num.stream.threads", "1", "streams.job.step.ms", "100");
+
     private enum Side {
-        HARBOR,
-        KAFKA
+        HARBOR("Harbor Watch"),
+        KAFKA("Kafka Streams, tuned for latency"),
+        KAFKA_THRIFTY("Kafka Streams, tuned for CPU");
+
+        final String title;
+
+        Side(String title) {
+            this.title = title;
+        }
     }
 
     @Option(names = "--rate", description = "Observations a second.")
@@ -43,13 +54,13 @@ public final class Comparison implements Callable<Integer> {
     private int rounds = 2;
 
     @Option(names = "--warm-up", description = "Seconds before measuring.")
-    private int warmUpS = 40;
+    private int warmUpS = 45;
 
     @Option(names = "--steady", description = "Seconds measured before the fault.")
-    private int steadyS = 30;
+    private int steadyS = 20;
 
     @Option(names = "--fault", description = "Seconds after the fault; 0 for no fault.")
-    private int faultS = 25;
+    private int faultS = 20;
 
     @Option(names = "--cores", description = "For the servers, as taskset lists them.")
     private String cores = "0-" + (Runtime.getRuntime().availableProcessors() - 1);
@@ -80,10 +91,9 @@ public final class Comparison implements Callable<Integer> {
             int victim = (int) ((seed + round) % Contender.MACHINES) + 1;
             var run = new Run(scenario, warmUpS, steadyS, faultS, round % 2 == 1 ? Fault.KILL : Fault.STOP, victim);
             for (Side side : sides) {
-                String name = side == Side.HARBOR ? "Harbor Watch" : "Kafka Streams";
-                System.err.printf("round %d of %d: %s%n", round, rounds, name);
+                System.err.printf("round %d of %d: %s%n", round, rounds, side.title);
                 Result result = measure(run, side, folder.resolve(round + "-" + side));
-                results.computeIfAbsent(name, _ -> new ArrayList<>()).add(result);
+                results.computeIfAbsent(side.title, _ -> new ArrayList<>()).add(result);
             }
         }
         System.out.print(Table.of(results, faultS > 0));
@@ -91,12 +101,16 @@ public final class Comparison implements Callable<Integer> {
     }
 
     private Result measure(Run run, Side side, Path data) throws IOException, InterruptedException {
-        Contender contender =
-                side == Side.HARBOR ? new HarborWatch(Path.of("./harbor-watch")) : new KafkaPeer(new Tuning(changes));
         try (var processes = new Processes(Files.createDirectory(data), cores, basePort)) {
-            return run.of(contender, processes);
+            return run.of(contender(side), processes);
         } finally {
             Utils.delete(data.toFile());
         }
+    }
+
+    private Contender contender(Side side) {
+        var settings = new LinkedHashMap<String, String>(side == Side.KAFKA_THRIFTY ? THRIFTY : Map.of());
+        settings.putAll(changes);
+        return side == Side.HARBOR ? new HarborWatch(Path.of("./harbor-watch")) : new KafkaPeer(new Tuning(settings));
     }
 }
