@@ -24,7 +24,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
+@Timeout(60)
 class IngestTest {
     private static final String PATH = "/v1/observations";
     private static final long TIME = 1_799_100_903_120L;
@@ -123,6 +125,9 @@ class IngestTest {
 
         held.complete(new Outcome(List.of()));
         CompletableFuture.allOf(waiting).join();
+        while (!server.send(server.request("/metrics", ADMIN)).body().contains("in_flight_bytes 0.0")) {
+            Thread.sleep(10);
+        }
         assertThat(server.send(server.request("/metrics", ADMIN)).body())
                 .contains(
                         "harborwatch_ingest_in_flight_bytes 0.0",

@@ -4,14 +4,13 @@ import harborwatch.api.access.Access;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Params;
+import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.history.History;
 import harborwatch.model.Bbox;
 import harborwatch.model.Names;
 import harborwatch.model.TrackRows;
 import io.vertx.core.Future;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpHeaders;
 import io.vertx.ext.web.RoutingContext;
 import java.time.Duration;
 import java.util.OptionalLong;
@@ -82,9 +81,7 @@ public final class HistoryEndpoints implements Endpoints {
             throw new ApiException(429, "this node is reading as much history as it can");
         }
         Future.fromCompletionStage(body.get(), request.vertx().getOrCreateContext())
-                .compose(bytes -> request.response()
-                        .putHeader(HttpHeaders.CONTENT_TYPE, "application/json")
-                        .end(Buffer.buffer(bytes)))
+                .compose(bytes -> Replies.send(request, "application/json", bytes))
                 .andThen(sent -> permits.release())
                 .onFailure(request::fail);
     }

@@ -23,7 +23,7 @@ public final class ApiServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
     private static final int EVENT_LOOPS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
     private static final int IDLE_TIMEOUT_S = 120;
-    private static final int MAX_URL_BYTES = 64 << 10;
+    private static final int MAX_URL_BYTES = 16 << 10;
     private static final int PIECE_BYTES = 64 << 10;
     /** Vert.x gives servers that ask for the same negative port one free port to share. */
     private static final AtomicInteger FREE_PORT_KEYS = new AtomicInteger();

@@ -41,7 +41,14 @@ public final class Replies {
     }
 
     public static void bytes(RoutingContext request, String contentType, byte[] body) {
-        request.response().putHeader(HttpHeaders.CONTENT_TYPE, contentType).end(Buffer.buffer(body));
+        var _ = send(request, contentType, body);
+    }
+
+    /** Completes when the reply has left this node's memory, which a slow reader can put off. */
+    public static Future<Void> send(RoutingContext request, String contentType, byte[] body) {
+        return request.response()
+                .putHeader(HttpHeaders.CONTENT_TYPE, contentType)
+                .end(Buffer.buffer(body));
     }
 
     /**
@@ -59,11 +66,11 @@ public final class Replies {
 
     /** Answers a failed request. */
     public static void error(RoutingContext request) {
-        ApiException error = explain(request, request.failure());
         HttpServerResponse response = request.response();
         if (response.ended() || response.closed()) {
             return;
         }
+        ApiException error = explain(request, request.failure());
         if (response.headWritten()) {
             // Only a broken connection tells the client that what it has is incomplete.
             response.reset();

@@ -45,8 +45,8 @@ public final class IngestEndpoints implements Endpoints {
         request.addHeadersEndHandler(sent -> metrics.onStatus(request.response().getStatusCode()));
         Future.fromCompletionStage(Upload.receive(request, memory))
                 .compose(submission -> save(request, submission))
-                .andThen(outcome -> memory.release())
-                .onSuccess(submission -> Replies.bytes(request, "application/json", submission.toReply()))
+                .compose(submission -> Replies.send(request, "application/json", submission.toReply()))
+                .andThen(sent -> memory.release())
                 .onFailure(request::fail);
     }
 

@@ -30,6 +30,7 @@ public final class SensorEndpoints implements Endpoints {
     private final Peers peers;
     private final Supplier<List<Integer>> nodeIds;
     private final Supplier<List<SensorEstimate>> localEstimates;
+    private CompletableFuture<byte[]> latest = CompletableFuture.completedFuture(new byte[0]);
 
     /** {@code localEstimates} are those of the workers on this node. Neither supplier may block. */
     public SensorEndpoints(
@@ -49,7 +50,15 @@ public final class SensorEndpoints implements Endpoints {
         routes.get(
                 "/v1/sensors",
                 Access.READ,
-                request -> Replies.when(request, gather(), json -> Replies.bytes(request, "application/json", json)));
+                request -> Replies.when(request, shared(), json -> Replies.bytes(request, "application/json", json)));
+    }
+
+    /** Callers who overlap share one reply, so many of them take no more memory than one. */
+    private synchronized CompletableFuture<byte[]> shared() {
+        if (latest.isDone()) {
+            latest = gather();
+        }
+        return latest;
     }
 
     private CompletableFuture<byte[]> gather() {
