@@ -258,9 +258,16 @@ final class Keeper implements RaftMember.Owner {
                 long startNs = System.nanoTime();
                 long least = Math.max(neededIndex, delivery.lastIndex());
                 long bytes = services.copies().fetch(node, group, least, folder.incoming(), () -> running);
+                long copyMs = Duration.ofNanos(System.nanoTime() - startNs).toMillis();
                 Checkpoint copy = folder.verifyIncoming();
-                long ms = Duration.ofNanos(System.nanoTime() - startNs).toMillis();
-                log.info("checkpoint copied group={} from={} bytes={} ms={}", group, node, bytes, ms);
+                long checkMs = Duration.ofNanos(System.nanoTime() - startNs).toMillis() - copyMs;
+                log.info(
+                        "checkpoint copied group={} from={} bytes={} copy_ms={} check_ms={}",
+                        group,
+                        node,
+                        bytes,
+                        copyMs,
+                        checkMs);
                 return Optional.of(copy);
             } catch (IOException e) {
                 log.warn("checkpoint copy failed group={} from={} cause=\"{}\"", group, node, e.getMessage());

@@ -92,7 +92,7 @@ public final class LogServer implements Closeable {
                 workers,
                 new DiskHealth(),
                 new Reports(links, workers),
-                new Copies(links),
+                new Copies(links, workers),
                 settings.retention,
                 listener);
         links.serve(request -> hosted(request.group()).answer(request));
