@@ -70,6 +70,8 @@ public final class Balancer {
             var spread = new Spread(recent, expected);
             double mean = mean(spread, workers);
             IntPredicate gives = shard -> isStrained(shard) && spread.rateOf(shard) > STRAINED_OVER_MEAN * mean;
+            // When every worker is short of time, a move only adds work.
+            free.removeIf(shard -> isStrained(shard) && !gives.test(shard));
             level(spread, mean, gives, Heat.finestLevel(cells), free, moves);
         } else if (lasting.isWarm()) {
             var spread = new Spread(lasting, expected);

@@ -1,6 +1,7 @@
 package harborwatch.stream.shard;
 
 import harborwatch.stream.message.Message.Submit;
+import harborwatch.stream.shard.Shedding.Priority;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -18,9 +19,6 @@ final class Backlog {
     // However slow it has been, a worker with nothing queued takes the largest request.
     private static final int ROOM_WHEN_IDLE = 10_000;
     private static final double STEP_MS = 60;
-    // Both leave room, within the 3 s promised, for a commit, a forward and a second commit.
-    private static final double OLD_REPORTS_WAIT_MS = 800;
-    private static final double LIVE_REPORTS_WAIT_MS = 1_200;
     private static final double FIRST_GUESS_ROWS_PER_MS = 100;
     private static final double PACE_MEMORY_MS = 500;
 
@@ -33,6 +31,7 @@ final class Backlog {
 
     private final List<Waiting> arrivals = new ArrayList<>();
     private final Deque<Waiting> queue = new ArrayDeque<>();
+    private final Shedding shedding = new Shedding();
     private long queuedRows;
     private double rowsPerMs = FIRST_GUESS_ROWS_PER_MS;
 
@@ -78,9 +77,8 @@ final class Backlog {
 
     private void queueArrivals(long logTime, long nowMs) {
         long offered = arrivals.stream().mapToLong(Waiting::keptRows).sum();
-        long roomForOld = roomWithin(OLD_REPORTS_WAIT_MS, nowMs);
-        if (offered > roomForOld) {
-            Shedding.mark(arrivals, logTime, roomWithin(LIVE_REPORTS_WAIT_MS, nowMs), roomForOld);
+        if (offered > roomWithin(Priority.OLD.waitMs, nowMs)) {
+            shedding.mark(arrivals, logTime, rowsPerMs, priority -> roomWithin(priority.waitMs, nowMs));
         }
         for (Waiting arrival : arrivals) {
             queuedRows += arrival.keptRows();
@@ -89,7 +87,7 @@ final class Backlog {
         arrivals.clear();
     }
 
-    private long roomWithin(double waitMs, long nowMs) {
+    private long roomWithin(long waitMs, long nowMs) {
         long byPace = (long) (rowsPerMs * waitMs);
         if (queue.isEmpty()) {
             return Math.max(ROOM_WHEN_IDLE, byPace);

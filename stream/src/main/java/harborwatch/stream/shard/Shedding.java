@@ -2,63 +2,109 @@ package harborwatch.stream.shard;
 
 import harborwatch.model.Observations;
 import harborwatch.stream.shard.Backlog.Waiting;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2DoubleOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /** Chooses what to refuse under overload: old reports before live ones, and from the loudest sensors first. */
 final class Shedding {
     private static final long LIVE_WITHIN_MS = 3_000;
+    private static final double MEMORY_MS = 1_000;
 
-    private Shedding() {}
+    /**
+     * Who has first call on the room, and how long a queue each may join. The longest wait leaves time, within the
+     * 3 s promised, for a commit, a forward and a second commit.
+     */
+    enum Priority {
+        LIVE_WITHIN_SHARE(1_200),
+        LIVE_BEYOND_SHARE(850),
+        OLD(700);
 
-    /** Marks the rows beyond the room. Live rows have first call on it. */
-    static void mark(List<Waiting> arrivals, long logTime, long roomForLive, long roomForOld) {
-        long liveKept = markBeyond(roomForLive, arrivals, logTime, true);
-        markBeyond(roomForOld - liveKept, arrivals, logTime, false);
+        final long waitMs;
+
+        Priority(long waitMs) {
+            this.waitMs = waitMs;
+        }
     }
 
-    private static long markBeyond(long room, List<Waiting> arrivals, long logTime, boolean live) {
-        var offered = new Object2IntOpenHashMap<String>();
-        visit(arrivals, logTime, live, (_, _, sensor) -> offered.addTo(sensor, 1));
-        long share = fairShare(offered.values().toIntArray(), Math.max(0, room));
-        var seen = new Object2IntOpenHashMap<String>();
-        visit(arrivals, logTime, live, (batch, row, sensor) -> {
-            if (seen.addTo(sensor, 1) >= share) {
-                batch.shed().set(row);
+    // A flood comes in bursts, so one step's arrivals do not show who is loud.
+    private final Object2DoubleOpenHashMap<String> recentLiveRows = new Object2DoubleOpenHashMap<>();
+    private double recentShare = Double.POSITIVE_INFINITY;
+    private long rememberedAtMs;
+
+    /** Marks the rows that there is no room for. */
+    void mark(List<Waiting> arrivals, long logTime, double rowsPerMs, ToLongFunction<Priority> room) {
+        remember(arrivals, logTime, rowsPerMs);
+        double kept = 0;
+        for (Priority priority : Priority.values()) {
+            kept += markBeyond(room.applyAsLong(priority) - kept, arrivals, logTime, priority);
+        }
+    }
+
+    private void remember(List<Waiting> arrivals, long logTime, double rowsPerMs) {
+        double decay = Math.exp((rememberedAtMs - logTime) / MEMORY_MS);
+        rememberedAtMs = logTime;
+        recentLiveRows.replaceAll((_, rows) -> rows * decay);
+        recentLiveRows.values().removeIf((double rows) -> rows < 1);
+        visit(
+                arrivals,
+                logTime,
+                (_, _, sensor, priority) -> recentLiveRows.addTo(sensor, priority == Priority.OLD ? 0 : 1));
+        recentShare = fairShare(recentLiveRows.values().toDoubleArray(), rowsPerMs * MEMORY_MS);
+    }
+
+    private double markBeyond(double room, List<Waiting> arrivals, long logTime, Priority marked) {
+        var offered = new Object2DoubleOpenHashMap<String>();
+        visit(arrivals, logTime, (_, _, sensor, priority) -> {
+            if (priority == marked) {
+                offered.addTo(sensor, 1);
             }
         });
+        double share = fairShare(offered.values().toDoubleArray(), Math.max(0, room));
+        if (Double.isFinite(share)) {
+            var seen = new Object2DoubleOpenHashMap<String>();
+            visit(arrivals, logTime, (batch, row, sensor, priority) -> {
+                if (priority == marked && seen.addTo(sensor, 1) >= share) {
+                    batch.shed().set(row);
+                }
+            });
+        }
         return offered.values()
-                .intStream()
-                .mapToLong(rows -> Math.min(rows, share))
+                .doubleStream()
+                .map(rows -> Math.min(rows, share))
                 .sum();
     }
 
-    /** The most rows that any one sensor may keep, such that quieter sensors keep all of theirs. */
-    private static long fairShare(int[] demands, long room) {
+    /** The most that any one sensor may have, such that quieter sensors keep all of theirs. */
+    private static double fairShare(double[] demands, double room) {
         Arrays.sort(demands);
         for (int i = 0; i < demands.length; i++) {
-            long share = Math.ceilDiv(room, demands.length - i);
+            double share = room / (demands.length - i);
             if (demands[i] > share) {
                 return share;
             }
             room -= demands[i];
         }
-        return Long.MAX_VALUE;
+        return Double.POSITIVE_INFINITY;
     }
 
     private interface RowVisitor {
-        void visit(Waiting batch, int row, String sensor);
+        void visit(Waiting batch, int row, String sensor, Priority priority);
     }
 
-    private static void visit(List<Waiting> arrivals, long logTime, boolean live, RowVisitor visitor) {
+    private void visit(List<Waiting> arrivals, long logTime, RowVisitor visitor) {
         for (Waiting batch : arrivals) {
             Observations observations = batch.submit().observations();
             for (int row = 0; row < observations.size(); row++) {
-                if ((observations.time[row] >= logTime - LIVE_WITHIN_MS) == live) {
-                    visitor.visit(batch, row, observations.sensor[row]);
-                }
+                String sensor = observations.sensor[row];
+                boolean old = observations.time[row] < logTime - LIVE_WITHIN_MS;
+                visitor.visit(batch, row, sensor, old ? Priority.OLD : livePriority(sensor));
             }
         }
+    }
+
+    private Priority livePriority(String sensor) {
+        return recentLiveRows.getDouble(sensor) > recentShare ? Priority.LIVE_BEYOND_SHARE : Priority.LIVE_WITHIN_SHARE;
     }
 }

@@ -139,6 +139,19 @@ class ShardReplicaTest {
     }
 
     @Test
+    void aQuietSensorGetsInBetweenTheBurstsOfAFlood() {
+        for (int burst = 0; burst < 20; burst++) {
+            rig.submit(100 + burst, rig.reports("loud", burst * 10_000L, 10_000, 0));
+        }
+        rig.tick();
+        rig.submit(1, rig.reports("loud", 200_000, 10_000, 0));
+        rig.submit(2, rig.reports("quiet", 0, 10_000, 0));
+
+        assertThat(rig.verdicts(5, 1, 10_000)).containsOnly(OVERLOAD);
+        assertThat(rig.verdicts(5, 2, 10_000)).containsOnly(SAVED);
+    }
+
+    @Test
     void refusesACheckpointOfAnotherFormat() {
         byte[] checkpoint = rig.replica.checkpoint();
         checkpoint[0] = 9;
