@@ -1,6 +1,7 @@
 package harborwatch.checker.live;
 
 import harborwatch.checker.promise.Breach;
+import harborwatch.checker.promise.Extent;
 import harborwatch.checker.run.Clerk;
 import harborwatch.model.Bbox;
 import harborwatch.model.Degrees;
@@ -19,6 +20,8 @@ import tools.jackson.databind.json.JsonMapper;
 /** An officer at one node, who takes a snapshot of all tracks and then watches a view for a while. */
 final class Reader implements Watchers.Round {
     private static final long VIEW_MS = 8_000;
+    /** An older frame may leave out the tracks of a shard that has fallen silent. */
+    private static final long FRESH_MS = 3_000;
 
     private final String name;
     private final Line line;
@@ -75,7 +78,7 @@ final class Reader implements Watchers.Round {
                 }
             }
         }
-        clerk.read("a snapshot from " + name, seenBefore, shown, true);
+        clerk.read("a snapshot from " + name, seenBefore, shown, Extent.WORLD);
     }
 
     /** The first frame must be no older than what was seen before, and so must any frame dated after that. */
@@ -92,7 +95,8 @@ final class Reader implements Watchers.Round {
                 if (fields.frame < 0) {
                     apply(fields, shown, highest);
                 } else if (fields.frame >= dueByFrame) {
-                    clerk.read("a view on " + name, seenBefore, shown.clone(), false);
+                    Extent extent = clerk.nowMs() - fields.frame < FRESH_MS ? Extent.HARBOR : Extent.SOME;
+                    clerk.read("a view on " + name, seenBefore, shown.clone(), extent);
                     if (clerk.nowMs() > endMs) {
                         return;
                     }

@@ -26,11 +26,11 @@ public final class Judge {
     private final Ledger ledger;
     private final Versions versions;
 
-    /** Observations inside {@code harbor} have their latency counted apart as well. */
+    /** {@code harbor} is the box of the views, and its observations have their latency counted apart as well. */
     public Judge(long startMs, Bbox harbor) {
         this.startMs = startMs;
         ledger = new Ledger(witnesses, findings, harbor, startMs);
-        versions = new Versions(findings, startMs);
+        versions = new Versions(findings, harbor, startMs);
     }
 
     /** A time from the run's start, as it is shown. */
@@ -80,8 +80,8 @@ public final class Judge {
     }
 
     /** {@code shown} holds the version of each track that a snapshot, or a view's first frame, gave as live. */
-    public void read(String reader, Long2LongMap seenBefore, Long2LongMap shown, boolean wholeWorld, long nowMs) {
-        versions.read(reader, seenBefore, shown, wholeWorld, nowMs);
+    public void read(String reader, Long2LongMap seenBefore, Long2LongMap shown, Extent extent, long nowMs) {
+        versions.read(reader, seenBefore, shown, extent, nowMs);
     }
 
     /** Records a breach that its observer could tell alone. */

@@ -1,5 +1,6 @@
 package harborwatch.checker.promise;
 
+import harborwatch.model.Bbox;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.UpdateFrame.Updates;
@@ -13,12 +14,13 @@ import java.util.List;
 /** Checks the order of each track's updates on every stream, and that no read goes back on any of them. */
 final class Versions {
     private static final long ENDED_KEPT_MS = 180_000;
-    /** A missing track is excused by an update that hid it, which the streams get this long to bring. */
+    /** A missing track is excused by an update that hid or moved it, which the streams get this long to bring. */
     private static final long EXCUSE_DUE_MS = 70_000;
 
     private final Long2ObjectOpenHashMap<History> tracks = new Long2ObjectOpenHashMap<>();
     private final List<Absence> absences = new ArrayList<>();
     private final Findings findings;
+    private final Bbox harbor;
     private final long startMs;
 
     private static final class History {
@@ -27,14 +29,27 @@ final class Versions {
         long newestContent;
         boolean newestIsLive;
         long lastNotLive = -1;
+        long lastOutsideHarbor = -1;
+        long firstStreamed = Long.MAX_VALUE;
         long finalVersion = Long.MAX_VALUE;
         long endedMs = Long.MAX_VALUE;
         int witnessed;
+
+        /** Whether the streams show the track in a read's extent from this version on, as far as they have come. */
+        boolean staysIn(Extent extent, long version) {
+            return lastNotLive < version
+                    && switch (extent) {
+                        case WORLD -> true;
+                        case HARBOR -> firstStreamed <= version && lastOutsideHarbor < version;
+                        case SOME -> false;
+                    };
+        }
     }
 
-    private record Absence(String reader, long track, long liveVersion, long noticedMs) {}
+    private record Absence(String reader, Extent extent, long track, long liveVersion, long noticedMs) {}
 
-    Versions(Findings findings, long startMs) {
+    Versions(Findings findings, Bbox harbor, long startMs) {
+        this.harbor = harbor;
         this.findings = findings;
         this.startMs = startMs;
     }
@@ -61,7 +76,7 @@ final class Versions {
     }
 
     /** Checks the live tracks of a read against what had been seen before it began. */
-    void read(String reader, Long2LongMap before, Long2LongMap shown, boolean wholeWorld, long nowMs) {
+    void read(String reader, Long2LongMap before, Long2LongMap shown, Extent extent, long nowMs) {
         shown.forEach((track, version) -> {
             long seen = before.getOrDefault((long) track, 0);
             if (seen < 0 ? version <= ~seen : version < seen) {
@@ -83,13 +98,13 @@ final class Versions {
                 history.newestContent = 0;
             }
         });
-        if (wholeWorld) {
-            before.forEach((track, seen) -> {
-                if (seen >= 0 && !shown.containsKey((long) track)) {
-                    absences.add(new Absence(reader, track, seen, nowMs));
-                }
-            });
-        }
+        before.forEach((track, seen) -> {
+            if (seen >= 0
+                    && !shown.containsKey((long) track)
+                    && historyOf(track).staysIn(extent, seen)) {
+                absences.add(new Absence(reader, extent, track, seen, nowMs));
+            }
+        });
     }
 
     void forgetOld(long nowMs) {
@@ -99,7 +114,8 @@ final class Versions {
 
     void judgeAbsencesBefore(long timeMs) {
         absences.removeIf(absence -> {
-            if (absence.noticedMs() < timeMs && historyOf(absence.track()).lastNotLive < absence.liveVersion()) {
+            if (absence.noticedMs() < timeMs
+                    && historyOf(absence.track()).staysIn(absence.extent(), absence.liveVersion())) {
                 findings.add(
                         Breach.STALE_READ,
                         () -> "%s lacked live track %s at %s; version %d had been seen"
@@ -136,6 +152,10 @@ final class Versions {
         }
         if (status != Status.LIVE) {
             history.lastNotLive = Math.max(history.lastNotLive, version);
+        }
+        history.firstStreamed = Math.min(history.firstStreamed, version);
+        if (!harbor.contains(rows.latE7(row), rows.lonE7(row))) {
+            history.lastOutsideHarbor = Math.max(history.lastOutsideHarbor, version);
         }
         if (status.isFinal()) {
             history.finalVersion = Math.min(history.finalVersion, version);

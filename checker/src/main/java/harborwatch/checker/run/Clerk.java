@@ -1,6 +1,7 @@
 package harborwatch.checker.run;
 
 import harborwatch.checker.promise.Breach;
+import harborwatch.checker.promise.Extent;
 import harborwatch.checker.promise.Judge;
 import harborwatch.checker.promise.Witness;
 import harborwatch.model.UpdateFrame.Updates;
@@ -95,10 +96,10 @@ public final class Clerk {
     }
 
     /** See {@link Judge#read}. */
-    public void read(String reader, Long2LongMap seenBefore, Long2LongMap shown, boolean wholeWorld) {
+    public void read(String reader, Long2LongMap seenBefore, Long2LongMap shown, Extent extent) {
         long nowMs = clock.millis();
         reads.incrementAndGet();
-        judge.post(judged -> judged.read(reader, seenBefore, shown, wholeWorld, nowMs));
+        judge.post(judged -> judged.read(reader, seenBefore, shown, extent, nowMs));
     }
 
     public void breach(Breach breach, String evidence) {

@@ -22,7 +22,7 @@ class JudgeTest {
     private static final String SENSOR = "radar-01";
     private static final long TRACK = 0x7f3a;
 
-    private final Judge judge = new Judge(START_MS, Bbox.WORLD);
+    private final Judge judge = new Judge(START_MS, Bbox.ofDegrees(-1, -1, 1, 1));
     private final Tally tally = new Tally();
     private final Witness first = judge.addWitness("first");
     private final Witness second = judge.addWitness("second");
@@ -207,6 +207,18 @@ class JudgeTest {
     }
 
     @Test
+    void catchesAViewThatLacksATrackUnlessItLeavesTheBox() {
+        toBoth(update(TRACK, 5, Status.LIVE, 1));
+        toBoth(update(TRACK + 1, 5, Status.LIVE, 1));
+        judge.read("a view", judge.seenSoFar(), Long2LongMaps.EMPTY_MAP, Extent.HARBOR, nowMs);
+        Updates leaving = update(TRACK + 1, 6, Status.LIVE, 1);
+        leaving.tracks().setPosition(0, nowMs, 20_000_000, 0, 1, 0);
+        toBoth(leaving);
+
+        assertThat(judge.finish(_ -> true).toString()).contains("BROKEN, 1 times", "a view lacked live track 7f3a");
+    }
+
+    @Test
     void acceptsASnapshotThatIsAheadOfTheStreams() {
         toBoth(update(TRACK, 5, Status.LIVE, 1));
         read(Long2LongMaps.EMPTY_MAP);
@@ -246,7 +258,7 @@ class JudgeTest {
     }
 
     private void read(Long2LongMap shown) {
-        judge.read("a snapshot", judge.seenSoFar(), shown, true, nowMs);
+        judge.read("a snapshot", judge.seenSoFar(), shown, Extent.WORLD, nowMs);
     }
 
     private void toBoth(Updates updates) {
