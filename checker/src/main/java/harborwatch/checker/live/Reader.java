@@ -20,8 +20,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** An officer at one node, who takes a snapshot of all tracks and then watches a view for a while. */
 final class Reader implements Watchers.Round {
     private static final long VIEW_MS = 8_000;
-    /** An older frame may leave out the tracks of a shard that has fallen silent. */
-    private static final long FRESH_MS = 3_000;
+    
 
     private final String name;
     private final Line line;
@@ -32,7 +31,7 @@ final class Reader implements Watchers.Round {
     private static final class Fields {
         long track;
         long version = -1;
-        long frame = -1;
+        long frame = -1; boolean someAreStale;
     }
 
     Reader(String name, Line line, Bbox box, Clerk clerk) {
@@ -95,7 +94,7 @@ final class Reader implements Watchers.Round {
                 if (fields.frame < 0) {
                     apply(fields, shown, highest);
                 } else if (fields.frame >= dueByFrame) {
-                    Extent extent = clerk.nowMs() - fields.frame < FRESH_MS ? Extent.HARBOR : Extent.SOME;
+                    Extent extent = fields.someAreStale ? Extent.SOME : Extent.HARBOR;
                     clerk.read("a view on " + name, seenBefore, shown.clone(), extent);
                     if (clerk.nowMs() > endMs) {
                         return;
@@ -131,7 +130,8 @@ final class Reader implements Watchers.Round {
                 case "track" -> fields.track = TrackRows.parseId(json.getString());
                 case "version" -> fields.version = json.getLongValue();
                 case "frame" -> fields.frame = json.getLongValue();
-                default -> json.skipChildren();
+                case "stale_shards" -> fields.someAreStale = json.skipChildren().hasToken(JsonToken.END_ARRAY);
+default -> json.skipChildren();
             }
         }
         return fields;
