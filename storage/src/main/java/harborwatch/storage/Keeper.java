@@ -130,23 +130,25 @@ final class Keeper implements RaftMember.Owner {
             install(fetch(voters.getFirst(), 0).orElseThrow(() -> new IOException(damage + "; no peer has a copy")));
             return;
         }
-        Optional<Progress> floor = gate.seekFloor();
-        while (floor.isEmpty()
-                || !gate.mayRunWith(
-                        disk.members() == null ? List.of(gate.voters()) : voters,
-                        disk.progress().end())) {
-            Optional<Checkpoint> copy = floor.isEmpty() ? Optional.empty() : fetch(gate.voters(), 0);
+        while (running) {
+            Optional<Progress> floor = gate.seekFloor();
+            List<Set<Integer>> startsWith = disk.members() == null ? List.of(gate.voters()) : voters;
+            if (floor.isPresent() && gate.mayRunWith(startsWith, disk.progress().end())) {
+                folder.prepare(Math.max(disk.progress().term(), floor.get().term()), services.self());
+                runRaft();
+                return;
+            }
+            Optional<Checkpoint> copy = floor.isPresent() ? fetch(gate.voters(), 0) : Optional.empty();
             if (copy.isPresent()) {
                 install(copy.get());
-            }
-            if (copy.isPresent() || !running) {
                 return;
             }
             pause(GATED_TICK);
             noticeGate();
-            floor = gate.seekFloor();
         }
-        folder.prepare(Math.max(disk.progress().term(), floor.get().term()), services.self());
+    }
+
+    private void runRaft() throws IOException {
         failure = null;
         neededIndex = -1;
         LogCutter cutter = new LogCutter(services.retention(), folder.raft().segmentTimes());
@@ -178,10 +180,8 @@ final class Keeper implements RaftMember.Owner {
     }
 
     private @Nullable Void onStuck(Throwable timeout) {
-        services.listener()
-                .onFatal(
-                        group,
-                        new IOException("its log has not closed in " + CLOSE_WITHIN.toSeconds() + " s", timeout));
+        String what = "its log has not closed in " + CLOSE_WITHIN.toSeconds() + " s";
+        services.listener().onFatal(group, new IOException(what, timeout));
         return null;
     }
 
@@ -203,13 +203,13 @@ final class Keeper implements RaftMember.Owner {
             }
             gate.review();
             noticeGate();
-            if (neededIndex > raft.commitIndex()) {
+            if (neededIndex > raft.entries().commitIndex()) {
                 Optional<Checkpoint> copy = fetch(raft.voters().getFirst(), raft.leader());
                 if (copy.isPresent()) {
                     return copy;
                 }
                 neededIndex = -1;
-                pause(TICK);
+                sleep(TICK);
             }
             checkpointIfDue();
             cutIfDue(raft, cutter);
@@ -241,10 +241,13 @@ final class Keeper implements RaftMember.Owner {
             if (shortOfRoom && !wasShort) {
                 log.warn("the disk is nearly full, so the log is cut early and cursors may expire group={}", group);
             }
-            long expired = cutter.lastExpired(raft.commitIndex(), folder.raft().segmentStarts(), shortOfRoom);
+            long expired = cutter.lastExpired(
+                    raft.entries().commitIndex(), folder.raft().segmentStarts(), shortOfRoom);
             // The checkpoint's own entry stays, so the log is never empty.
-            raft.cut(Math.min(
-                    Math.min(expired, exports.expire()), folder.checkpointEnd().index() - 1));
+            raft.entries()
+                    .cut(Math.min(
+                            Math.min(expired, exports.expire()),
+                            folder.checkpointEnd().index() - 1));
         }
     }
 
@@ -325,9 +328,9 @@ final class Keeper implements RaftMember.Owner {
     }
 
     @Override
-    public void onTooFarBehind(long leadersFirstIndex) {
+    public void onTooFarBehind(long leastIndex) {
         boolean news = neededIndex < 0;
-        neededIndex = leadersFirstIndex;
+        neededIndex = leastIndex;
         if (news) {
             LockSupport.unpark(thread);
         }

@@ -97,7 +97,7 @@ public final class Replica<M extends LogMachine> implements LogReader {
                 raft.leadership().leads(term),
                 raft.leader(),
                 term,
-                raft.commitIndex(),
+                raft.entries().commitIndex(),
                 List.copyOf(raft.voters().getFirst()),
                 raft.leadership().caughtUp(),
                 gate.waitingFor());
@@ -120,7 +120,7 @@ public final class Replica<M extends LogMachine> implements LogReader {
 
     @Override
     public List<Entry> read(long fromIndex, int maxBytes) throws IOException {
-        return running().read(fromIndex, maxBytes);
+        return running().entries().read(fromIndex, maxBytes);
     }
 
     private RaftMember running() throws IOException {

@@ -3,6 +3,7 @@ package harborwatch.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import harborwatch.storage.disk.Checkpoint;
 import harborwatch.storage.disk.DurableFiles;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -63,6 +64,51 @@ class BadDiskTest extends LogFixture {
 
         start(1, List.of(1));
         awaitComplete(1, 2, 3);
+    }
+
+    @Test
+    void anEmptyReplicaThatKnowsItsFloorVotesForACompleteLog() throws Exception {
+        start(1, 2, 3);
+        write(3, 100);
+        awaitComplete(1, 2, 3);
+        stop(3, 2);
+        await("node 1 to stop leading", () -> !replica(1).status().leads());
+        DurableFiles.delete(nodes.data(2));
+
+        start(2);
+        write(1, 100);
+        awaitComplete(1, 2);
+    }
+
+    @Test
+    void aLeaderWithOnlyACheckpointRebuildsTheFollowerThatItNeedsToCommit() throws Exception {
+        start(1, 2, 3);
+        write(3, 100);
+        awaitComplete(1, 2, 3);
+        long last = replica(leader()).read(0, Integer.MAX_VALUE).getLast().index();
+        await("a checkpoint of everything", () -> checkpointIndex(1) >= last);
+        stop(3, 2, 1);
+        for (Path file : files(1, "log_").toList()) {
+            Files.delete(file);
+        }
+        DurableFiles.delete(nodes.data(2));
+
+        start(1, 2);
+        await("a leader", () -> {
+            // Elections while the nodes stopped may have left marks beyond the last entry.
+            nodes.server(1).vouch();
+            nodes.server(2).vouch();
+            return currentLeader().isPresent();
+        });
+        write(1, 100);
+        awaitComplete(1, 2);
+    }
+
+    private long checkpointIndex(int node) throws IOException {
+        Path file = nodes.data(node).resolve("group_" + GROUP).resolve("checkpoint");
+        return Files.exists(file)
+                ? Checkpoint.decode(Files.readAllBytes(file)).end().index()
+                : -1;
     }
 
     @Test

@@ -105,17 +105,15 @@ public final class MachineThread<M extends LogMachine> {
     private void run() {
         try {
             // A checkpoint may be waiting to be restored, and that comes before the first poll.
-            Runnable task = tasks.poll();
-            while (running) {
+            for (Runnable task = tasks.poll(); ; task = tasks.poll(pollInMs, TimeUnit.MILLISECONDS)) {
                 if (task != null) {
                     task.run();
                 }
+                if (!running) {
+                    break;
+                }
                 pollInMs = Long.MAX_VALUE;
                 call(() -> pollInMs = machine.poll());
-                task = tasks.poll(pollInMs, TimeUnit.MILLISECONDS);
-            }
-            if (task != null) {
-                tasks.add(task);
             }
         } catch (Throwable failure) {
             running = false;
@@ -134,10 +132,7 @@ public final class MachineThread<M extends LogMachine> {
 
     /** Runs what is waiting, then ends the thread. */
     public void stop() throws InterruptedException {
-        tasks.add(() -> {
-            running = false;
-            tasks.add(() -> {});
-        });
+        tasks.add(() -> running = false);
         if (!thread.equals(Thread.currentThread())) {
             thread.join();
         }

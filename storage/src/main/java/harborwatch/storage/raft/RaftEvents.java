@@ -90,11 +90,11 @@ final class RaftEvents extends BaseStateMachine {
     @Override
     public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
         member.fail(cause);
-        member.stopCacheThread();
+        member.entries().stopCacheThread();
     }
 
     @Override
     public void close() {
-        member.stopCacheThread();
+        member.entries().stopCacheThread();
     }
 }

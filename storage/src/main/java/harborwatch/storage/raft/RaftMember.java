@@ -7,15 +7,12 @@ import harborwatch.storage.link.Link;
 import harborwatch.storage.link.Links;
 import harborwatch.storage.link.Request;
 import harborwatch.storage.machine.Delivery;
-import harborwatch.stream.log.LogReader;
 import harborwatch.stream.log.VoteGate.LogEnd;
 import harborwatch.stream.log.VoteGate.Progress;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.reflect.Field;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -42,13 +39,10 @@ import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
 import org.apache.ratis.server.protocol.RaftServerProtocol;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
-import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.BoolValue;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
-import org.apache.ratis.util.AwaitToRun;
 import org.apache.ratis.util.ProtoUtils;
 
 /** One run of Ratis on one replica. Every message in or out passes here, to be gated and marked. */
@@ -62,8 +56,8 @@ public final class RaftMember implements Closeable {
     public interface Owner {
         void onLeader(int node, long term);
 
-        /** The leader's log starts at this index, beyond this replica's end. */
-        void onTooFarBehind(long leadersFirstIndex);
+        /** The leader can carry on only from a checkpoint as of this index or later. */
+        void onTooFarBehind(long leastIndex);
 
         /** This run must be closed, and the disk looked at. */
         void onFailure(Throwable cause);
@@ -84,6 +78,7 @@ public final class RaftMember implements Closeable {
     private final RaftServer server;
     private final RaftServer.Division division;
     private final Leadership leadership;
+    private final Entries entries;
     private final Takeover takeover;
     // Ratis checks an append and makes it in two steps. A vote between them would overlook acknowledged entries.
     private final Object appendOrVote = new Object();
@@ -112,6 +107,7 @@ public final class RaftMember implements Closeable {
                 .build();
         division = server.getDivision(Ids.group(group));
         leadership = new Leadership(parts, division, links, executor);
+        entries = new Entries(group, division, this::fail);
         takeover = new Takeover(this, parts.self, links, executor);
     }
 
@@ -146,6 +142,10 @@ public final class RaftMember implements Closeable {
         return group;
     }
 
+    public Entries entries() {
+        return entries;
+    }
+
     public Leadership leadership() {
         return leadership;
     }
@@ -161,12 +161,13 @@ public final class RaftMember implements Closeable {
             if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
                 takeover.restartTimer();
             }
-            return reply;
+            // Ratis ignores a vote that it sees is from an empty log. The gate has already judged this one.
+            return reply.toBuilder().clearLastEntry().build();
         }
     }
 
     private StartLeaderElectionReplyProto startElection(StartLeaderElectionRequestProto request) throws IOException {
-        if (retiring || !gate.admits(end())) {
+        if (retiring || !gate.admits(entries.end())) {
             throw new IOException("log " + group + " cannot be led from here now");
         }
         synchronized (appendOrVote) {
@@ -186,30 +187,30 @@ public final class RaftMember implements Closeable {
 
     /** Ratis takes a handover only from the term of the last entry. */
     boolean canStandAtOnce() {
-        LogEnd end = end();
+        LogEnd end = entries.end();
         return !retiring && end.term() == term() && end.term() > 0 && gate.admits(end);
     }
 
     /** Whether the log would run well if it were led from here. */
     boolean isFit() {
         return !retiring
-                && gate.admits(end())
+                && gate.admits(entries.end())
                 && disk.isGood()
-                && commitIndex() - delivery.appliedIndex() < FIT_BACKLOG;
+                && entries.commitIndex() - delivery.appliedIndex() < FIT_BACKLOG;
     }
 
     boolean wouldVoteFor(LogEnd candidate) {
-        return !candidate.isBefore(end()) && gate.admits(candidate);
+        return !candidate.isBefore(entries.end()) && gate.admits(candidate);
     }
 
     boolean follows() {
         return division.getInfo().isFollower();
     }
 
-    private AppendEntriesReplyProto append(AppendEntriesRequestProto request, long leadersFirstIndex, Link link)
+    private AppendEntriesReplyProto append(AppendEntriesRequestProto request, long leastIndex, Link link)
             throws IOException {
         for (LogEntryProto entry : request.getEntriesList()) {
-            if (entry.hasConfigurationEntry() && !gate.mayRunWith(Ids.voters(entry), end())) {
+            if (entry.hasConfigurationEntry() && !gate.mayRunWith(Ids.voters(entry), entries.end())) {
                 owner.onTooFarBehind(entry.getIndex() + 1);
                 throw new IOException("log " + group + " needs a checkpoint from after it had one member");
             }
@@ -230,8 +231,8 @@ public final class RaftMember implements Closeable {
                 throw new IOException("entry " + matched.index() + " is not yet on disk");
             }
             promise(new Progress(reply.getTerm(), matched));
-            if (reply.getResult() != AppendResult.NOT_LEADER && commitIndex() < leadersFirstIndex) {
-                owner.onTooFarBehind(leadersFirstIndex);
+            if (reply.getResult() != AppendResult.NOT_LEADER && entries.commitIndex() < leastIndex) {
+                owner.onTooFarBehind(leastIndex);
             }
             return reply;
         } finally {
@@ -302,17 +303,6 @@ public final class RaftMember implements Closeable {
         owner.onLeader(node, term());
     }
 
-    /** Ratis closes a log holding a lock that its cache thread may be waiting for, and then waits for that thread. */
-    void stopCacheThread() {
-        try {
-            Field cacheThread = SegmentedRaftLog.class.getDeclaredField("cacheEviction");
-            cacheThread.setAccessible(true);
-            ((AwaitToRun) cacheThread.get(log())).close();
-        } catch (ReflectiveOperationException e) {
-            throw new LinkageError("this is not the Ratis that the log was written for", e);
-        }
-    }
-
     void fail(Throwable cause) {
         disk.onTrouble();
         owner.onFailure(cause);
@@ -339,10 +329,6 @@ public final class RaftMember implements Closeable {
         return leader == null ? 0 : Ids.node(leader);
     }
 
-    public long commitIndex() {
-        return log().getLastCommittedIndex();
-    }
-
     /** One set, or the new and the old. */
     public List<Set<Integer>> voters() {
         RaftConfiguration members = division.getRaftConf();
@@ -356,55 +342,8 @@ public final class RaftMember implements Closeable {
     }
 
     public Gate.Holdings holdings() {
-        LogEnd end = end();
+        LogEnd end = entries.end();
         return new Gate.Holdings(new Progress(term(), end), voters());
-    }
-
-    LogEnd end() {
-        TermIndex last = log().getLastEntryTermIndex();
-        TermIndex end = last != null ? last : division.getStateMachine().getLastAppliedTermIndex();
-        return new LogEnd(end.getTerm(), end.getIndex());
-    }
-
-    /** Deletes the log files that end at or before this index, which a checkpoint must cover. */
-    public void cut(long index) {
-        var _ = log().purge(index);
-    }
-
-    public List<LogReader.Entry> read(long fromIndex, int maxBytes) throws IOException {
-        List<LogReader.Entry> entries = new ArrayList<>();
-        long last = commitIndex();
-        long index = Math.max(0, fromIndex);
-        if (index <= last) {
-            index -= Pieces.before(entry(index));
-        }
-        Pieces pieces = new Pieces();
-        for (long bytes = 0; index <= last && (bytes < maxBytes || entries.isEmpty()); index++) {
-            LogEntryProto piece = entry(index);
-            LogReader.Entry entry = piece.hasStateMachineLogEntry() ? pieces.add(piece) : null;
-            if (entry != null) {
-                entries.add(entry);
-                bytes += entry.bytes().remaining();
-            }
-        }
-        return entries;
-    }
-
-    LogEntryProto entry(long index) throws IOException {
-        try {
-            LogEntryProto entry = log().get(index);
-            if (entry != null) {
-                return entry;
-            }
-        } catch (IllegalArgumentException | IllegalStateException e) {
-            throw new IOException("log " + group + " is being reopened", e);
-        } catch (IOException e) {
-            if (index >= log().getStartIndex() && !Thread.currentThread().isInterrupted()) {
-                fail(e);
-                throw e;
-            }
-        }
-        throw new LogReader.CutException("log " + group + " no longer holds entry " + index);
     }
 
     private RaftLog log() {

@@ -37,7 +37,9 @@ public final class RaftSettings {
         RaftServerConfigKeys.setStagingTimeout(p, ms(15_000));
         RaftServerConfigKeys.LeaderElection.setMemberMajorityAdd(p, true);
 
+        // It would add an entry and an fsync for each commit. The gate does its job of barring empty voters.
         Log.setLogMetadataEnabled(p, false);
+        // RaftMember's lock must cover the append itself, so it may not move to another thread.
         Log.setAppendEntriesComposeEnabled(p, false);
         Log.setSegmentSizeMax(p, SizeInBytes.valueOf(SEGMENT_BYTES));
         Log.setSegmentCacheNumMax(p, 2);

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * of a commit, or a heartbeat. After any failure it sends no entries until the follower's place is known again.
  */
 final class Sender extends LogAppenderBase {
-    /** As a request's argument; any other value is the leader's first index, for a follower that is behind it. */
+    /** As a request's argument; any other value is the index that the follower must first reach by a copy. */
     static final long IN_REACH = -1;
 
     private static final Logger log = LoggerFactory.getLogger(Sender.class);
@@ -100,7 +100,7 @@ final class Sender extends LogAppenderBase {
             member.beforeRevealing(new LogEnd(committed.getTerm(), committed.getIndex()));
         }
         heartbeatDueNs = System.nanoTime() + HEARTBEAT.toNanos();
-        long argument = inReach ? IN_REACH : getRaftLog().getStartIndex();
+        long argument = inReach ? IN_REACH : leastIndexInReach();
         AppendEntriesReplyProto reply = links.call(
                         Ids.node(getFollowerId()),
                         new Request(Request.Kind.APPEND, member.group(), argument, request),
@@ -127,6 +127,11 @@ final class Sender extends LogAppenderBase {
         return true;
     }
 
+    /** The log's first entry may be this leader's own, which cannot be committed until the follower has the copy. */
+    private long leastIndexInReach() {
+        return Math.min(getRaftLog().getStartIndex(), getRaftLog().getLastCommittedIndex());
+    }
+
     private boolean moveTo(long next, long followerCommit) {
         boolean moved = next != follower.getNextIndex();
         if (next <= follower.getMatchIndex()) {
@@ -141,7 +146,7 @@ final class Sender extends LogAppenderBase {
         List<LogEntryProto> entries = new ArrayList<>();
         long end = getRaftLog().getNextIndex();
         for (long index = first, bytes = 0; index < end && bytes < Pieces.BYTES; index++) {
-            LogEntryProto entry = member.entry(index);
+            LogEntryProto entry = member.entries().get(index);
             entries.add(entry);
             bytes += entry.getSerializedSize();
         }

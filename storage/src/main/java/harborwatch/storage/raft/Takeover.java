@@ -99,7 +99,7 @@ final class Takeover {
 
     private void askAndStand() throws IOException {
         Set<Integer> voters = member.voters().getFirst();
-        LogEnd end = member.end();
+        LogEnd end = member.entries().end();
         if (!voters.contains(self) || !member.canStandAtOnce()) {
             return;
         }
@@ -144,7 +144,7 @@ final class Takeover {
         if (!leaderIsLost()) {
             return Answer.NO;
         }
-        LogEnd own = member.end();
+        LogEnd own = member.entries().end();
         if (member.canStandAtOnce() && (theirs.isBefore(own) || (theirs.equals(own) && rank() < rivalsRank))) {
             watch();
             return Answer.LEAVE_IT_TO_ME;
