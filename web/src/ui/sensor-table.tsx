@@ -9,7 +9,7 @@ const MAX_ROWS = 400;
 
 const figure = (value: number | undefined, text: (value: number) => string) =>
   value === undefined ? '–' : text(value);
-const seconds = (ms: number) => `${(ms / 1000).toFixed(1)} s`;
+const seconds = (ms: number) => `${(Math.round(ms / 100) / 10).toFixed(1)} s`;
 
 function SensorRow({ sensor, nowMs }: { sensor: Sensor; nowMs: number }) {
   const faults = faultsOf(sensor, nowMs);
@@ -45,7 +45,7 @@ export function SensorTable() {
       <h2>
         Sensors
         <span class="quiet">
-          {countText(named.length)} heard, {countText(ailing.length)} need attention
+          {countText(named.length)} heard, {countText(ailing.length)} needing attention
         </span>
         <input
           type="search"
