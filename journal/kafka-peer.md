@@ -1,0 +1,52 @@
+# A fair Kafka Streams peer
+
+**The problem.** The speed goal is set against Kafka Streams: a third of its CPU at a fifth of its p99. The first baseline
+(8.9 cores and a p99 of 1.8 s at 400,000 a second) sent one record for each observation, kept a key for each object and did
+no tracking. Beating that would prove little, since an expert would not build it so.
+
+**What the peer is.** Kafka 4.4.0 on three machines, each a broker, a controller and a Streams instance; `exactly_once_v2`,
+three replicas, fsync on every append, one standby. It runs our tracker on our simulator's traffic, judged by our checker.
+Machines talk over mutual TLS and loopback clients use none, as in Harbor Watch. It got every trick that we use ourselves:
+
+- Records are our columnar batches, not single observations. Kafka's cost is mostly per record.
+- The changelog is a snapshot and the steps since, not a key for each track.
+- A task steps once for each commit. Input waits in a cached store, so that a commit forced by a rebalance loses nothing.
+- Parcels and ghosts have a topic of their own, so that their open transactions do not hold observations back.
+
+**What it is spared.** Its client judges lateness and routes, off the measured cores. It keeps no history, serves no views,
+validates nothing and never moves a cell. Its output is not checked for rising versions across a handoff, since partitions
+are read in no common order. Its client cannot know that a report over 30 s old repeats a saved one, which the checker
+counts as `FALSE_REFUSAL`. Harbor Watch keeps history during the runs, and is charged for it.
+
+**Tuning.** One run each at 409,000 a second: 30 s of warm-up and 18 s measured, servers on 24 cores of a quiet 32-core
+AMD EPYC, one disk for all. The first row was also the machine's first run, so it is probably too slow.
+
+| change from 6 partitions, 2 threads a machine, a step of 100 ms | p50 ms | p99 ms | cores |
+| --- | --- | --- | --- |
+| none | 575 | 1,175 | 7.7 |
+| step 50 ms | 323 | 647 | 7.0 |
+| step 200 ms | 321 | 719 | 6.0 |
+| 3 partitions, 1 thread, step 50 ms | 419 | 903 | 4.3 |
+| 1 thread | fell a minute behind; see below | | |
+| lz4 on both producers | 367 | 735 | 6.5 |
+| one request in flight, linger 100 ms | 345 | 655 | 6.6 |
+| 1 replica fetcher and 8 I/O threads, in place of 4 and 16 | 459 | 867 | 5.6 |
+| no fsync (not a candidate) | 182 | 391 | 6.6 |
+| Harbor Watch at 2f2337f | 35 | 74 | 4.9 |
+
+The step hardly matters: a transaction is a chain of replicated, fsynced writes and outlasts it, and an observation at a
+cell's edge needs two. No setting is best at both latency and CPU, so the comparison runs two tunings.
+
+**What failed.**
+
+- At first the p99 was 19 s at only 30,000 a second. When a commit outlasts the punctuation interval, Streams halves its
+  batch down to one record, and then commits once for each. A task now gathers input for at least 8 ms before it steps.
+- With one thread, on a host that was briefly starved, there were 15 rebalances and a task fell 66 s behind. The likely
+  cause was a backlog taken in one step, which outlasts the transaction's timeout on every retry; steps are now bounded.
+  The checker also found observations applied twice in that run. Ids expired by the clock, before the lagging task had
+  read their repeats; they now expire by the input's times. Both were faults of our application, not of Kafka.
+
+**The wrong guess** was that Kafka's CPU cost is inherent. With batches as records, most of it goes, and what is left is
+largely what we pay too: the tracker, TLS and three copies. Its latency and its failover are what cannot be tuned away.
+
+Not tried: `group.protocol=streams`, RocksDB stores, more than 6 partitions, a balanced cell map, separate disks.
