@@ -7,8 +7,6 @@ import harborwatch.model.Lineage;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.UpdateFrame.Updates;
-import java.io.IOException;
-import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -18,11 +16,10 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.TokenStreamFactory;
-import tools.jackson.core.exc.JacksonIOException;
 import tools.jackson.core.json.JsonFactory;
 
-/** Reads the JSON update stream into the form that the binary one has. */
-final class JsonUpdates implements UpdateReader.Batches {
+/** Reads update lines into the form that the binary stream has. */
+final class JsonUpdates {
     private static final JsonFactory JSON = JsonFactory.builder()
             .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
             .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
@@ -31,26 +28,22 @@ final class JsonUpdates implements UpdateReader.Batches {
     private final JsonParser in;
     private final Lineage applied = new Lineage();
 
-    JsonUpdates(InputStream stream) {
-        in = JSON.createParser(ObjectReadContext.empty(), stream);
+    private JsonUpdates(JsonParser in) {
+        this.in = in;
     }
 
-    @Override
-    public UpdateBatch next() throws IOException {
+    static List<Updates> parse(byte[] lines) {
         var updates = new ArrayList<Updates>();
-        try {
-            while (true) {
-                Line line = readLine();
-                if (line.cursor != null) {
-                    return new UpdateBatch(updates, line.cursor);
-                }
+        try (JsonParser in = JSON.createParser(ObjectReadContext.empty(), lines)) {
+            var reader = new JsonUpdates(in);
+            while (in.nextToken() != null) {
+                Line line = reader.readLine();
                 if (line.status != null) {
-                    line.addTo(groupFor(line, updates), line.status, applied);
+                    line.addTo(groupFor(line, updates), line.status, reader.applied);
                 }
             }
-        } catch (JacksonIOException e) {
-            throw e.getCause();
         }
+        return updates;
     }
 
     private static Updates groupFor(Line line, List<Updates> groups) {
@@ -65,11 +58,9 @@ final class JsonUpdates implements UpdateReader.Batches {
     private Line readLine() {
         var line = new Line();
         applied.clear();
-        in.nextToken();
         for (String name = in.nextName(); name != null; name = in.nextName()) {
             in.nextToken();
             switch (name) {
-                case "cursor" -> line.cursor = in.getString();
                 case "track" -> line.id = TrackRows.parseId(in.getString());
                 case "version" -> line.version = in.getLongValue();
                 case "status" -> line.status = Status.valueOf(in.getString().toUpperCase(Locale.ROOT));
@@ -104,9 +95,6 @@ final class JsonUpdates implements UpdateReader.Batches {
     }
 
     private static final class Line {
-        @Nullable
-        String cursor;
-
         @Nullable
         Status status;
 

@@ -98,7 +98,7 @@ public final class UpdateReader implements AutoCloseable {
     private Connection connect(URI node) throws IOException, InterruptedException {
         ImpatientStream stream = nodes.open(node, query.toPath(), OPENING_PATIENCE);
         try {
-            Batches batches = query.format() == Format.JSON ? new JsonUpdates(stream) : () -> nextBinary(stream);
+            Batches batches = query.format() == Format.JSON ? new JsonBatches(stream) : () -> nextBinary(stream);
             UpdateBatch first = batches.next();
             stream.setPatience(PATIENCE);
             return new Connection(node, stream, batches, first);

@@ -13,10 +13,12 @@ import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.UpdateFrame;
 import harborwatch.model.UpdateJson;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -61,6 +63,21 @@ class UpdateReaderTest {
             assertThat(text(batches.take())).isEqualTo(new String(update(Format.JSON, 1), UTF_8));
             assertThat(text(batches.take()))
                     .isEqualTo(new String(update(Format.JSON, 2), UTF_8) + new String(update(Format.JSON, 3), UTF_8));
+        }
+    }
+
+    @Test
+    void aLargeJsonBatchKeepsItsOrder() throws Exception {
+        var lines = new ByteArrayOutputStream();
+        LongStream.rangeClosed(1, 10_000).forEach(version -> lines.writeBytes(update(Format.JSON, version)));
+        byte[] cursor = cursor(Format.JSON, "a");
+        first.on(PATH, exchange -> stream(exchange, lines.toByteArray(), cursor, cursor, lines.toByteArray(), cursor));
+        var batches = new LinkedBlockingQueue<UpdateBatch>();
+
+        try (var _ = client.updates(new UpdateQuery(Format.JSON, true, List.of(), null), batches::add)) {
+            for (String expected : List.of(lines.toString(UTF_8), "", lines.toString(UTF_8))) {
+                assertThat(text(batches.take())).isEqualTo(expected);
+            }
         }
     }
 
