@@ -1,0 +1,1 @@
+"""An audit of Harbor Watch from outside, over plain HTTP and JSON."""

@@ -1,0 +1,95 @@
+"""Audits a cluster from outside. Exits with 1 if a promise is broken."""
+
+import subprocess
+import sys
+import time
+from argparse import ArgumentParser, Namespace
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from audit import record, verdict
+from audit.api import Api
+from audit.faults import FAULTS, Faults
+from audit.local_cluster import COMMAND, LocalCluster
+from audit.log import Log
+from audit.recording import recording
+
+
+def parse() -> Namespace:
+    parser = ArgumentParser(prog="python3 -m audit", description=__doc__)
+    modes = parser.add_subparsers(required=True)
+    local = modes.add_parser("local", help="start a cluster here, and hurt it")
+    local.set_defaults(run=audit_local)
+    local.add_argument("--nodes", type=int, default=3)
+    local.add_argument("--base-port", type=int, default=8400)
+    local.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS))
+    remote = modes.add_parser("remote", help="watch a running cluster, which you hurt yourself")
+    remote.set_defaults(run=audit_remote)
+    remote.add_argument("--url", required=True, help="every node, with commas between")
+    remote.add_argument("--token-file", type=Path, required=True)
+    remote.add_argument("--ca")
+    remote.add_argument("--seconds", type=int, default=300)
+    for mode in (local, remote):
+        mode.add_argument("--seed", type=int, default=int(time.time()) % 1_000_000)
+        mode.add_argument("--storm", type=int, default=3000, help="objects in the background storm; 0 for none")
+    again = modes.add_parser("judge", help="judge a record again")
+    again.set_defaults(run=None)
+    for mode in (local, remote, again):
+        mode.add_argument("folder", type=Path, help="where the record is kept")
+    for mode in (remote, again):
+        mode.add_argument(
+            "--outage", nargs=2, type=float, action="append", metavar=("FROM", "TO"), help="no majority; Unix times"
+        )
+    parser.set_defaults(outage=None)
+    return parser.parse_args()
+
+
+@contextmanager
+def storm(options: Namespace, *access: str) -> Iterator[None]:
+    if not options.storm:
+        yield
+        return
+    load = ["--scenario", "tessaly-storm", "--at", "35,18", "--objects", str(options.storm), "--seed", str(options.seed)]
+    with (options.folder / "storm.log").open("wb") as output:
+        simulator = subprocess.Popen([COMMAND, "simulate", *load, *access], stdout=output, stderr=output)
+    try:
+        yield
+        if simulator.poll() is not None:
+            raise RuntimeError(f"the background storm stopped early; see {output.name}")
+    finally:
+        simulator.terminate()
+        simulator.wait()
+
+
+def audit_local(options: Namespace) -> None:
+    cluster = LocalCluster(options.folder, options.nodes, options.base_port)
+    try:
+        cluster.start()
+        with recording(cluster.api(), options.folder, options.seed), storm(options, "--data", str(cluster.data)):
+            Faults(cluster, Log(options.folder, "faults"), options.seed).run(options.faults)
+    finally:
+        cluster.stop()
+
+
+def audit_remote(options: Namespace) -> None:
+    api = Api(tuple(options.url.split(",")), options.token_file.read_text().strip(), options.ca)
+    access = ["--url", options.url, "--token-file", str(options.token_file), *(["--ca", options.ca] if options.ca else [])]
+    with recording(api, options.folder, options.seed), storm(options, *access):
+        time.sleep(options.seconds)
+
+
+def main() -> int:
+    options = parse()
+    if options.run:
+        if options.folder.exists():
+            sys.exit(f"{options.folder} exists already; name a new folder")
+        options.folder.mkdir(parents=True)
+        print(f"seed {options.seed}", flush=True)
+        options.run(options)
+    kept = record.load(options.folder)
+    kept.outages += [(began, ended) for began, ended in options.outage or []]
+    return 0 if verdict.report(kept) else 1
+
+
+sys.exit(main())

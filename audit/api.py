@@ -1,0 +1,48 @@
+"""Plain HTTP to a cluster's nodes."""
+
+import ssl
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
+from dataclasses import dataclass
+from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
+from urllib.parse import urlsplit
+
+NO_REPLY = 0
+BROKEN = (OSError, HTTPException)
+
+
+@dataclass(frozen=True)
+class Api:
+    """Nodes are numbered from 0 here, in the order of `urls`."""
+
+    urls: tuple[str, ...]
+    token: str
+    ca_file: str | None = None
+
+    @contextmanager
+    def open(self, node: int, path: str, timeout_s: float, body: bytes | None = None) -> Iterator[HTTPResponse]:
+        with closing(self._connect(self.urls[node % len(self.urls)], timeout_s)) as connection:
+            connection.request("GET" if body is None else "POST", path, body, {"Authorization": f"Bearer {self.token}"})
+            with connection.getresponse() as response:
+                yield response
+
+    def ask(self, node: int, path: str, timeout_s: float, body: bytes | None = None) -> tuple[int, bytes]:
+        try:
+            with self.open(node, path, timeout_s, body) as response:
+                return response.status, response.read()
+        except BROKEN:
+            return NO_REPLY, b""
+
+    def _connect(self, url: str, timeout_s: float) -> HTTPConnection:
+        address = urlsplit(url)
+        if address.scheme == "http":
+            return HTTPConnection(address.netloc, timeout=timeout_s)
+        return HTTPSConnection(address.netloc, timeout=timeout_s, context=ssl.create_default_context(cafile=self.ca_file))
+
+
+def line_blocks(response: HTTPResponse) -> Iterator[list[bytes]]:
+    """The whole lines of an endless reply, as many at a time as have arrived."""
+    rest = b""
+    while block := response.read1(1 << 20):
+        *lines, rest = (rest + block).split(b"\n")
+        yield lines

@@ -1,0 +1,1 @@
+"""Clients that write down what they send and what they get back."""

@@ -1,0 +1,1 @@
+"""Judges that hold a record against the promises."""

@@ -1,0 +1,151 @@
+"""The record, read back from the clients' logs. Times are seconds on the auditing machine's clock."""
+
+import json
+import sys
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from audit.geo import Box
+
+Json = dict[str, Any]
+ObservationId = tuple[str, int]
+
+
+class Row(NamedTuple):
+    id: ObservationId
+    time: float
+    source: str
+    valid: bool
+
+
+class Post(NamedTuple):
+    sent: float
+    answered: float
+    status: int
+    rows: list[Row]
+    saved: int
+    refused: dict[int, str]
+    """The reason, by line."""
+
+
+class Update(NamedTuple):
+    track: str
+    version: int
+    status: str
+    shard: int
+    epoch: int
+    time: int | None = None
+    lat: float = 0
+    lon: float = 0
+    into: str | None = None
+    applied: tuple[ObservationId, ...] = ()
+
+
+@dataclass
+class Stream:
+    """All that one reader got from a fresh start on, across its resumes."""
+
+    reader: str
+    started: float
+    updates: list[tuple[float, Update]] = field(default_factory=list)
+    read_to_end: bool = False
+
+
+class Picture(NamedTuple):
+    """A snapshot, or a view's first frame."""
+
+    asked: float
+    answered: float
+    box: Box
+    tracks: list[Update]
+    complete: bool
+
+
+@dataclass
+class Record:
+    posts: list[Post] = field(default_factory=list)
+    streams: list[Stream] = field(default_factory=list)
+    pictures: list[Picture] = field(default_factory=list)
+    views: list[list[Update]] = field(default_factory=list)
+    workers: set[tuple[int, int, int]] = field(default_factory=set)
+    """Each shard, epoch and node that the cluster named together."""
+    expired_ages_s: list[float] = field(default_factory=list)
+    outages: list[tuple[float, float]] = field(default_factory=list)
+    resumes: int = 0
+    faults: int = 0
+    cell_moves: int = 0
+
+    def steady(self) -> list[tuple[float, Update]]:
+        return [seen for stream in self.streams if stream.reader == "stream-steady" for seen in stream.updates]
+
+    def in_outage(self, moment: float) -> bool:
+        return any(began <= moment <= ended for began, ended in self.outages)
+
+
+def load(folder: Path) -> Record:
+    record = Record()
+    known: dict[Update, Update] = {}
+    for name, event in _events(folder):
+        match event["event"]:
+            case "post":
+                record.posts.append(_post(event))
+            case "start":
+                record.streams.append(Stream(name, event["at"]))
+            case "batch":
+                updates = map(_update, event["lines"])
+                record.streams[-1].updates += [(event["at"], known.setdefault(u, u)) for u in updates]
+            case "finish" if record.streams and record.streams[-1].reader == name:
+                record.streams[-1].read_to_end = True
+            case "resume":
+                record.resumes += 1
+            case "expired" if event["held"]:
+                record.expired_ages_s.append(event["age_s"])
+            case "snapshot":
+                record.pictures.append(_picture(event, event["lines"], complete=True))
+            case "view":
+                _add_view(record, event)
+            case "cluster":
+                record.workers |= {(s["id"], s["epoch"], s["worker"]) for s in event["lines"][0] if s.get("worker")}
+            case "outage":
+                record.outages.append((event["began"], event["ended"]))
+            case "fault":
+                record.faults += 1
+            case "moves":
+                record.cell_moves += event["done"]
+    return record
+
+
+def _events(folder: Path) -> Iterator[tuple[str, Json]]:
+    for path in sorted(folder.glob("*.jsonl")):
+        with path.open("rb") as file:
+            for line in file:
+                yield path.stem, json.loads(line)
+
+
+def _post(event: Json) -> Post:
+    rows = [Row((sys.intern(name), seq), ms / 1000, source, valid) for name, seq, ms, source, valid in event["rows"]]
+    reply: Json = event["lines"][0] if event["lines"] else {"saved": 0, "refused": []}
+    refused = {refusal["line"]: refusal["reason"] for refusal in reply["refused"]}
+    return Post(event["sent"], event["at"], event["status"], rows, reply["saved"], refused)
+
+
+def _update(line: Json) -> Update:
+    applied = tuple(sorted((sys.intern(name), seq) for name, seqs in line.get("applied", {}).items() for seq in seqs))
+    needed = (line[name] for name in ("track", "version", "status", "shard", "epoch"))
+    track, version, status, shard, epoch = needed
+    place = (line["lat"], line["lon"]) if status == "live" else (line.get("lat", 0), line.get("lon", 0))
+    return Update(track, version, status, shard, epoch, line.get("time"), *place, line.get("into"), applied)
+
+
+def _picture(event: Json, lines: list[Json], complete: bool) -> Picture:
+    return Picture(event["asked"], event["at"], Box(*event["box"]), [_update(line) for line in lines], complete)
+
+
+def _add_view(record: Record, event: Json) -> None:
+    lines = event["lines"]
+    record.views.append([_update(line) for line in lines if "version" in line])
+    end = next((k for k, line in enumerate(lines) if "frame" in line), None)
+    if end is not None:
+        record.pictures.append(_picture(event, lines[:end], complete=not lines[end].get("stale_shards")))

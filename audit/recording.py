@@ -1,0 +1,46 @@
+"""Runs every client, each in a process of its own, for as long as a block lasts."""
+
+import multiprocessing
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from audit.api import Api
+from audit.clients.officer import Officer
+from audit.clients.reader import Reader
+from audit.clients.sender import Sender
+from audit.log import Log
+
+HEAD_START_S = 4
+DRAIN_S = 10
+FORK = multiprocessing.get_context("fork")
+
+
+@contextmanager
+def recording(api: Api, folder: Path, seed: int) -> Iterator[None]:
+    stop_sending, stop_reading = FORK.Event(), FORK.Event()
+
+    def start(name: str, work: Callable[..., None], *arguments: object) -> multiprocessing.process.BaseProcess:
+        process = FORK.Process(target=work, args=arguments, name=name, daemon=True)
+        process.start()
+        return process
+
+    readers = [
+        start(habit.__name__, habit, Reader(api, Log(folder, f"stream-{habit.__name__}")), stop_reading)
+        for habit in (Reader.steady, Reader.roaming, Reader.napping)
+    ]
+    for node in range(len(api.urls)):
+        readers.append(start("pinned", Reader(api, Log(folder, f"stream-node-{node + 1}")).pinned, stop_reading, node))
+        readers.append(start("officer", Officer(api, Log(folder, f"officer-{node + 1}"), node).run, stop_reading))
+    time.sleep(HEAD_START_S)
+    sender = start("sender", Sender(api, Log(folder, "sender"), seed).run, stop_sending)
+    yield
+    stop_sending.set()
+    sender.join()
+    time.sleep(DRAIN_S)
+    stop_reading.set()
+    for client in (sender, *readers):
+        client.join()
+        if client.exitcode:
+            raise RuntimeError(f"the {client.name} client failed, so the record is incomplete")

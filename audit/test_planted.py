@@ -1,0 +1,114 @@
+"""Plants each kind of breach in a sound record, and expects the judges to name it."""
+
+import unittest
+from collections.abc import Callable
+
+from audit.geo import Box
+from audit.judges.evidence import Evidence
+from audit.record import Picture, Post, Record, Row, Stream, Update
+from audit.verdict import PROMISES
+
+SECONDS = 30
+HERE = Box(-1, -1, 1, 1)
+
+
+def update(second: int) -> Update:
+    return Update("a", second + 1, "live", 0, 1 if second < 20 else 2, applied=(("radar", second),))
+
+
+def post(second: int, sent: float | None = None, refused: str | None = None) -> Post:
+    at = second if sent is None else sent
+    row = Row(("radar", second), second, "scene/0", valid=True)
+    return Post(at, at + 0.1, 200, [row], 0 if refused else 1, {1: refused} if refused else {})
+
+
+def sound_record() -> Record:
+    """One ship, reported each second, with a change of worker at 20 s."""
+    updates = [(second + 0.2, update(second)) for second in range(SECONDS)]
+    return Record(
+        posts=[*map(post, range(SECONDS)), post(3, sent=50), post(40, sent=80, refused="late")],
+        streams=[Stream(name, -1, list(updates), read_to_end=True) for name in ("stream-steady", "stream-roaming")],
+        pictures=[Picture(10.5, 10.6, HERE, [update(10)], complete=True)],
+        views=[[update(10), update(12)]],
+        workers={(0, 1, 1), (0, 2, 2)},
+        expired_ages_s=[95],
+    )
+
+
+def rewrite(record: Record, second: int, new: Update, streams: int = 2) -> None:
+    for stream in record.streams[:streams]:
+        stream.updates[second] = (second + 0.2, new)
+
+
+def show(record: Record, *tracks: Update) -> None:
+    record.pictures[0].tracks[:] = tracks
+
+
+def delay(record: Record) -> None:
+    record.streams[0].updates[-1] = (SECONDS + 3, update(SECONDS - 1))
+
+
+def double(record: Record, seconds: int = 11) -> None:
+    row = Row(("ais", 0), 12, "scene/0", valid=True)
+    record.posts.append(Post(12, 12.1, 200, [row], 1, {}))
+    for stream in record.streams:
+        stream.updates += [(12.2, Update("b", 1, "live", 1, 1, applied=(row.id,)))]
+        stream.updates += [(12.7 + seconds, Update("b", 2, "merged", 1, 1, into="a"))]
+        stream.updates.sort(key=lambda seen: seen[0])
+
+
+def wake_old_worker(record: Record) -> None:
+    """On a stream that never sees the new epoch, so that no epoch goes down."""
+    record.posts.append(post(35))
+    record.streams.append(Stream("woken", 34, [(35.2, Update("c", 1, "live", 0, 1, applied=(("radar", 35),)))]))
+
+
+PLANTS: dict[str, Callable[[Record], object]] = {
+    "lost": lambda r: r.posts.append(post(35)),
+    "applied twice": lambda r: rewrite(r, 5, update(5)._replace(applied=(("radar", 4), ("radar", 5)))),
+    "refused but applied": lambda r: rewrite(r, 5, update(5)._replace(applied=(("radar", 5), ("radar", 40)))),
+    "invented": lambda r: r.posts.pop(7),
+    "missing from a stream": lambda r: r.streams[1].updates.pop(),
+    "version did not rise": lambda r: r.streams[1].updates.insert(6, (5.3, update(5))),
+    "update skipped": lambda r: r.streams[1].updates.pop(5),
+    "updated after its end": lambda r: rewrite(r, 5, update(5)._replace(status="ended")),
+    "merged into nothing": lambda r: rewrite(r, 29, update(29)._replace(status="merged")),
+    "version did not rise in a view": lambda r: r.views[0].append(update(11)),
+    "cursor expired early": lambda r: r.expired_ages_s.append(55),
+    "stale read": lambda r: show(r, update(9)),
+    "read lacks a live track": show,
+    "track listed twice in a read": lambda r: show(r, update(10), update(10)),
+    "read shows what it should not": lambda r: show(r, update(10)._replace(lat=2)),
+    "slow": delay,
+    "lines unaccounted for": lambda r: r.posts.append(post(3)._replace(saved=0)),
+    "repeat refused": lambda r: r.posts.append(post(3, sent=55, refused="late")),
+    "saved what it should refuse": lambda r: r.posts.append(post(41, sent=80)),
+    "untrue refusal": lambda r: r.posts.append(post(41, sent=60, refused="late")),
+    "shown twice": double,
+    "epoch went down": lambda r: rewrite(r, 21, update(21)._replace(epoch=1)),
+    "two updates with one version": lambda r: rewrite(r, 5, update(5)._replace(lat=0.1), streams=1),
+    "two workers in one epoch": lambda r: r.workers.add((0, 2, 3)),
+    "replaced worker published": wake_old_worker,
+}
+
+
+def breaches(record: Record) -> set[str]:
+    evidence = Evidence(record)
+    return {breach.kind for judge in PROMISES.values() for breach in judge(evidence)}
+
+
+class PlantedBreachTest(unittest.TestCase):
+    def test_a_sound_record_passes(self) -> None:
+        self.assertEqual(set(), breaches(sound_record()))
+
+    def test_a_short_duplicate_passes(self) -> None:
+        record = sound_record()
+        double(record, seconds=9)
+        self.assertEqual(set(), breaches(record))
+
+    def test_each_planted_breach_is_named(self) -> None:
+        for kind, plant in PLANTS.items():
+            with self.subTest(kind):
+                record = sound_record()
+                plant(record)
+                self.assertIn(kind, breaches(record))

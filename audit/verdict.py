@@ -1,0 +1,69 @@
+"""Holds a record against every promise, and prints what it found."""
+
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator
+
+from audit.judges import duplicates, exactly_once, fencing, reads, timeliness, versions
+from audit.judges.evidence import Breach, Evidence, verdicts
+from audit.record import Record
+from audit.scenes import SCENES
+
+EXAMPLES = 8
+SETTLE_S = 30
+
+PROMISES: dict[str, Callable[[Evidence], Iterator[Breach]]] = {
+    "1. applied exactly once": exactly_once.judge,
+    "2. versions rise": versions.judge,
+    "2. reads are never older": reads.judge,
+    "3. timely, or truly refused": timeliness.judge,
+    "4. one track an object": duplicates.judge,
+    "5. a replaced worker is silent": fencing.judge,
+}
+
+
+def report(record: Record) -> bool:
+    """Returns whether every promise was kept."""
+    evidence = Evidence(record)
+    _print_counts(evidence)
+    kept = True
+    for promise, judge in PROMISES.items():
+        found = defaultdict(list)
+        for breach in judge(evidence):
+            found[breach.kind].append(breach.detail)
+        print(f"{'BROKEN' if found else 'kept':7}{promise}")
+        for kind, details in found.items():
+            print(f"         {kind}: {len(details)}", *details[:EXAMPLES], sep="\n           ")
+        kept &= not found
+    return kept
+
+
+def _print_counts(evidence: Evidence) -> None:
+    record, waits = evidence.record, timeliness.latencies(evidence) or [0.0]
+    answers = Counter(verdict for post in record.posts for _, verdict in verdicts(post))
+    counts = {
+        "observations": f"{len(evidence.fates)}, of which {sum(fate.saved for fate in evidence.fates.values())} saved",
+        "answers": f"{dict(answers)} in {len(record.posts)} requests",
+        "updates": f"{len(evidence.first_seen)} of {len(evidence.histories)} tracks",
+        "read": f"{sum(len(s.updates) for s in record.streams)} on {len(record.streams)} streams",
+        "resumes": record.resumes,
+        "reads": f"{len(record.pictures)}, with {len(record.views)} views",
+        "faults": f"{record.faults}, with {record.cell_moves} cell moves",
+        "workers": len({(update.shard, update.epoch) for update in evidence.first_seen}),
+        "latency": f"p50 {waits[len(waits) // 2]:.2f} s, p99 {waits[len(waits) * 99 // 100]:.2f} s, max {waits[-1]:.2f} s",
+        "shown": _share_shown(evidence),
+    }
+    for name, count in counts.items():
+        print(f"{name:14}{count}")
+
+
+def _share_shown(evidence: Evidence) -> str:
+    """An empty picture has no duplicates, so say how much of each scene had a live track."""
+    sends = [post.sent for post in evidence.record.posts] or [0]
+    began, ended = min(sends) + SETTLE_S, max(sends)
+    shown: Counter[str] = Counter()
+    samples = 0
+    for at, tracks in duplicates.showings(evidence):
+        if began < at < ended:
+            samples += 1
+            shown.update(source.partition("/")[0] for source, ids in tracks.items() if ids)
+    return ", ".join(f"{scene.name} {shown[scene.name] / scene.fleet.count / max(samples, 1):.0%}" for scene in SCENES)
