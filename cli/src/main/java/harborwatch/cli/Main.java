@@ -3,6 +3,7 @@ package harborwatch.cli;
 import harborwatch.cli.access.AccessCommands;
 import harborwatch.cli.cluster.ClusterCommands;
 import harborwatch.cli.feed.FeedCommands;
+import harborwatch.cli.quality.QualityCommand;
 import harborwatch.cli.trial.TrialCommands;
 import harborwatch.model.FormatException;
 import java.io.IOException;
@@ -42,7 +43,7 @@ public final class Main {
 
     public static CommandLine commandLine() {
         var commandLine = new CommandLine(new Main());
-        Stream.of(ClusterCommands.all(), FeedCommands.all(), AccessCommands.all(), TrialCommands.all())
+        Stream.of(ClusterCommands.all(), FeedCommands.all(), AccessCommands.all(), TrialCommands.all(), List.of(QualityCommand.class))
                 .flatMap(List::stream)
                 .forEach(commandLine::addSubcommand);
         return commandLine.setCaseInsensitiveEnumValuesAllowed(true).setExecutionExceptionHandler(Main::report);

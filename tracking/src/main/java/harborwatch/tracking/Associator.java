@@ -12,18 +12,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class Associator {
     private static final double GATE_SQUARED = 30;
-    private static final double NEW_TRACK_COST = 16.5;
+    private static final double NEW_TRACK_COST = 13.5;
+    private static final double CLUTTER_MARGIN = 0.7;
     private static final double OVERTAKEN_COST = 20;
     private static final int MOST_EDGES = 8;
     /** A plot this close to a track shows that the sensor covers the track. */
     private static final double COVER_MARGIN = 2.5;
 
     private static final int LONGEST_CHAIN = 3;
-    private static final double SPARED_MISS_SHARE = 0.9;
-    private static final double RIVAL_WEIGHT = 1;
+    private static final double SPARED_MISS_SHARE = 0.85;
     private static final double LEAST_CERTAINTY = 0.2;
     private static final double IDENTITY_GATE_SQUARED = 60;
-    private static final double SAME_IDENTITY_BONUS = 9;
+    private static final double SAME_IDENTITY_BONUS = 8;
     private static final double OTHER_IDENTITY_COST = 10;
 
     private final Tracks tracks;
@@ -115,8 +115,10 @@ final class Associator {
     }
 
     /** However vague a report is, one that lies on a track must cost less there than as a new track. */
-    private static double newTrackCost(Report report) {
-        return Math.max(report.isOvertaken() ? OVERTAKEN_COST : NEW_TRACK_COST, report.error.cost(GATE_SQUARED / 2));
+    private double newTrackCost(Report report) {
+        double inThisClutter =
+                Math.max(NEW_TRACK_COST, report.patch.clutterCost(report.sensor, clock.awakeMs()) + CLUTTER_MARGIN);
+        return Math.max(report.isOvertaken() ? OVERTAKEN_COST : inThisClutter, report.error.cost(GATE_SQUARED / 2));
     }
 
     private int keepIfAmongNearest(int count, Track track, double cost) {
@@ -176,7 +178,7 @@ final class Associator {
             if (edge == chosen) {
                 continue;
             }
-            odds += RIVAL_WEIGHT * Math.exp(assignment.fullCost(chosen) - assignment.fullCost(edge));
+            odds += Math.exp(assignment.fullCost(chosen) - assignment.fullCost(edge));
             if (!assignment.isTaken(assignment.column(edge))
                     && assignment.cost(edge) < assignment.cost(chosen) + COVER_MARGIN) {
                 tracks.looks.recordCover(columns.get(assignment.column(edge)), plot);

@@ -10,7 +10,7 @@ final class Borders {
     static final int[] NOBODY = {};
 
     /** How far from a track its plots can fall. */
-    private static final double PLOT_SCATTER_M = 120;
+    private static final double PLOT_SCATTER_M = 200;
     /** How far past an edge a track must be, so that one which loiters there is not passed to and fro. */
     private static final double WELL_PAST_M = 30;
     /** A settled track's neighbours are found this far ahead, and kept that long. */

@@ -11,6 +11,8 @@ import java.util.function.LongSupplier;
 
 /** One step's rows and lineage. A track gets its row and its next version when it first changes in the step. */
 final class Changes {
+    private static final long STALE_MS = 3_000;
+
     final TrackRows rows = new TrackRows();
     final Lineage lineage = new Lineage();
 
@@ -78,8 +80,7 @@ final class Changes {
     void merge(Track one, Track other) {
         Track survivor = one.outranks(other) ? one : other;
         Track merged = survivor == one ? other : one;
-        boolean fresher = merged.timeMs - survivor.timeMs > 2_000;
-        if (fresher || (merged.timeMs - survivor.timeMs > -2_000 && merged.errM < survivor.errM)) {
+        if (isBetterInformed(merged, survivor)) {
             tracks.filters.copy(merged, survivor);
             tracks.looks.copy(merged, survivor);
             survivor.missesInARow = merged.missesInARow;
@@ -96,6 +97,15 @@ final class Changes {
         touch(survivor);
         tracks.index.follow(survivor);
         finish(merged, Status.MERGED, survivor.id);
+    }
+
+    private static boolean isBetterInformed(Track track, Track other) {
+        if (Math.abs(track.timeMs - other.timeMs) > STALE_MS) {
+            return track.timeMs > other.timeMs;
+        }
+        return track.hasIdentity() != other.hasIdentity()
+                ? track.hasIdentity()
+                : track.score + Math.min(track.hits, 15) > other.score + Math.min(other.hits, 15);
     }
 
     void seal() {

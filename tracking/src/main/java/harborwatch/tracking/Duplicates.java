@@ -12,27 +12,32 @@ import org.jspecify.annotations.Nullable;
  * object's plots, or if one fell silent where the other took over.
  */
 final class Duplicates {
-    private static final double MARGIN_M = 9;
+    private static final double MARGIN_M = 7;
     private static final double MARGIN_MPS = 2.3;
     private static final double MARGIN_S = 0.7;
     private static final double CLOSE_SQUARED = 9;
     /** Tracks this near can split an object's plots by sensor, each plot being off in its own sensor's way. */
-    private static final double NEAR_SQUARED = 70;
+    private static final double NEAR_SQUARED = 90;
     /** Closer than this, sensors seldom tell two objects apart, and a spare track can live on its neighbours' plots. */
     private static final double TOUCHING_M = 28;
 
     private static final int YOUNG_HITS = 12;
     private static final double YOUNG_NEAR_M = 220;
+    private static final double CONVOY_MPS = 13;
+    private static final double LANE_STILL_SHARE = 0.2;
+    private static final double WAY_M = 20;
+    private static final double WAY_LENGTH_M = 75;
     private static final int WINDOW_MS = 4_500;
     private static final int LEAST_LOOKS = 3;
     private static final int LOOKS_TO_MERGE = 4;
     private static final int LOOKS_TO_MERGE_NEAR = 6;
     private static final double MERGE_SHARE = 0.3;
-    private static final double TOUCHING_MERGE_SHARE = 0.58;
+    private static final double TOUCHING_MERGE_SHARE = 0.61;
     private static final int LOOKS_TO_PROVE = 2;
     private static final double PROOF_SHARE = 0.6;
     private static final double TOUCHING_PROOF_SHARE = 0.65;
-    private static final int PROBATION_MS = 15_000;
+    private static final int PATIENCE_REVIEWS = 2;
+    private static final int PROBATION_MS = 25_000;
     /** A track this far behind is being fed from a backlog, if at all. */
     private static final long BACKLOG_MS = 3_000;
 
@@ -69,7 +74,7 @@ final class Duplicates {
         for (int i = 0; i < slots.size(); i++) {
             Track other = tracks.at(slots.getInt(i));
             if (other != null && isLiveRival(track, other) && !isProvenApart(track, other)) {
-                if (shareOneObject(track, other, 1)) {
+                if (shareOneObject(track, other)) {
                     merge(track, other);
                 }
                 return false;
@@ -93,32 +98,72 @@ final class Duplicates {
         boolean overdue =
                 track.isOverdue(clock.awakeMs()) || clock.nowMs() - track.timeMs > track.overdueMs() + BACKLOG_MS;
         boolean mayStay = true;
+        boolean waiting = false;
         IntArrayList slots = neighbours(track, overdue ? LOST_SEARCH_M / 2 : 0);
         for (int i = 0; i < slots.size(); i++) {
             Track other = tracks.at(slots.getInt(i));
             if (other == null || !isLiveRival(track, other)) {
                 continue;
             }
+            if (liesInTheWayOf(track, other)) {
+                track.mayLieInConvoy = false;
+                tracks.filters.suggest(track, other.eastMps, other.northMps);
+            }
             boolean junior = other.outranks(track);
-            // A ghost's owner should have acted by now, but may not be getting our ghosts.
-            int patience = junior ? 1 : other.isGhost() ? 2 : 0;
-            if ((patience > 0 && shareOneObject(track, other, patience)) || (overdue && tookOver(other, track))) {
+            boolean doubled = (junior || other.isGhost()) && shareOneObject(track, other);
+            waiting |= doubled;
+            // The junior's owner should act, but it may not be getting our ghosts.
+            if ((doubled && (junior || track.reviewsDoubled >= PATIENCE_REVIEWS))
+                    || (overdue && tookOver(other, track))) {
                 merge(track, other);
                 return true;
             }
-            mayStay &= !(junior && track.spanMs() < PROBATION_MS && wereNeverSeenTogether(track, other));
+            mayStay &= !(junior && track.spanMs() < PROBATION_MS && isUntested(track, other));
         }
+        track.reviewsDoubled = waiting ? track.reviewsDoubled + 1 : 0;
         return mayStay;
     }
 
-    /** A track that was shown while a failover hid its neighbour has never been tested against it. */
-    private boolean wereNeverSeenTogether(Track track, Track other) {
+    /** A young track may have been shown while a failover hid its neighbour, and so never been tested against it. */
+    private boolean isUntested(Track track, Track other) {
         compare(track, other, Math.max(track.timeMs, other.timeMs));
-        return isClose()
-                && tracks.looks
-                                .overlap(track, other, sensors, PROBATION_MS, LEAST_LOOKS)
-                                .both()
-                        == 0;
+        if (!isNear(track) || (!isClose() && eitherReportsItself(track, other))) {
+            return false;
+        }
+        Looks.Overlap looks = tracks.looks.overlap(track, other, sensors, PROBATION_MS, LEAST_LOOKS);
+        if (looks.both() > 0 || (!isClose() && areSeenBySensorsOfTheirOwn(looks))) {
+            track.isProvenInCompany |= looks.both() != 1;
+            return false;
+        }
+        return !track.isProvenInCompany || looks.either() >= LOOKS_TO_MERGE;
+    }
+
+    private static boolean areSeenBySensorsOfTheirOwn(Looks.Overlap looks) {
+        return !looks.telling() && looks.either() >= LOOKS_TO_MERGE;
+    }
+
+    private static boolean eitherReportsItself(Track track, Track other) {
+        return reportsItself(track, other.timeMs) || reportsItself(other, track.timeMs);
+    }
+
+    /** Ships do not run each other down, so a track that does not move may be taking a convoy's ships in turn. */
+    private boolean liesInTheWayOf(Track track, Track other) {
+        double speedMps = other.speedMps();
+        if (!track.mayLieInConvoy
+                || track.speedSquared() > 4
+                || track.hasIdentity()
+                || speedMps < 3
+                || speedMps > CONVOY_MPS
+                || other.errMps > 2) {
+            return false;
+        }
+        // In an anchorage it is more likely the moving track that is wrong.
+        if (!other.hasIdentity() && (track.firstPatch == null || track.firstPatch.stillShare > LANE_STILL_SHARE)) {
+            return false;
+        }
+        compare(track, other, track.timeMs);
+        return Math.abs(gap.east * other.northMps - gap.north * other.eastMps) < WAY_M * speedMps
+                && Math.hypot(gap.east, gap.north) < WAY_LENGTH_M;
     }
 
     private IntArrayList neighbours(Track track, double extraM) {
@@ -146,31 +191,30 @@ final class Duplicates {
         }
         Looks.Overlap looks = tracks.looks.overlap(track, other, sensors, WINDOW_MS, LEAST_LOOKS);
         if (!isClose()) {
-            return looks.both() > looks.either() / 8 || !looks.telling();
+            return looks.both() > looks.either() / 8
+                    || areSeenBySensorsOfTheirOwn(looks)
+                    || eitherReportsItself(track, other);
         }
         return looks.both() >= LOOKS_TO_PROVE
                 && looks.both() >= (isTouching() ? TOUCHING_PROOF_SHARE : PROOF_SHARE) * looks.either();
     }
 
-    /** {@code patience} multiplies the number of looks that it takes. */
-    private boolean shareOneObject(Track track, Track other, int patience) {
+    private boolean shareOneObject(Track track, Track other) {
         compare(track, other, Math.max(track.timeMs, other.timeMs));
         if (!isNear(track)) {
             return false;
         }
-        Looks.Overlap looks = tracks.looks.overlap(track, other, sensors, patience * WINDOW_MS, patience * LEAST_LOOKS);
+        Looks.Overlap looks = tracks.looks.overlap(track, other, sensors, WINDOW_MS, LEAST_LOOKS);
         if (track.hasIdentity() && track.identity == other.identity && gap.distanceSquared() < NEAR_SQUARED / 2) {
-            return looks.both() <= TOUCHING_MERGE_SHARE * looks.either()
-                    && looks.either() >= (patience - 1) * LOOKS_TO_MERGE;
+            return looks.both() <= TOUCHING_MERGE_SHARE * looks.either();
         }
         if (!isClose()) {
             return looks.both() <= looks.either() / 8
                     && looks.telling()
-                    && !reportsItself(track, other.timeMs)
-                    && !reportsItself(other, track.timeMs)
-                    && looks.either() >= patience * LOOKS_TO_MERGE_NEAR;
+                    && !eitherReportsItself(track, other)
+                    && looks.either() >= LOOKS_TO_MERGE_NEAR;
         }
-        return looks.either() >= patience * (looks.both() == 0 ? LOOKS_TO_MERGE : LOOKS_TO_MERGE_NEAR)
+        return looks.either() >= (looks.both() == 0 ? LOOKS_TO_MERGE : LOOKS_TO_MERGE_NEAR)
                 && looks.both() <= (isTouching() ? TOUCHING_MERGE_SHARE : MERGE_SHARE) * looks.either();
     }
 
@@ -183,7 +227,7 @@ final class Duplicates {
     /** True if a track that is being fed was where a silent one was last seen, and no look has seen the two. */
     private boolean tookOver(Track fed, Track silent) {
         int laterMs = Math.clamp(fed.timeMs - silent.timeMs, 0, 60_000);
-        if (laterMs < silent.overdueMs() / 2 || reportsItself(silent, fed.timeMs)) {
+        if (laterMs < silent.overdueMs() / 2 || reportsItself(silent, fed.timeMs) || fliesPast(silent, fed)) {
             return false;
         }
         compare(silent, fed, silent.timeMs);
@@ -216,6 +260,11 @@ final class Duplicates {
         return best;
     }
 
+    /** An aircraft that is lost over a ship has not become it. */
+    private static boolean fliesPast(Track lost, Track other) {
+        return lost.hits >= YOUNG_HITS && lost.speedMps() > Math.max(Motion.FASTEST_VESSEL_MPS, 3 * other.speedMps());
+    }
+
     /** Silence is normal for a track that only its own transponder feeds. */
     private static boolean reportsItself(Track track, long timeMs) {
         return track.identityTimeMs >= track.timeMs && track.missesInARow == 0 && Identities.isFresh(track, timeMs);
@@ -224,7 +273,9 @@ final class Duplicates {
     /** How far a lost track is from one that began since, as a share of how far its object could have swerved. */
     private double shareOfReach(Track track, Track lost) {
         long silentMs = track.timeMs - lost.timeMs;
-        if (!lost.wasEverLive || silentMs < Math.max(track.spanMs() - OVERLAP_MS, OVERLAP_MS)) {
+        if (!lost.wasEverLive
+                || fliesPast(lost, track)
+                || silentMs < Math.max(track.spanMs() - OVERLAP_MS, OVERLAP_MS)) {
             return Double.MAX_VALUE;
         }
         compare(track, lost, track.timeMs);

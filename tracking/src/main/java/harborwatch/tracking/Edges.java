@@ -27,6 +27,7 @@ final class Edges {
     private static final long NAMESAKE_SEARCH_MS = 12_000;
 
     private static final double NAMESAKE_SEARCH_M = 8_000;
+    private static final long BLIND_MS = 1_800;
     private static final long GHOST_LIFE_MS = 2_600;
     /** The ghost of a neighbour that is down takes no reports, but its track is still shown, so it bars a second. */
     private static final long ORPHAN_LIFE_MS = 6_000;
@@ -47,6 +48,7 @@ final class Edges {
     private final SortedMap<Integer, Shipment> parcels = new TreeMap<>();
     private final SortedMap<Integer, Shipment> ghosts = new TreeMap<>();
     private final Set<Track> announced = new LinkedHashSet<>();
+    private long blindUntilMs;
     private int handoffs;
     private int forwarded;
 
@@ -90,6 +92,22 @@ final class Edges {
         }
         int owner = borders.ownerAt(track, clock.nowMs());
         return owner == territory.self() || territory.isReachable(owner);
+    }
+
+    /** Marks a failover, after which the neighbours' ghosts take a moment to come. */
+    void awaitGhosts() {
+        blindUntilMs = clock.awakeMs() + BLIND_MS;
+    }
+
+    /** True for a short while if a neighbour may be showing the track's object without our knowing. */
+    boolean awaitsGhostsNear(Track track) {
+        for (int neighbour : borders.neighboursOf(track)) {
+            if (clock.awakeMs() < blindUntilMs
+                    || (!territory.isReachable(neighbour) && track.spanMs() < 2 * ORPHAN_LIFE_MS)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Has the track's ghosts sent at the end of this step, and not only at the next upkeep. */

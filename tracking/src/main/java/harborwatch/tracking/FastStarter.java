@@ -23,8 +23,8 @@ final class FastStarter {
     /** The log odds against a stray being an aircraft's, before any line is seen. */
     private static final double RARITY = 4;
 
-    private static final double LEAST_SCORE = 0.5;
-    private static final double MOST_SCORE = 4;
+    private static final double LEAST_SCORE = 0;
+    private static final double MOST_SCORE = 5;
 
     private final Long2ObjectOpenHashMap<List<Stray>> byTile = new Long2ObjectOpenHashMap<>();
     private long sweptMs;
@@ -51,15 +51,23 @@ final class FastStarter {
             byTile.values().removeIf(strays -> full || plot.timeMs - strays.getLast().timeMs > MEMORY_MS);
         }
         gather(plot);
-        double ownVariance = (plot.error.ee + plot.error.nn) / 2;
+        remember(plot, started);
+        return bestLine(plot, varianceOf(plot), plot.patch.clutterCost(plot.sensor, clock.awakeMs()));
+    }
+
+    /** Notes a plot that its track does not explain well. */
+    void remember(Report plot, Track track) {
         Position at = plot.position;
         List<Stray> strays =
                 byTile.computeIfAbsent(Sweep.COARSE.tileAt(at.latE7, at.lonE7), (long _) -> new ArrayList<>());
         if (strays.size() == MOST_PER_TILE) {
             strays.subList(0, MOST_PER_TILE / 4).clear();
         }
-        strays.add(new Stray(at.latE7, at.lonE7, plot.timeMs, (float) ownVariance, started));
-        return bestLine(plot, ownVariance, plot.patch.clutterCost(plot.sensor, clock.awakeMs()));
+        strays.add(new Stray(at.latE7, at.lonE7, plot.timeMs, (float) varianceOf(plot), track));
+    }
+
+    private static double varianceOf(Report plot) {
+        return (plot.error.ee + plot.error.nn) / 2;
     }
 
     /** Lists the newest strays from which an aircraft could have reached the plot. */

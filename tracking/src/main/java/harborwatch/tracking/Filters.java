@@ -21,14 +21,17 @@ final class Filters {
     private static final int STILL = AGILE + Gaussian.FLOATS;
     private static final int STRIDE = 64;
 
-    private static final double MEAN_STEADY_S = 60;
+    private static final double MEAN_STEADY_S = 40;
     private static final double MEAN_AGILE_S = 50;
     private static final double MEAN_STILL_S = 800;
     private static final double MEAN_STOPPING_S = 100;
     static final double USUAL_AGILITY = MEAN_AGILE_S / (MEAN_STEADY_S + MEAN_AGILE_S);
     private static final double STOPPING_MPS = 0.9;
-    private static final double STILL_DRIFT_M2_PER_S = 0.08;
+    private static final double STILL_DRIFT_M2_PER_S = 0.06;
     private static final double STILL_MPS = 0.1;
+    private static final double LOOSE_M = 10;
+    private static final double LOOSE_MPS = 4;
+    private static final double LOOSE_STILLNESS = 0.3;
     private static final double UNKNOWN_MPS = 4;
     private static final double LEAST_WEIGHT = 1e-3;
     private static final double LEAST_STILLNESS = 1e-5;
@@ -62,6 +65,27 @@ final class Filters {
         second.store(states, at + AGILE);
         still.load(states, at + MIXTURE).halt(square(STILL_MPS), 0).store(states, at + STILL);
         summarise(track, belief, agileShare, stillShare);
+    }
+
+    /** Makes a track as unsure of itself as a young one. */
+    void loosen(Track track) {
+        Gaussian belief = mixture(track, first);
+        belief.xx += square(LOOSE_M);
+        belief.yy += square(LOOSE_M);
+        belief.uu += square(LOOSE_MPS);
+        belief.vv += square(LOOSE_MPS);
+        start(track, belief, USUAL_AGILITY, stillness(track) * LOOSE_STILLNESS);
+    }
+
+    /** Lets the steady model try a velocity, which the next plots bear out or not. */
+    void suggest(Track track, double eastMps, double northMps) {
+        loosen(track);
+        int at = track.slot * STRIDE;
+        steady.load(states, at + STEADY).halt(1, square(LOOSE_M));
+        steady.u = eastMps;
+        steady.v = northMps;
+        steady.store(states, at + STEADY);
+        steady.store(states, at + AGILE);
     }
 
     /** Gives one track the motion of another. */

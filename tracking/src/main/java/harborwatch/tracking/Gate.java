@@ -11,7 +11,7 @@ final class Gate {
     /** Beyond this squared distance the cost grows slowly, since manoeuvres and bad plots give errors a long tail. */
     private static final double TAIL_START = 14;
 
-    private static final double TAIL_SLOPE = 0.6;
+    private static final double TAIL_SLOPE = 0.5;
     private static final double MANOEUVRE_SQUARED = 80;
     private static final int SURELY_STILL_HITS = 15;
     private static final double MANOEUVRE_COST = 1.1;

@@ -38,7 +38,7 @@ final class Identities {
     /** True for a second reception of a transmission that the track already has. */
     static boolean isEcho(Track track, Report report) {
         return (report.fix == track.lastFix || report.fix == track.fixBefore)
-                && report.timeMs - track.identityTimeMs < ECHO_MS;
+                && report.timeMs - Math.max(track.identityTimeMs, track.claimTimeMs) < ECHO_MS;
     }
 
     void bind(Track track, long identity, @Nullable String text) {
@@ -98,6 +98,8 @@ final class Identities {
      */
     @Nullable
     Track hear(Track track, Report report) {
+        track.fixBefore = track.lastFix;
+        track.lastFix = report.fix;
         Track loser = null;
         if (track.identity != report.identity) {
             Track holder = firstHolder(report.identity);
@@ -123,8 +125,6 @@ final class Identities {
             track.identityIntervalS = (float) Math.max(intervalS, 0.8 * track.identityIntervalS);
             track.identityTimeMs = report.timeMs;
         }
-        track.fixBefore = track.lastFix;
-        track.lastFix = report.fix;
         return loser;
     }
 

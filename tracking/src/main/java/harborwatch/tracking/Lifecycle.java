@@ -78,6 +78,7 @@ final class Lifecycle {
                     && !track.isGhost()
                     && !track.isLive()
                     && isProven(track)
+                    && !edges.awaitsGhostsNear(track)
                     && duplicates.admit(track)) {
                 track.wasEverLive = true;
                 track.score = (float) Math.max(track.score, Score.TO_SHOW);

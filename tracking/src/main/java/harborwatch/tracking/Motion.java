@@ -11,11 +11,11 @@ final class Motion {
 
     private static final double STEADY_NOISE = 0.002;
     private static final double STEADY_TURN_RATE = 0.003;
-    private static final double AGILE_NOISE = 0.2;
-    private static final double AGILE_TURN_RATE = 0.16;
+    private static final double AGILE_NOISE = 0.15;
+    private static final double AGILE_TURN_RATE = 0.21;
     private static final double DRONE_AGILE_NOISE = 6;
     private static final double MOST_AGILE_NOISE = 400;
-    private static final double SURFACE_BIRTH_MPS = 6;
+    private static final double SURFACE_BIRTH_MPS = 5;
     private static final double DRONE_BIRTH_MPS = 12;
     private static final double AIRCRAFT_BIRTH_MPS = 130;
 

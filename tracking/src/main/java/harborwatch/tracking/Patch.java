@@ -18,6 +18,7 @@ final class Patch implements ErrorModel {
     /** In a crowd a plot goes to the nearest track, so residuals look smaller than the errors are. */
     private static final double ERROR_STRETCH = 1.05;
 
+    private static final double USUAL_STILL_SHARE = 0.4;
     private static final double CLUTTER_MEMORY_MS = 20_000;
     private static final double LEAST_CLUTTER_PER_M2 = 5e-8;
     private static final double MOST_CLUTTER_PER_M2 = 2e-5;
@@ -31,6 +32,9 @@ final class Patch implements ErrorModel {
 
     /** How many plots a second, from all sensors, the settled tracks here get. */
     double plotsPerSecond;
+
+    /** The share of the settled tracks here that lie still: nearly all in an anchorage, and none in a lane. */
+    double stillShare = USUAL_STILL_SHARE;
 
     private double samples;
     long usedAwakeMs;

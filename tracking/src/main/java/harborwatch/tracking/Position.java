@@ -29,7 +29,7 @@ final class Position {
             turn = side * swing;
             return this;
         }
-        double swingE7 = east / Earth.metresPerLonE7(latE7);
+        double swingE7 = east / Earth.metresPerLonE7(Earth.clampLatitude(latE7 + (long) (north / northScale)));
         turn = swingE7 * Earth.RADIANS_PER_E7 * Earth.sine(latE7);
         latE7 = Earth.clampLatitude(latE7 + (long) Math.rint((north - east * turn / 2) / northScale));
         lonE7 = Earth.wrap(lonE7 + (long) Math.rint(swingE7));

@@ -67,7 +67,7 @@ final class Report {
         kind = Kind.of(batch.kind[row]);
         identity = batch.identity[row];
         identityText = batch.identityText[row];
-        fix = HashCommon.mix(batch.latE7[row]) + batch.lonE7[row];
+        fix = fingerprint(batch.latE7[row], batch.lonE7[row]);
         position.set(batch.latE7[row], batch.lonE7[row]);
         boolean bearingsHold = Math.abs(position.latE7) < BEARINGS_HOLD_E7;
         readError(batch, bearingsHold);
@@ -76,6 +76,10 @@ final class Report {
             sensor.survey(position.latE7, position.lonE7, sensorTimeMs);
             errorModel().correct(this);
         }
+    }
+
+    static int fingerprint(int latE7, int lonE7) {
+        return HashCommon.mix(latE7) + lonE7;
     }
 
     ErrorModel errorModel() {

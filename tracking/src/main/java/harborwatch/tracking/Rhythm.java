@@ -37,7 +37,7 @@ final class Rhythm {
     }
 
     boolean isRegular() {
-        return regularity > REGULAR;
+        return regularity > REGULAR && intervals > 1;
     }
 
     /** The nearest whole number of periods in a span of time. */

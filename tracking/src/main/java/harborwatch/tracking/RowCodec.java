@@ -12,7 +12,7 @@ import harborwatch.model.TrackRows;
  * memo 0  factor xx, yx, yy, ux
  *      1  factor uy, uu, vx, vy
  *      2  factor vu, vv; birth time (32 bits)
- *      3  bytes: format and stillness, agility, score, hits and usual gap, misses and whether ever live, identity interval; identity age (16)
+ *      3  bytes: format and stillness, agility, score, hits and usual gap, misses and two flags, identity interval; identity age (16)
  * </pre>
  */
 final class RowCodec {
@@ -22,6 +22,7 @@ final class RowCodec {
     private static final double SCORE_UNITS = 4;
     private static final int IDENTITY_AGE_UNIT_MS = 100;
     private static final double SHORTEST_GAP_MS = 500;
+    private static final int IN_COMPANY = 0x40;
     private static final int EVER_LIVE = 0x80;
     /** No vessel is this fast, whatever its track's velocity error. */
     private static final double SURELY_FLYING_MPS = 55;
@@ -65,7 +66,10 @@ final class RowCodec {
                         | octet(track.score * SCORE_UNITS + 128) << 16
                         | octet(Math.min(track.hits, 15)) << 24
                         | nibble(track.usualGapMs) << 28
-                        | octet(Math.min(track.missesInARow, EVER_LIVE - 1) | (track.wasEverLive ? EVER_LIVE : 0)) << 32
+                        | octet(Math.min(track.missesInARow, IN_COMPANY - 1)
+                                        | (track.isProvenInCompany ? IN_COMPANY : 0)
+                                        | (track.wasEverLive ? EVER_LIVE : 0))
+                                << 32
                         | octet(Math.ceil(track.identityIntervalS)) << 40
                         | identityAge << 48);
     }
@@ -97,7 +101,10 @@ final class RowCodec {
         track.score = (float) ((octet(counts, 2) - 128) / SCORE_UNITS);
         track.hits = octet(counts, 3) & 0xf;
         track.usualGapMs = (float) (SHORTEST_GAP_MS * Math.pow(2, (octet(counts, 3) >> 4) / 2.0));
-        track.missesInARow = octet(counts, 4) & ~EVER_LIVE;
+        track.missesInARow = octet(counts, 4) & (IN_COMPANY - 1);
+        track.isProvenInCompany = (octet(counts, 4) & IN_COMPANY) != 0;
+        // The track of a lone fix lies exactly on it.
+        track.fixBefore = Report.fingerprint(track.latE7, track.lonE7);
         track.wasEverLive = (octet(counts, 4) & EVER_LIVE) != 0;
         track.identityIntervalS = octet(counts, 5);
         track.identityTimeMs = track.timeMs - (counts >>> 48) * IDENTITY_AGE_UNIT_MS;

@@ -2,18 +2,18 @@ package harborwatch.tracking;
 
 /** A track's score: the log odds that its object exists. Reports raise it, and looks that miss it lower it. */
 final class Score {
-    static final double TO_SHOW = 10.5;
+    static final double TO_SHOW = 10;
     static final double TO_HIDE = 1;
     /** The least score of a track that its own transponder vouches for. */
-    static final double VOUCHED = 7.5;
+    static final double VOUCHED = 6;
 
     static final double IDENTITY_EVIDENCE = 5.5;
 
     private static final double TOP = 16;
-    private static final double TO_END = -11;
-    private static final double TO_END_UNPROVEN = -3;
-    private static final double MOST_EVIDENCE = 5.6;
-    private static final double LEAST_EVIDENCE = -1.3;
+    private static final double TO_END = -13;
+    private static final double TO_END_UNPROVEN = -2.5;
+    private static final double MOST_EVIDENCE = 6;
+    private static final double LEAST_EVIDENCE = -1.5;
     private static final double LATE_EVIDENCE_SHARE = 0.2;
     private static final double BEYOND_DOUBT = 12;
     private static final double DOUBT_PER_POINT = 0.2;

@@ -28,6 +28,8 @@ final class Track {
 
     long surveyedMs = Long.MIN_VALUE;
     int reviews;
+    /** For how many reviews in a row a neighbour has shown a junior double of it. */
+    int reviewsDoubled;
 
     long timeMs;
     int latE7;
@@ -49,12 +51,18 @@ final class Track {
     /** The log odds that the object exists. */
     float score;
 
+    /** The recent mean of its plots' squared distances, which is 2 if the filter is right. */
+    float misfit = 2;
+
     int hits;
     /** How often a sensor has seen it again, which a wrong idea of its speed does not survive. */
     int repeats;
 
     int missesInARow;
+    boolean mayLieInConvoy = true;
     boolean wasEverLive;
+    /** True once looks have told it from a near neighbour. It outlives a failover, which the looks do not. */
+    boolean isProvenInCompany;
     /** The low bits of its first report's time. It never changes, so every tracker ranks two tracks alike. */
     int birthMs;
     /** The low bits of the time from which its looks are known: its birth, or the last failover. */

@@ -35,6 +35,7 @@ public final class Tracker implements Tracking {
     @Override
     public void restore(TrackRows rows, long nowMs) {
         enter(nowMs);
+        edges.awaitGhosts();
         var codec = new RowCodec(tracks);
         long stoppedMs = Math.min(
                 nowMs,

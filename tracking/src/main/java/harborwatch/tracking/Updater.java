@@ -13,9 +13,14 @@ final class Updater {
     private static final double GAP_MEMORY = 0.9;
     private static final int MOST_TRACKS = 500_000;
     private static final double BIRTH_STILLNESS = 0.5;
+    private static final double LEAST_BIRTH_STILLNESS = 0.01;
+    private static final double STILL_SCALE = 2.5;
     private static final double MEASURED_STILLNESS = 0.95;
     private static final int SETTLED_HITS = 6;
     private static final double LEAST_CERTAINTY_TO_LEARN = 0.3;
+    private static final double MISFIT_GAIN = 0.2;
+    private static final double LARGEST_MISFIT = 4;
+    private static final double SURPRISE_SQUARED = 4;
     private static final double WILD_SQUARED = 25;
 
     private final Tracks tracks;
@@ -63,10 +68,16 @@ final class Updater {
         boolean timely = track.timeMs - report.timeMs < Trails.PAST_MS && !isPremature(track, report);
         if (timely) {
             filter(track, report, certainty);
-            boolean surprising = gate.distanceSquared > 6 || report.hasVelocity();
+            boolean surprising = gate.distanceSquared > SURPRISE_SQUARED;
             describe(track, report);
-            if (track.hits < SETTLED_HITS || surprising || clock.awakeMs() - track.heardAwakeMs > 3_000) {
+            if (track.hits < SETTLED_HITS
+                    || surprising
+                    || report.hasVelocity()
+                    || clock.awakeMs() - track.heardAwakeMs > 3_000) {
                 tracks.index.follow(track);
+            }
+            if (surprising && track.hits < 3 && !track.isLive()) {
+                fastStarter.remember(report, track);
             }
             lifecycle.countHit(track);
         }
@@ -137,7 +148,14 @@ final class Updater {
                 track,
                 belief,
                 Filters.USUAL_AGILITY,
-                !mayLieStill ? 0 : report.hasVelocity() ? MEASURED_STILLNESS : BIRTH_STILLNESS);
+                !mayLieStill
+                        ? 0
+                        : report.hasVelocity()
+                                ? MEASURED_STILLNESS
+                                : Numbers.clamp(
+                                        square(report.patch.stillShare) * STILL_SCALE,
+                                        LEAST_BIRTH_STILLNESS,
+                                        BIRTH_STILLNESS));
     }
 
     private void filter(Track track, Report report, double certainty) {
@@ -156,6 +174,12 @@ final class Updater {
         learnGap(track, report);
         tracks.trails.mark(track, report.timeMs);
         tracks.filters.update(track, report.timeMs, place, report.velocity);
+        // A track that lies still in the path of a convoy gets a plot on every look, but fits them badly.
+        track.misfit += (float) (MISFIT_GAIN * (Math.min(gate.distanceSquared, 12) - track.misfit));
+        if (track.misfit > LARGEST_MISFIT && tracks.filters.stillness(track) > 0.3) {
+            track.misfit = 2;
+            tracks.filters.loosen(track);
+        }
     }
 
     /** One long gap, as after an outage, does not make a track a slow one, unless its sensor is slow. */
@@ -179,6 +203,7 @@ final class Updater {
             return;
         }
         report.errorModel().learn(report, gate.residual, track.lastSensorKey != sensor.key);
+        report.patch.stillShare += (tracks.filters.stillness(track) - report.patch.stillShare) / 20;
         if (sensor.residuals % 16 == 0) {
             double rate = tracks.looks.plotsPerSecond(track, sensors);
             report.patch.plotsPerSecond += (rate - report.patch.plotsPerSecond) / 4;

@@ -20,7 +20,6 @@ public final class OfflineRun {
     private final TrackerGroup trackers;
     private long nowMs = START_MS;
     private long observations;
-    private long rows;
 
     public OfflineRun(Scenario scenario, Partitioning partitioning) {
         simulation = new Simulation(scenario, START_MS);
@@ -38,7 +37,6 @@ public final class OfflineRun {
             nowMs += STEP_MS;
             simulation.advanceTo(nowMs, this::admit, scorer::sample);
             trackers.step(nowMs, step -> {
-                rows += step.changes().size();
                 scorer.published(step.changes(), step.lineage(), nowMs);
                 onlooker.accept(step);
             });
@@ -56,10 +54,6 @@ public final class OfflineRun {
 
     public long observations() {
         return observations;
-    }
-
-    public long rows() {
-        return rows;
     }
 
     public Score score() {

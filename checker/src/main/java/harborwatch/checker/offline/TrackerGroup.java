@@ -4,6 +4,7 @@ import harborwatch.model.CellMap;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackTable;
+import harborwatch.tracking.SensorEstimate;
 import harborwatch.tracking.Step;
 import harborwatch.tracking.Territory;
 import harborwatch.tracking.Tracker;
@@ -67,6 +68,10 @@ public final class TrackerGroup {
             revision++;
             members.get(from).tracker.releaseCell(cell, to, nowMs);
         }
+    }
+
+    public List<SensorEstimate> sensorEstimates(int tracker) {
+        return members.get(tracker).tracker.sensorEstimates();
     }
 
     /** The time spent inside the trackers. */
