@@ -43,7 +43,12 @@ public final class Main {
 
     public static CommandLine commandLine() {
         var commandLine = new CommandLine(new Main());
-        Stream.of(ClusterCommands.all(), FeedCommands.all(), AccessCommands.all(), TrialCommands.all(), List.of(QualityCommand.class))
+        Stream.of(
+                        ClusterCommands.all(),
+                        FeedCommands.all(),
+                        AccessCommands.all(),
+                        TrialCommands.all(),
+                        List.of(QualityCommand.class))
                 .flatMap(List::stream)
                 .forEach(commandLine::addSubcommand);
         return commandLine.setCaseInsensitiveEnumValuesAllowed(true).setExecutionExceptionHandler(Main::report);

@@ -56,7 +56,8 @@ public final class QualityCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         if (seeds < 1 || trackers < 1 || threads < 1 || seconds < SHORTEST_RUN_S || cellLevel < 0 || cellLevel > 16) {
-            throw new UserError("--seeds, --trackers and --threads must be at least 1, --seconds at least 40, and --cell-level from 0 to 16");
+            throw new UserError(
+                    "--seeds, --trackers and --threads must be at least 1, --seconds at least 40, and --cell-level from 0 to 16");
         }
         var table = QualityTable.measure(scenarios(), new Partitioning(trackers, cellLevel), seconds, threads);
         spec.commandLine().getOut().append(table.toString()).flush();
@@ -66,7 +67,9 @@ public final class QualityCommand implements Callable<Integer> {
     private List<Scenario> scenarios() {
         try {
             Scenario scenario = objects == null ? Scenarios.named(name) : Scenarios.named(name, objects);
-            return LongStream.range(firstSeed, firstSeed + seeds).mapToObj(scenario::withSeed).toList();
+            return LongStream.range(firstSeed, firstSeed + seeds)
+                    .mapToObj(scenario::withSeed)
+                    .toList();
         } catch (IllegalArgumentException e) {
             throw new UserError(String.valueOf(e.getMessage()), e);
         }
