@@ -7,10 +7,12 @@ import harborwatch.storage.disk.Checkpoint;
 import harborwatch.storage.disk.DurableFiles;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -177,6 +179,20 @@ class BadDiskTest extends LogFixture {
         assertThat(this.<Integer>ask(1, ledger -> ledger.restores)).isPositive();
         write(1, 100);
         awaitComplete(1, 2, 3);
+    }
+
+    @Test
+    void aCheckpointFromALaterVersionIsRefusedAndLeftAlone() throws Exception {
+        byte[] later = ByteBuffer.allocate(1 + Integer.BYTES).put((byte) 2).array();
+        CRC32C checksum = new CRC32C();
+        checksum.update(later, 0, 1);
+        ByteBuffer.wrap(later).putInt(1, (int) checksum.getValue());
+        Path file =
+                Files.createDirectories(nodes.data(1).resolve("group_" + GROUP)).resolve("checkpoint");
+        Files.write(file, later);
+
+        assertThatThrownBy(() -> start(1)).hasMessageContainingAll("checkpoint", "version");
+        assertThat(file).hasBinaryContent(later);
     }
 
     @Test

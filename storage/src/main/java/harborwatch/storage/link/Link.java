@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class Link implements Closeable {
     private static final int VERSION = 1;
     private static final int MAX_BODY_BYTES = 8 << 20;
+    private static final int SLOWEST_BYTES_PER_MS = 500;
     private static final int ANSWER = 0;
     private static final int REFUSAL = 1;
     private static final int STILL_WORKING = 2;
@@ -64,7 +65,7 @@ public final class Link implements Closeable {
 
     /** The other side may be silent for {@code patience} at a time. {@code onAlive} hears that it is still working. */
     Request.Body call(int self, int node, Request request, Duration patience, Runnable onAlive) throws IOException {
-        allow(patience);
+        allow(patience.plusMillis(request.body().getSerializedSize() / SLOWEST_BYTES_PER_MS));
         out().writeByte(VERSION);
         out().writeInt(self);
         out().writeInt(node);

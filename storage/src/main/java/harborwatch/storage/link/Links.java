@@ -62,7 +62,11 @@ public final class Links implements Closeable {
             while (listener.isOpen()) {
                 try {
                     Link link = register(listener.accept(), HANDSHAKE);
-                    Thread.ofPlatform().name("log-link").daemon().start(() -> serve(link, handler));
+                    if (open.size() > MAX_LINKS) {
+                        link.close();
+                    } else {
+                        Thread.ofPlatform().name("log-link").daemon().start(() -> serve(link, handler));
+                    }
                 } catch (IOException e) {
                     log.debug("no link accepted", e);
                     LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
@@ -139,9 +143,9 @@ public final class Links implements Closeable {
     private Link register(SocketChannel channel, Duration patience) throws IOException {
         Link link = new Link(channel, patience);
         open.add(link);
-        if (open.size() > MAX_LINKS || !listener.isOpen()) {
+        if (!listener.isOpen()) {
             link.close();
-            throw new IOException("no more links are taken");
+            throw new IOException("the log server has closed");
         }
         return link;
     }

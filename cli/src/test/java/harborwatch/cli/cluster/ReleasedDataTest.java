@@ -1,0 +1,85 @@
+package harborwatch.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.client.HarborClient;
+import harborwatch.node.config.ClusterFolder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Starts a node on what each release wrote: its file, checkpoints, stores and the log after them. The script
+ * {@code released/write} makes the fixtures. Their keys and tokens guard nothing.
+ */
+final class ReleasedDataTest {
+    private static final JsonMapper JSON = JsonMapper.shared();
+    private static final Pattern PORT = Pattern.compile("(?<=127\\.0\\.0\\.1:)[0-9]+");
+
+    @ParameterizedTest
+    @ValueSource(strings = "0.1.0")
+    @Timeout(120)
+    void aNodeFindsTheTrackItsTrailItsNameAndATokenThatAReleaseSaved(String release) throws Exception {
+        ClusterFolder folder = unpack(release);
+        JsonNode saved = JSON.readTree(folder.path().resolve("track.json"));
+        String token = JSON.readTree(folder.path().resolve("issued.json"))
+                .required("token")
+                .asString();
+        JsonNode trail = saved.required("trail");
+        assertThat(trail).hasSizeGreaterThan(20);
+
+        var cluster = new LocalCluster(folder, System.err::println);
+        try (cluster) {
+            cluster.startAll();
+            cluster.awaitReady();
+            try (var officer = new HarborClient(folder.urls(), token)) {
+                assertThat(JSON.readTree(officer.get("/v1/whoami"))
+                                .required("name")
+                                .asString())
+                        .isEqualTo("night watch");
+                JsonNode found = JSON.readTree(officer.get("/v1/tracks/%s?from=%s&to=%s"
+                        .formatted(
+                                saved.required("track").asString(), trail.get(0).get(0), saved.required("time"))));
+                assertThat(found.required("trail"))
+                        .containsAll(
+                                trail.valueStream().limit(trail.size() - 1L).toList());
+                assertThat(found.required("version").asLong())
+                        .isGreaterThanOrEqualTo(saved.required("version").asLong());
+                assertThat(found.required("identity").asString()).isEqualTo("mmsi:240000123");
+                assertThat(found.required("name").asString()).isEqualTo("ARGO");
+            }
+        } finally {
+            folder.delete();
+        }
+    }
+
+    private static ClusterFolder unpack(String release) throws IOException {
+        Path path = Files.createTempDirectory("released");
+        try (var zip = new ZipInputStream(
+                Objects.requireNonNull(ReleasedDataTest.class.getResourceAsStream("/released/" + release + ".zip")))) {
+            for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+                if (entry.isDirectory()) {
+                    Files.createDirectories(path.resolve(entry.getName()));
+                } else {
+                    Files.copy(zip, path.resolve(entry.getName()));
+                }
+            }
+        }
+        var folder = new ClusterFolder(path);
+        int shift = FreePorts.base() - folder.basePort();
+        Files.writeString(
+                folder.nodeFile(1),
+                PORT.matcher(Files.readString(folder.nodeFile(1)))
+                        .replaceAll(port -> Integer.toString(Integer.parseInt(port.group()) + shift)));
+        return folder;
+    }
+}

@@ -1,0 +1,47 @@
+# The vote gate
+
+**The problem.** Raft assumes that a disk never forgets. A spike showed what happens when one does: kill C, commit on A
+and B, kill both, give B an empty or old disk, and start B and C. Ratis elected a leader at index 119 of 368 with the
+empty disk, and at 252 of 739 with the old one. SOFAJRaft did the same. Ratis's own guard ignores votes from empty logs,
+and does nothing about old ones.
+
+**Options.**
+
+| option | why not |
+| --- | --- |
+| A random id for each disk, as in Kafka | An old copy has the right id. |
+| Peers remember each replica's boot count | The only witness may be the peer that is down. |
+| Every start waits for both peers, as in Viewstamped Replication | Safe, but a process could not restart beside a dead peer. |
+| **That, unless a mark outside the data folder shows the disk to be current** | Chosen. The mark is one small write to memory for each acknowledgement. |
+
+**One idea covers it: the floor.** The first sketch had a flag, and separate rules for a cold start, a wiped disk and a
+rebuilt one. They became one value: a term and a log end that cover all that the replica may have forgotten. The mark,
+the peers' reports and the operator's word are three ways to learn it. A bonus fell out: a wiped replica that still has
+its mark knows exactly what it lost, so it can recover beside a dead peer.
+
+**Votes are not enough.** The spike's gate refused only votes. But a replica that forgot term 6 would also acknowledge a
+stale leader of term 5, and complete its majority. So Ratis is not started at all until the floor is known. It is then
+started in the floor's term, with its vote marked as spent. That also makes a flipped byte in Ratis's term file harmless.
+
+**The mark must lie between the disk and the promise.** Raised before the fsync, a plain kill would look like a rollback,
+and stop the very restart that the mark is for. So a follower raises it after the fsync and before its reply. A leader
+raises it before a commit is applied or sent.
+
+**Evidence.** `VoteGateTest` runs a small model of Raft with wiped and rolled-back disks: over 200 seeds each for three and
+five replicas, no commit is lost with the gate, and it requires losses without. `BadDiskTest` repeats the spike on real
+sockets and disks.
+
+**What went wrong.**
+
+- A sole member elects itself without sending anything, so a gate on messages never saw it. A damaged one-node log began
+  again empty, and a test had passed only by a race. Such a replica now does not start until it is whole.
+- A cluster founded with one node and grown since has a founder whose settings say that it is alone. Wiped, it would have
+  founded the logs a second time. The mark now holds the members, a lone replica listens for callers for 1.5 s, and
+  adding a node rewrites the founder's file.
+- Ratis's guard against empty voters then blocked a safe election for good: one complete replica, one empty one that knew
+  its floor, and a dead third. We leave the field that it looks at out of our replies.
+- Reports were first meant to carry a replica's floor as well as its disk. On paper, two replicas then keep each other
+  waiting for an entry that neither has. They carry only the disk, and whether it is known to be incomplete.
+
+**What remains.** With five replicas, three reports are enough, so two unnoticed rollbacks and one silent node defeat it.
+Demanding all four would stop a cluster of five after a power cut that one machine does not survive.
