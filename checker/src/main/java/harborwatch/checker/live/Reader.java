@@ -20,7 +20,6 @@ import tools.jackson.databind.json.JsonMapper;
 /** An officer at one node, who takes a snapshot of all tracks and then watches a view for a while. */
 final class Reader implements Watchers.Round {
     private static final long VIEW_MS = 8_000;
-    
 
     private final String name;
     private final Line line;
@@ -31,7 +30,8 @@ final class Reader implements Watchers.Round {
     private static final class Fields {
         long track;
         long version = -1;
-        long frame = -1; boolean someAreStale;
+        long frame = -1;
+        boolean someAreStale;
     }
 
     Reader(String name, Line line, Bbox box, Clerk clerk) {
@@ -131,7 +131,7 @@ final class Reader implements Watchers.Round {
                 case "version" -> fields.version = json.getLongValue();
                 case "frame" -> fields.frame = json.getLongValue();
                 case "stale_shards" -> fields.someAreStale = json.skipChildren().hasToken(JsonToken.END_ARRAY);
-default -> json.skipChildren();
+                default -> json.skipChildren();
             }
         }
         return fields;
