@@ -1,0 +1,35 @@
+# History that costs little on every replica
+
+**The problem.** Three replicas each see every update, about 1,100,000 a second in all at a storm's peak, on the thread that
+also commits. History must be on all three, or a takeover would have to copy it. It must answer two questions that want
+opposite orders: one track over hours, and one area over minutes.
+
+| layout | why not |
+| --- | --- |
+| A key for each point | Over a million store writes a second. |
+| A key for each track and minute | A trail is one scan, but ten minutes of the harbor mouth is 50,000 seeks. |
+| Blocks by track id | Playback of a small area reads the whole coast, 8 MB a minute. |
+| **Blocks of 128 neighbours a minute, and an empty index key for each track** | Chosen: playback reads only blocks whose box it touches, and a trail reads one block a minute. |
+
+These were compared on paper; only the last was built. Every key starts with its quarter of an hour. That makes retention
+one range deletion, at the price of one seek per quarter for a track that has to be searched for.
+
+**Thinning is the real saving.** A harbor ship is updated several times a second, and a trail needs a point every 25 m.
+Tessaly's past takes 0.5 GB an hour. The update itself is still copied each time, 88 bytes, so that history holds each
+track's exact newest version. With a barrier in front, `GET /v1/tracks/{id}` then needs nothing from the live picture, and
+has no gap while a track is between two shards.
+
+**Nothing on the shard's thread is large.** Open minutes are a few flat arrays, so a checkpoint is a copy and the collector
+has little to trace. A final minute is written over 10 s of log time. What is written follows from the minute alone, so a
+checkpoint does not record how far the writing got: a restart writes it again.
+
+**Cost.** In a profile at 400,000/s, history was 8% of the nodes' Java samples. A quarter of that was adding each update's
+track to the set of those that had ever been live. A mark in the track's slot removed that, and looking all of a commit's
+tracks up before touching any lets the cache misses overlap. It then measured 4 to 6.6% in three runs on a busy machine,
+of which contributing sensors, counted on the worker's replica alone, are 1 to 2%. Sampling the shard's own table every 2 s
+would be cheaper still, but loses the exact newest row, and was not built.
+
+**What went wrong.** The disk budget first had each shard drop the node's oldest quarter "while over budget". The shard that
+ran first brought the node under, so the others never dropped theirs, and a quiet shard reached further back than a busy
+one. A test caught it; there is now one horizon a node. Sizes are counted as written and kept in the store, because the
+store's own figure lags behind deletions and would have made the budget delete too much.
