@@ -106,6 +106,14 @@ class BadDiskTest extends LogFixture {
         awaitComplete(1, 2);
     }
 
+    /** A node that stops between two files has none in progress. */
+    private Path lastLogFile(int node) throws IOException {
+        return files(node, "log_")
+                .max(Comparator.comparingLong(
+                        file -> Long.parseLong(file.getFileName().toString().replaceAll("^\\D+|-.*", ""))))
+                .orElseThrow();
+    }
+
     private long checkpointIndex(int node) throws IOException {
         Path file = nodes.data(node).resolve("group_" + GROUP).resolve("checkpoint");
         return Files.exists(file)
@@ -139,8 +147,7 @@ class BadDiskTest extends LogFixture {
         stop(1, 2, 3);
         for (int node : THREE) {
             nodes.clearMarks(node);
-            try (RandomAccessFile tail = new RandomAccessFile(
-                    files(node, "inprogress").toList().getFirst().toFile(), "rw")) {
+            try (RandomAccessFile tail = new RandomAccessFile(lastLogFile(node).toFile(), "rw")) {
                 tail.seek(tail.length());
                 tail.write(Ledger.entry(-node, 300 * node).array());
             }
@@ -221,7 +228,7 @@ class BadDiskTest extends LogFixture {
         start(1, 2, 3);
         write(1, 100);
         int node = leader();
-        Path folder = files(node, "inprogress").toList().getFirst().resolveSibling(".");
+        Path folder = lastLogFile(node).resolveSibling(".");
         long next = replica(node).status().commitIndex() + 1;
         for (long index = next; index < next + 20; index++) {
             Files.createDirectory(folder.resolve("log_inprogress_" + index));
