@@ -187,6 +187,7 @@ final class Keeper implements RaftMember.Owner {
 
     /** Returns when Ratis should stop, with a copy if there is one to install. */
     private Optional<Checkpoint> serve(RaftMember raft, LogCutter cutter) throws IOException {
+        long deliveredBefore = delivery.lastIndex();
         while (running) {
             Throwable failed = failure;
             if (failed != null) {
@@ -211,7 +212,10 @@ final class Keeper implements RaftMember.Owner {
                 neededIndex = -1;
                 sleep(TICK);
             }
-            checkpointIfDue();
+            // The machine may be ahead of a reopened log, and its checkpoint would let entries be cut unreplayed.
+            if (raft.entries().appliedIndex() >= deliveredBefore) {
+                checkpointIfDue();
+            }
             cutIfDue(raft, cutter);
             pause(gate.isOpen() ? TICK : GATED_TICK);
         }

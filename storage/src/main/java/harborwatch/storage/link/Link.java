@@ -5,7 +5,6 @@ import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
@@ -43,11 +42,6 @@ public final class Link implements Closeable {
     Link(SocketChannel channel, Duration patience) {
         this.channel = channel;
         allow(patience);
-    }
-
-    void connect(InetSocketAddress address, SSLContext tls) throws IOException {
-        channel.connect(address);
-        shakeHands(tls, true);
     }
 
     void shakeHands(SSLContext tls, boolean asClient) throws IOException {

@@ -2,6 +2,7 @@ package harborwatch.storage.link;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.channels.ServerSocketChannel;
@@ -12,6 +13,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import javax.net.ssl.SSLContext;
@@ -27,7 +33,8 @@ import org.slf4j.LoggerFactory;
 public final class Links implements Closeable {
     private static final Logger log = LoggerFactory.getLogger(Links.class);
     private static final int MAX_LINKS = 2000;
-    private static final Duration HANDSHAKE = Duration.ofSeconds(5);
+    private static final Duration CONNECT = Duration.ofSeconds(2);
+    private static final Duration HANDSHAKE = Duration.ofSeconds(30);
     private static final Duration CALLER_KEEPS_IDLE = Duration.ofMinutes(5);
     private static final Duration SERVER_KEEPS_IDLE = Duration.ofMinutes(6);
 
@@ -42,6 +49,7 @@ public final class Links implements Closeable {
     private final ServerSocketChannel listener;
     private final Set<Link> open = ConcurrentHashMap.newKeySet();
     private final Map<Integer, Deque<Link>> idle = new ConcurrentHashMap<>();
+    private final Map<Integer, Future<?>> dials = new ConcurrentHashMap<>();
 
     public Links(int self, InetSocketAddress listen, IntFunction<@Nullable InetSocketAddress> addresses, SSLContext tls)
             throws IOException {
@@ -99,10 +107,7 @@ public final class Links implements Closeable {
     /** Fails if the node is silent for {@code patience}. {@code onAlive} hears that it is still working. */
     public Request.Body call(int node, Request request, Duration patience, Runnable onAlive) throws IOException {
         Deque<Link> pool = idle.computeIfAbsent(node, _ -> new ConcurrentLinkedDeque<>());
-        Link link = pool.pollFirst();
-        if (link == null || !link.isOpen()) {
-            link = connect(node, patience);
-        }
+        Link link = borrow(node, pool, patience);
         try {
             Request.Body answer = link.call(self, node, request, patience, onAlive);
             release(link, pool);
@@ -125,14 +130,57 @@ public final class Links implements Closeable {
         pool.addFirst(link);
     }
 
-    private Link connect(int node, Duration patience) throws IOException {
+    /**
+     * New links are made one at a time, and outlast the call that wanted them. On a starved machine a handshake can
+     * take longer than any caller waits, and beginning it again each time would never end.
+     */
+    private Link borrow(int node, Deque<Link> pool, Duration patience) throws IOException {
+        long deadlineNs = System.nanoTime() + patience.toNanos();
+        while (true) {
+            Link link = pool.pollFirst();
+            if (link == null) {
+                await(
+                        dials.compute(node, (_, dial) -> dial == null || dial.isDone() ? dial(node, pool) : dial),
+                        deadlineNs);
+            } else if (link.isOpen()) {
+                return link;
+            }
+        }
+    }
+
+    private Future<?> dial(int node, Deque<Link> pool) {
+        FutureTask<?> dial = new FutureTask<>(() -> {
+            release(connect(node), pool);
+            return null;
+        });
+        Thread.ofPlatform().name("log-dial").daemon().start(dial);
+        return dial;
+    }
+
+    private static void await(Future<?> dial, long deadlineNs) throws IOException {
+        try {
+            dial.get(deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS);
+        } catch (ExecutionException e) {
+            throw new IOException(e.getMessage(), e);
+        } catch (TimeoutException e) {
+            throw new IOException("no link was made in time", e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException();
+        }
+    }
+
+    private Link connect(int node) throws IOException {
         InetSocketAddress address = addresses.apply(node);
         if (address == null || address.isUnresolved()) {
             throw new IOException("the address of node " + node + " is not known");
         }
-        Link link = register(SocketChannel.open(), patience);
+        SocketChannel channel = SocketChannel.open();
+        Link link = register(channel, CONNECT);
         try {
-            link.connect(address, tls);
+            channel.connect(address);
+            link.allow(HANDSHAKE);
+            link.shakeHands(tls, true);
             return link;
         } catch (IOException e) {
             link.close();

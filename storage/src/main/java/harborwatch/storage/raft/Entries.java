@@ -30,6 +30,11 @@ public final class Entries implements LogReader {
         return log().getLastCommittedIndex();
     }
 
+    /** The last index that this run has handed on. It starts again from the checkpoint's. */
+    public long appliedIndex() {
+        return division.getStateMachine().getLastAppliedTermIndex().getIndex();
+    }
+
     LogEnd end() {
         TermIndex last = log().getLastEntryTermIndex();
         TermIndex end = last != null ? last : division.getStateMachine().getLastAppliedTermIndex();

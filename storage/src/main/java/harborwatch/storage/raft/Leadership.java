@@ -40,6 +40,8 @@ public final class Leadership {
     private static final Logger log = LoggerFactory.getLogger(Leadership.class);
     private static final Duration FITNESS_PATIENCE = Duration.ofMillis(300);
     private static final long MAJORITY_SILENT_MS = 1000;
+    // A leader that has committed nothing serves no one, so waiting costs nothing, and a starved one needs the time.
+    private static final long FIRST_COMMIT_MS = 10_000;
     private static final long FOLLOWER_SILENT_MS = 500;
     private static final long TRANSFER_TIMEOUT_MS = 500;
     private static final long CAUGHT_UP_ENTRIES = 8;
@@ -217,7 +219,8 @@ public final class Leadership {
         int majority = division.getRaftConf().getCurrentPeers().size() / 2 + 1;
         List<FollowerInfo> answering = answering(MAJORITY_SILENT_MS);
         // Ratis checks this only while nothing is appended.
-        if (answering.size() + 1 < majority && nowMs - leadingSinceMs > MAJORITY_SILENT_MS) {
+        long graceMs = division.getInfo().isLeaderReady() ? MAJORITY_SILENT_MS : FIRST_COMMIT_MS;
+        if (answering.size() + 1 < majority && nowMs - leadingSinceMs > graceMs) {
             var _ = handOver(term, Optional::empty, "a majority does not answer");
         } else if (diskStalled(answering, majority, nowMs)) {
             disk.onTrouble();

@@ -20,6 +20,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
@@ -50,6 +51,7 @@ public final class RaftMember implements Closeable {
     /** How long the other members of a new log leave the first election to the first member. */
     private static final Duration HEAD_START = Duration.ofMillis(1500);
 
+    private static final Duration APPLY_BEFORE_CLOSE = Duration.ofSeconds(30);
     private static final int FIT_BACKLOG = 50;
 
     /** Calls come on Ratis's threads, and must not block. */
@@ -83,6 +85,7 @@ public final class RaftMember implements Closeable {
     // Ratis checks an append and makes it in two steps. A vote between them would overlook acknowledged entries.
     private final Object appendOrVote = new Object();
     private volatile boolean retiring;
+    private boolean started;
 
     /** Each log has a Ratis server of its own: a shared one loads its logs one after another. */
     public RaftMember(Parts parts, Set<Integer> voters, Links links, Executor executor, Owner owner)
@@ -113,6 +116,7 @@ public final class RaftMember implements Closeable {
 
     public void start() throws IOException {
         server.start();
+        started = true;
         takeover.restartTimer();
     }
 
@@ -352,6 +356,12 @@ public final class RaftMember implements Closeable {
 
     @Override
     public void close() throws IOException {
+        // If a failed log shuts while Ratis is both closing and applying, it waits for those entries for ever.
+        long committed = started ? entries.commitIndex() : -1;
+        long giveUpNs = System.nanoTime() + APPLY_BEFORE_CLOSE.toNanos();
+        while (division.getInfo().isAlive() && entries.appliedIndex() < committed && System.nanoTime() - giveUpNs < 0) {
+            LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
+        }
         try (server) {
             // Unlike closing the server, this waits for a log that is already closing itself.
             server.groupManagement(GroupManagementRequest.newRemove(
