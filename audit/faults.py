@@ -69,7 +69,10 @@ class Faults:
                     if path.is_file() and (size := path.stat().st_size) and self._random.random() < 1 / 3:
                         with path.open("r+b") as file:
                             file.seek(self._random.randrange(size))
-                            file.write(self._random.randbytes(16)) if self._random.random() < 0.5 else file.truncate()
+                            if self._random.random() < 0.5:
+                                file.write(self._random.randbytes(16))
+                            else:
+                                file.truncate()
 
     def kill_all(self, _: list[int]) -> None:
         began = time.time()

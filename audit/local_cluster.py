@@ -46,7 +46,13 @@ class LocalCluster:
     def kill(self, node: int, number: signal.Signals = signal.SIGKILL) -> None:
         status = Path(f"/proc/{self._pid(node)}")
         self.send(node, number)
-        wait_until(f"node {node} to die", lambda: [p.poll() for p in self._processes] != [] and not status.exists())
+
+        def is_gone() -> bool:
+            # Polling also reaps a node that was restarted from here.
+            self._processes = [process for process in self._processes if process.poll() is None]
+            return not status.exists()
+
+        wait_until(f"node {node} to die", is_gone)
 
     def stop(self) -> None:
         for process in self._processes:

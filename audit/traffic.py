@@ -52,7 +52,7 @@ class Traffic:
                 if sensor.sigma_m and random.random() < MISS_SHARE:
                     continue
                 seconds = phase + sensor.period_s * (scan + (member / scene.fleet.count if turning else 0))
-                fields = self._measure(scene, sensor, member, seconds, scan) | {"sensor": name, "seq": next(seqs)}
+                fields: Fields = {"sensor": name, "seq": next(seqs), **self._measure(scene, sensor, member, seconds, scan)}
                 delay = random.uniform(*sensor.late_s) if random.random() < sensor.late_share else 0
                 if random.random() < MISTIMED_SHARE:
                     fields |= self._spoiled(seconds)

@@ -34,8 +34,8 @@ def judge(evidence: Evidence) -> Iterator[Breach]:
                 if shown[track].version < history[floor].version:
                     yield Breach("stale read", f"{_name(picture)}: {shown[track]} after {history[floor]}")
             elif picture.complete and _belongs(history[floor], picture):
-                possible = history[floor : bisect_left(moments, picture.answered + STREAM_LAG_S)]
-                if all(_belongs(update, picture) for update in possible):
+                ceiling = bisect_left(moments, picture.answered + STREAM_LAG_S)
+                if all(_belongs(update, picture) for update in history[floor:ceiling]):
                     yield Breach("read lacks a live track", f"{_name(picture)}: {history[floor]}")
 
 
