@@ -1,4 +1,4 @@
-"""What is done to a local cluster. Each fault hits the largest minority: one node of three, or two of five."""
+"""What is done to a local cluster. Most faults hit the largest minority: one node of three, or two of five."""
 
 import shutil
 import time
@@ -15,7 +15,7 @@ from audit.scenes import SCENES
 
 CALM_S = 6
 RECOVERY_S = 15
-"""How long after a whole cluster's restart the picture may take to be timely again."""
+"""How long after a majority is back the picture may take to be timely again."""
 
 
 class Faults:
@@ -46,8 +46,7 @@ class Faults:
 
     def empty_disk(self, victims: list[int]) -> None:
         with self._down(victims):
-            for node in victims:
-                shutil.rmtree(self._cluster.data / f"node-{node}")
+            self._wipe(victims)
 
     def old_disk(self, victims: list[int]) -> None:
         folders = [self._cluster.data / f"node-{node}" for node in victims]
@@ -74,14 +73,40 @@ class Faults:
                             else:
                                 file.truncate()
 
-    def kill_all(self, _: list[int]) -> None:
-        began = time.time()
+    def kill_all(self, victims: list[int], wipe: bool = False) -> None:
+        with self._outage():
+            for node in self._cluster.nodes:
+                self._cluster.send(node, SIGKILL)
+            self._cluster.stop()
+            if wipe:
+                self._wipe(victims)
+            self._cluster.start()
+
+    def pause_all(self, _: list[int]) -> None:
+        with self._outage():
+            self.pause(list(self._cluster.nodes), 20)
+
+    def tempt(self, victims: list[int]) -> None:
+        """Leaves a majority of an empty disk and stale ones, while the nodes with the latest data are frozen."""
+        wiped, *current = (node for node in self._cluster.nodes if node not in victims)
+        for node in victims:
+            self._cluster.send(node, SIGSTOP)
+        time.sleep(CALM_S)
+        with self._outage():
+            with self._down([wiped]):
+                self._wipe([wiped])
+                for node in current:
+                    self._cluster.send(node, SIGSTOP)
+            for node in victims:
+                self._cluster.send(node, SIGCONT)
+            self.pause(current, 15)
+
+    def rolling_kills(self, _: list[int]) -> None:
+        """Kills each node as soon as the one before is whole."""
         for node in self._cluster.nodes:
-            self._cluster.send(node, SIGKILL)
-        self._cluster.stop()
-        self._cluster.start()
-        self._log.write("outage", began=began, ended=time.time() + RECOVERY_S)
-        time.sleep(RECOVERY_S)
+            with self._down([node]):
+                pass
+            self._cluster.wait_until_whole()
 
     def move_cells(self, victims: list[int]) -> None:
         """Moves cells from under the traffic, and freezes nodes meanwhile."""
@@ -93,6 +118,17 @@ class Faults:
             time.sleep(self._random.uniform(1, 2))
             self.pause(victims, 2)
             self._log.write("moves", done=list(moves).count(0))
+
+    def _wipe(self, victims: list[int]) -> None:
+        for node in victims:
+            shutil.rmtree(self._cluster.data / f"node-{node}")
+
+    @contextmanager
+    def _outage(self) -> Iterator[None]:
+        began = time.time()
+        yield
+        self._log.write("outage", began=began, ended=time.time() + RECOVERY_S)
+        time.sleep(RECOVERY_S)
 
     @contextmanager
     def _down(self, victims: list[int], how: Signals = SIGKILL) -> Iterator[None]:
@@ -113,5 +149,9 @@ FAULTS: dict[str, Callable[[Faults, list[int]], None]] = {
     "old-disk": Faults.old_disk,
     "damaged-disk": Faults.damaged_disk,
     "long-pause": lambda faults, victims: faults.pause(victims, 70),
+    "rolling-kills": Faults.rolling_kills,
+    "tempt": Faults.tempt,
+    "pause-all": Faults.pause_all,
     "kill-all": Faults.kill_all,
+    "kill-all-and-wipe": lambda faults, victims: faults.kill_all(victims, wipe=True),
 }
