@@ -69,7 +69,7 @@ final class Associator {
     }
 
     private void assignPlots() {
-        tracks.plottedAwakeMs = clock.awakeMs();
+        tracks.radarCover.notePlot();
         assignment.clear();
         for (int row = 0; row < plots.size(); row++) {
             addRow(plots.get(row));

@@ -193,9 +193,12 @@ final class Edges {
                 ghost.ghostOf = neighbour;
                 tracks.looks.read(ghost, in);
                 if (tracks.looks.hasAny(ghost)) {
-                    tracks.plottedAwakeMs = clock.awakeMs();
+                    tracks.radarCover.notePlot();
                 }
                 if (ghost.hasIdentity()) {
+                    if (ghost.hits > 1) {
+                        tracks.radarCover.noteTransponder(tracks.looks.hasAny(ghost));
+                    }
                     answerNamesake(ghost);
                 }
             }

@@ -15,6 +15,7 @@ final class Gate {
     private static final double MANOEUVRE_SQUARED = 80;
     private static final int SURELY_STILL_HITS = 15;
     private static final double MANOEUVRE_COST = 1.1;
+    private static final double BLIND_FLIGHT_MS = 4_000;
     private static final double LONG_SILENCE_S = 15;
     private static final double WRONG_KIND_COST = 6;
     private static final double WRONG_HEIGHT_COST = 8;
@@ -62,6 +63,9 @@ final class Gate {
         if (!track.wasEverLive && track.timeMs - report.timeMs >= Trails.PAST_MS + track.spanMs()) {
             return NO_FIT;
         }
+        if (isFlownOutOfReach(track, report)) {
+            return NO_FIT;
+        }
         compare(track, report);
         double cost = costWithin(report, widestSquared);
         if (!onTrail
@@ -83,6 +87,14 @@ final class Gate {
                 .length();
         return (seconds > LONG_SILENCE_S || seconds * 1000 < -Trails.PAST_MS)
                 && distanceM < (1.5 * speedMps + 1) * Math.abs(seconds);
+    }
+
+    /** After a long silence an aircraft's gate is full of ships and clutter. It is found afresh, and then merged. */
+    private static boolean isFlownOutOfReach(Track track, Report report) {
+        return !report.hasIdentity()
+                && track.speedMps() > Motion.FASTEST_VESSEL_MPS
+                && track.wasEverLive
+                && report.timeMs - track.timeMs > BLIND_FLIGHT_MS + 2 * track.usualGapMs;
     }
 
     private double costWithin(Report report, double widestSquared) {

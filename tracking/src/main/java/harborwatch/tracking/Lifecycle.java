@@ -155,12 +155,10 @@ final class Lifecycle {
 
     /**
      * One fix may be wild, so where there are radars it waits for a plot or a second fix. A ship at anchor would wait
-     * minutes for that, so it waits only if its receiver's ships are nearly all seen by radar.
+     * minutes for that, so it waits only if radars see nearly all the other ships.
      */
     private boolean shouldHaveBeenSeen(Track fix) {
-        return fix.speedMps() > ANCHORED_MPS
-                ? clock.awakeMs() < tracks.plottedAwakeMs + QUIET_TO_END_MS
-                : fix.firstReceiver != null && fix.firstReceiver.isUsuallyCorroborated();
+        return fix.speedMps() > ANCHORED_MPS ? tracks.radarCover.exists() : tracks.radarCover.seesNearlyAll();
     }
 
     /** A transponder vouches for its track while it keeps time, but not for long after radars have lost the object. */

@@ -3,7 +3,7 @@ package harborwatch.tracking;
 /** A track's score: the log odds that its object exists. Reports raise it, and looks that miss it lower it. */
 final class Score {
     static final double TO_SHOW = 10;
-    static final double TO_HIDE = 1;
+    static final double TO_HIDE = 4;
     /** The least score of a track that its own transponder vouches for. */
     static final double VOUCHED = 6;
 
@@ -24,7 +24,8 @@ final class Score {
 
     /** A late report says that the object was there, and little of whether it still is. */
     static void credit(Track track, double evidence, boolean late) {
-        double gain = Numbers.clamp(evidence, LEAST_EVIDENCE, MOST_EVIDENCE) * (late ? LATE_EVIDENCE_SHARE : 1);
+        double gain = Numbers.clamp(evidence, LEAST_EVIDENCE, MOST_EVIDENCE)
+                * (!late ? 1 : track.missesInARow == 0 ? LATE_EVIDENCE_SHARE : 0);
         track.score = (float) Math.min(track.score + gain, TOP);
     }
 

@@ -45,8 +45,6 @@ final class Sensor {
     private long progressMs;
     private double usualDelayMs = Double.NaN;
     private long flowingSinceMs;
-    private double corroboration;
-    private int fixes = 2;
 
     Sensor(String name, int key) {
         this.name = name;
@@ -123,16 +121,5 @@ final class Sensor {
 
     boolean wasFlowingAt(int timeMs) {
         return progressMs - flowingSinceMs > 3_600_000 || timeMs - (int) flowingSinceMs >= 0;
-    }
-
-    /** Notes whether a transponder report from this receiver fell on a track that other sensors see too. */
-    void learnCorroboration(boolean corroborated) {
-        fixes = Math.min(fixes + 1, 40);
-        corroboration += ((corroborated ? 1 : 0) - corroboration) / fixes;
-    }
-
-    /** True if what this receiver hears is nearly always seen as well, so that an unseen fix is probably wild. */
-    boolean isUsuallyCorroborated() {
-        return corroboration > 0.6;
     }
 }

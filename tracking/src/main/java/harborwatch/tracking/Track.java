@@ -87,9 +87,7 @@ final class Track {
 
     long identityTimeMs;
     float identityIntervalS;
-    /** The receiver of its first fix. */
-    @Nullable
-    Sensor firstReceiver;
+
     /** An identity that one report has claimed for this track, while another track holds it. */
     long claimedIdentity = Identity.NONE;
 

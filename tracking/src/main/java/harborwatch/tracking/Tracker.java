@@ -12,6 +12,10 @@ import java.util.stream.IntStream;
  */
 public final class Tracker implements Tracking {
     private static final long REVIEW_MS = 1_000;
+    /** Between the reports of a ship at anchor, little can happen to its track. */
+    private static final long DORMANT_MS = 20_000;
+
+    private static final int DORMANT_REVIEWS = 8;
 
     private final AwakeClock clock = new AwakeClock();
     private final Tracks tracks = new Tracks(clock);
@@ -98,8 +102,14 @@ public final class Tracker implements Tracking {
     }
 
     private void review(Track track) {
+        boolean dormant = clock.awakeMs() - track.heardAwakeMs > DORMANT_MS
+                && track.speedSquared() < 1
+                && track.neighbours.length == 0;
+        if (track.reviews++ % DORMANT_REVIEWS != 0 && dormant) {
+            return;
+        }
         tracks.index.follow(track);
-        if (track.reviews++ % 2 == 0) {
+        if (track.reviews % 2 == 1) {
             tracks.index.followTrail(track);
         }
         if (track.isGhost()) {

@@ -14,8 +14,7 @@ final class Tracks {
     final TrackIndex index;
     final Identities identities = new Identities();
 
-    /** When a plot was last seen, here or on a ghost. */
-    long plottedAwakeMs = Long.MIN_VALUE;
+    final RadarCover radarCover;
 
     private final Long2ObjectOpenHashMap<Track> byId = new Long2ObjectOpenHashMap<>();
     private final IntArrayList freeSlots = new IntArrayList();
@@ -26,6 +25,7 @@ final class Tracks {
 
     Tracks(AwakeClock clock) {
         index = new TrackIndex(trails, clock);
+        radarCover = new RadarCover(clock);
     }
 
     /** A blank track. The caller starts its filter and then indexes it. */

@@ -18,6 +18,9 @@ final class Updater {
     private static final double MEASURED_STILLNESS = 0.95;
     private static final int SETTLED_HITS = 6;
     private static final double LEAST_CERTAINTY_TO_LEARN = 0.3;
+    private static final long YOUTH_MS = 4_000;
+    private static final long FREQUENT_MS = 1_200;
+    private static final double OUTRUN_SQUARED = 6;
     private static final double MISFIT_GAIN = 0.2;
     private static final double LARGEST_MISFIT = 4;
     private static final double SURPRISE_SQUARED = 4;
@@ -59,8 +62,8 @@ final class Updater {
         changes.apply(track, report);
         report.sensor.rhythm.learn(intervalMs);
         track.repeats += intervalMs > 0 && !track.wasEverLive ? 1 : 0;
-        if (report.hasIdentity()) {
-            report.sensor.learnCorroboration(tracks.looks.hasAny(track));
+        if (report.hasIdentity() && track.hits > 1) {
+            tracks.radarCover.noteTransponder(tracks.looks.hasAny(track));
         }
         if (report.hasIdentity() && Identities.isEcho(track, report)) {
             return;
@@ -109,7 +112,7 @@ final class Updater {
             changes.finish(track, Status.ENDED, 0);
             return;
         }
-        track.firstReceiver = report.hasIdentity() ? report.sensor : null;
+
         lifecycle.welcome(track);
         if (!report.hasIdentity()) {
             tracks.looks.recordHit(track, report);
@@ -173,12 +176,42 @@ final class Updater {
                 .widenAlong(track.eastMps, track.northMps, report.timeVariance);
         learnGap(track, report);
         tracks.trails.mark(track, report.timeMs);
+        if (isOutrun(track, report)) {
+            restartAtItsPace(track, report, offset);
+        }
         tracks.filters.update(track, report.timeMs, place, report.velocity);
         // A track that lies still in the path of a convoy gets a plot on every look, but fits them badly.
         track.misfit += (float) (MISFIT_GAIN * (Math.min(gate.distanceSquared, 12) - track.misfit));
         if (track.misfit > LARGEST_MISFIT && tracks.filters.stillness(track) > 0.3) {
             track.misfit = 2;
             tracks.filters.loosen(track);
+        }
+    }
+
+    /** Frequent reports of a fast object are each close to the last, so a slow track takes them, and falls behind. */
+    private boolean isOutrun(Track track, Report report) {
+        return gate.distanceSquared > SURPRISE_SQUARED
+                && track.spanMs() < YOUTH_MS
+                && track.hits > 1
+                && track.lastSensorKey == report.sensor.key
+                && report.timeMs - track.timeMs < FREQUENT_MS
+                && report.timeMs > track.timeMs
+                && !report.hasVelocity();
+    }
+
+    private void restartAtItsPace(Track track, Report report, Offset toReport) {
+        long birthMs = track.timeMs - track.spanMs();
+        if (!tracks.trails.locate(track, birthMs, 0, belief)) {
+            return;
+        }
+        double seconds = (report.timeMs - birthMs) * 1e-3;
+        double eastMps = (toReport.east - belief.x) / seconds;
+        double northMps = (toReport.north - belief.y) / seconds;
+        double variance = (report.error.ee + report.error.nn) / square(seconds);
+        if (square(eastMps - track.eastMps) + square(northMps - track.northMps)
+                > OUTRUN_SQUARED * variance + square(Motion.FASTEST_VESSEL_MPS / 2)) {
+            tracks.filters.start(
+                    track, belief.start(report.error, eastMps, northMps, 4 * variance), Filters.USUAL_AGILITY, 0);
         }
     }
 

@@ -1,0 +1,120 @@
+package harborwatch.checker.offline;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import harborwatch.checker.score.Score;
+import harborwatch.model.Cells;
+import harborwatch.model.Degrees;
+import harborwatch.simulator.scenario.Quirks;
+import harborwatch.simulator.scenario.Scenario;
+import harborwatch.simulator.scenario.Scenarios;
+import harborwatch.tracking.SensorEstimate;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Quick forms of the scenarios, through four trackers in cells 2 km wide. The quality command runs the full ones. */
+class ScenariosTest {
+    private static final long SEED = 21;
+    private static final Partitioning SMALL_CELLS = new Partitioning(4, 12);
+
+    /** Convoys, and crowds under one radar, are where the fourth promise is known to break: see docs/tracking.md. */
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "tessaly,1000,60,99,0",
+        "harbor,1000,60,98,0",
+        "crowd-appears,600,80,90,0",
+        "convoys,200,60,99,1",
+        "crossings,400,60,99,0",
+        "sharp-turns,200,60,99,0",
+        "overflights,400,60,99,0",
+        "biased-radars,500,60,99,0",
+        "clutter,500,60,99,0",
+        "shuffled-scans,500,60,99,0",
+        "careless-sensors,500,60,99,0",
+        "late-reports,500,60,99,0",
+        "false-identities,500,60,99,0",
+        "one-radar,150,90,85,1",
+        "transponders-only,300,200,99,0",
+        "storm-oldest-first,500,100,97,1",
+        "storm-newest-first,500,100,97,1",
+        "storm-mixed,500,100,97,1",
+        "edges,300,60,99,0",
+        "antimeridian,300,60,99,0",
+        "arctic,300,60,99,0",
+        "north-pole,300,60,99,0",
+        "cube-corner,300,60,99,0"
+    })
+    void showsEachObjectOnce(String name, int objects, int seconds, double leastCompletePercent, int mostDoubled) {
+        Score score = new OfflineRun(scenario(name, objects), SMALL_CELLS)
+                .play(seconds)
+                .score();
+
+        assertThat(score.spellsOverPromise()).as(score.table()).isLessThanOrEqualTo(mostDoubled);
+        assertThat(100 * score.completeness()).as(score.table()).isGreaterThan(leastCompletePercent);
+        assertThat(100 * score.spurious()).as(score.table()).isLessThan(100 - leastCompletePercent);
+    }
+
+    @Test
+    void failoversAndCellMovesCostLittle() {
+        Scenario scenario = scenario("tessaly", 1_000);
+        var run = new OfflineRun(scenario, SMALL_CELLS).play(35);
+        long harbor = Cells.parent(Cells.leafAt(Degrees.toE7(39.1), Degrees.toE7(23.2)), SMALL_CELLS.cellLevel());
+
+        for (int round = 0; round < 4; round++) {
+            run.trackers().moveCell(harbor, round, run.nowMs());
+            run.play(3).trackers().restartAll(run.nowMs());
+            run.play(7);
+        }
+
+        Score score = run.score();
+        assertThat(score.spellsOverPromise()).isZero();
+        assertThat(score.completeness()).isGreaterThan(0.99);
+        assertThat(score.switchesPerHour()).isLessThan(2);
+        assertThat(score.blinksPerHour()).isLessThan(2);
+    }
+
+    @Test
+    void theSameInputGivesTheSameOutput() {
+        assertThat(digest()).isEqualTo(digest());
+    }
+
+    @Test
+    void findsNoBiasInSoundRadarsAndSomeInBiasedOnes() {
+        Scenario biased = scenario("biased-radars", 1_000);
+
+        assertThat(radarEstimates(biased.with(Quirks.NONE))).hasSize(5).allSatisfy(radar -> {
+            assertThat(radar.rangeBiasM()).isCloseTo(0, within(2f));
+            assertThat(radar.bearingBiasDeg()).isCloseTo(0, within(0.02f));
+            assertThat(radar.clockOffsetMs()).isCloseTo(0, within(150f));
+        });
+        assertThat(radarEstimates(biased)).anyMatch(radar -> Math.abs(radar.bearingBiasDeg()) > 0.1);
+    }
+
+    private static List<SensorEstimate> radarEstimates(Scenario scenario) {
+        return new OfflineRun(scenario, Partitioning.ONE_TRACKER)
+                .play(40).trackers().sensorEstimates(0).stream()
+                        .filter(estimate -> estimate.sensor().startsWith("radar"))
+                        .toList();
+    }
+
+    private static long digest() {
+        var digest = new AtomicLong();
+        new OfflineRun(scenario("tessaly", 300), SMALL_CELLS).play(20, step -> {
+            for (int row = 0; row < step.changes().size(); row++) {
+                digest.set(31 * digest.get()
+                        + step.changes().id(row)
+                        + step.changes().latE7(row)
+                        + step.changes().memo(row, 0));
+            }
+        });
+        return digest.get();
+    }
+
+    private static Scenario scenario(String name, int objects) {
+        return Scenarios.named(name, objects).withSeed(SEED);
+    }
+}

@@ -1,0 +1,34 @@
+package harborwatch.tracking;
+
+/** Whether sensors other than transponders watch these waters, by our own tracks and our neighbours' ghosts. */
+final class RadarCover {
+    private static final long MEMORY_MS = 75_000;
+    private static final int REMEMBERED_TRANSPONDERS = 100;
+    private static final double NEARLY_ALL = 0.7;
+
+    private final AwakeClock clock;
+    private long plottedMs = Long.MIN_VALUE;
+    private double seenShare;
+    private int transponders = 2;
+
+    RadarCover(AwakeClock clock) {
+        this.clock = clock;
+    }
+
+    void notePlot() {
+        plottedMs = clock.awakeMs();
+    }
+
+    void noteTransponder(boolean alsoSeen) {
+        transponders = Math.min(transponders + 1, REMEMBERED_TRANSPONDERS);
+        seenShare += ((alsoSeen ? 1 : 0) - seenShare) / transponders;
+    }
+
+    boolean exists() {
+        return clock.awakeMs() < plottedMs + MEMORY_MS;
+    }
+
+    boolean seesNearlyAll() {
+        return exists() && seenShare > NEARLY_ALL;
+    }
+}

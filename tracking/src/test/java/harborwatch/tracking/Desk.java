@@ -1,0 +1,210 @@
+package harborwatch.tracking;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.model.Observations;
+import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
+import harborwatch.model.TrackTable;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+
+/** Trackers fed by hand, with every step checked against the contract of {@link Step}. */
+final class Desk {
+    static final long START_MS = 1_800_000_000_137L;
+    private static final int STEP_MS = 250;
+
+    final TrackTable picture = new TrackTable();
+    final Set<Long> everLive = new HashSet<>();
+    int hides;
+    int handoffs;
+    long nowMs = START_MS;
+
+    private final Owners owners;
+    private final Position origin;
+    private final List<Tracker> trackers = new ArrayList<>();
+    private final Observations pending = new Observations();
+    private final Set<Long> unapplied = new HashSet<>();
+    private final Map<Long, Long> versions = new HashMap<>();
+    private final Map<Long, Integer> holders = new HashMap<>();
+    private List<Runnable> inTransit = new ArrayList<>();
+    private long nextSeq;
+    private long lastId;
+    boolean ghostsArrive = true;
+
+    interface Owners {
+        int at(int latE7, int lonE7);
+    }
+
+    Desk() {
+        this(391_000_000, 232_000_000, 1, (_, _) -> 0);
+    }
+
+    Desk(int latE7, int lonE7, int count, Owners owners) {
+        this.owners = owners;
+        origin = new Position().set(latE7, lonE7);
+        IntStream.range(0, count).forEach(number -> trackers.add(newTracker(number)));
+    }
+
+    /** Queues a report of now, some metres from the origin, and returns the batch with it as the last row. */
+    Observations report(String sensor, double eastM, double northM) {
+        Position at = new Position().set(origin.latE7, origin.lonE7).move(eastM, northM);
+        pending.add(sensor, nextSeq, nowMs, at.latE7, at.lonE7);
+        unapplied.add(nextSeq++);
+        return pending;
+    }
+
+    void fix(String sensor, String identity, double eastM, double northM, float speedMps, float courseDeg) {
+        int row = report(sensor, eastM, northM).size() - 1;
+        pending.setIdentity(row, identity);
+        pending.speedMps[row] = speedMps;
+        pending.courseDeg[row] = courseDeg;
+    }
+
+    /** Calls the sensors at the start of each second. */
+    void play(int fromS, int toS, IntConsumer sensors) {
+        for (int second = fromS; second < toS; second++) {
+            sensors.accept(second);
+            IntStream.range(0, 1000 / STEP_MS).forEach(_ -> step());
+        }
+    }
+
+    void step() {
+        List<Runnable> arriving = inTransit;
+        inTransit = new ArrayList<>();
+        arriving.forEach(Runnable::run);
+        for (int number = 0; number < trackers.size(); number++) {
+            var own = new Observations();
+            for (int row = 0; row < pending.size(); row++) {
+                if (owners.at(pending.latE7[row], pending.lonE7[row]) == number) {
+                    own.add(pending, row);
+                }
+            }
+            trackers.get(number).observe(own, nowMs);
+            publish(number, trackers.get(number).finishStep(nowMs));
+        }
+        pending.clear();
+        nowMs += STEP_MS;
+    }
+
+    void failOver(long outageMs) {
+        nowMs += outageMs;
+        for (int number = 0; number < trackers.size(); number++) {
+            var own = new TrackRows();
+            for (int row = 0; row < picture.rows().size(); row++) {
+                if (holders.getOrDefault(picture.rows().id(row), -1) == number) {
+                    own.add(picture.rows(), row);
+                }
+            }
+            trackers.set(number, newTracker(number));
+            trackers.get(number).restore(own, nowMs);
+        }
+    }
+
+    List<Integer> liveRows() {
+        return IntStream.range(0, picture.rows().size())
+                .filter(row -> picture.rows().status(row) == Status.LIVE)
+                .boxed()
+                .toList();
+    }
+
+    /** How far a row's position is from a place given in metres from the origin. */
+    double missM(int row, double eastM, double northM) {
+        Position at = new Position().set(origin.latE7, origin.lonE7).move(eastM, northM);
+        return new Offset()
+                .between(
+                        at.latE7,
+                        at.lonE7,
+                        picture.rows().latE7(row),
+                        picture.rows().lonE7(row))
+                .length();
+    }
+
+    void assertAllApplied() {
+        play(0, 1, _ -> {});
+        assertThat(unapplied).isEmpty();
+    }
+
+    private void publish(int number, Step step) {
+        TrackRows rows = step.changes();
+        for (int row = 0; row < rows.size(); row++) {
+            check(number, rows, row);
+        }
+        for (int entry = 0; entry < step.lineage().size(); entry++) {
+            assertThat(unapplied.remove(step.lineage().seq(entry)))
+                    .as("applied once")
+                    .isTrue();
+        }
+        step.parcels().forEach((to, parcel) -> {
+            IntStream.range(0, parcel.tracks().size())
+                    .forEach(row -> holders.put(parcel.tracks().id(row), -1));
+            handoffs += parcel.tracks().size();
+            inTransit.add(() -> {
+                IntStream.range(0, parcel.tracks().size())
+                        .forEach(row -> holders.put(parcel.tracks().id(row), to));
+                trackers.get(to).acceptParcel(number, parcel, nowMs);
+            });
+        });
+        if (ghostsArrive) {
+            step.ghosts()
+                    .forEach(
+                            (to, ghosts) -> inTransit.add(() -> trackers.get(to).acceptGhosts(number, ghosts, nowMs)));
+        }
+    }
+
+    private void check(int number, TrackRows rows, int row) {
+        long id = rows.id(row);
+        Status status = rows.status(row);
+        boolean sound = holders.computeIfAbsent(id, _ -> number) == number
+                && rows.version(row) > versions.getOrDefault(id, 0L)
+                && Float.isFinite(rows.errM(row) + rows.eastMps(row) + rows.northMps(row))
+                && Math.abs(rows.latE7(row)) <= Earth.POLE_E7
+                && Math.abs(rows.lonE7(row)) <= 2 * Earth.POLE_E7;
+        assertThat(sound)
+                .as("track %d has one owner, a new version and a real position", id)
+                .isTrue();
+        versions.put(id, status.isFinal() ? Long.MAX_VALUE : rows.version(row));
+        int before = picture.rowOf(id);
+        hides += before >= 0 && picture.rows().status(before) == Status.LIVE && status == Status.TENTATIVE ? 1 : 0;
+        if (status == Status.LIVE) {
+            everLive.add(id);
+        }
+        if (status.isFinal()) {
+            picture.remove(id);
+        } else {
+            picture.put(rows, row);
+        }
+    }
+
+    private Tracker newTracker(int number) {
+        return new Tracker(
+                new Territory() {
+                    @Override
+                    public int self() {
+                        return number;
+                    }
+
+                    @Override
+                    public int ownerAt(int latE7, int lonE7) {
+                        return owners.at(latE7, lonE7);
+                    }
+
+                    @Override
+                    public boolean isReachable(int neighbour) {
+                        return true;
+                    }
+
+                    @Override
+                    public long revision() {
+                        return 0;
+                    }
+                },
+                () -> ++lastId);
+    }
+}

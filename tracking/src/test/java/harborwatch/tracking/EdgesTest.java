@@ -1,0 +1,94 @@
+package harborwatch.tracking;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.model.Observations;
+import java.util.Random;
+import java.util.function.IntConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Two trackers, whose edge is the antimeridian. */
+class EdgesTest {
+    private final Desk desk = new Desk(600_000_000, 1_800_000_000, 2, (_, lonE7) -> lonE7 > 0 ? 0 : 1);
+    private final Random random = new Random(1);
+
+    @ParameterizedTest
+    @ValueSource(doubles = {3, 15, 300})
+    void anObjectKeepsItsIdAcrossTheEdge(double speedMps) {
+        desk.play(0, 80, second -> desk.report("radar", speedMps * (second - 40) + noise(), noise()));
+
+        assertThat(desk.everLive).hasSize(1);
+        assertThat(desk.handoffs).isEqualTo(1);
+        assertThat(desk.hides).isZero();
+        desk.assertAllApplied();
+    }
+
+    @Test
+    void anObjectBornOnTheEdgeIsShownOnceAndStaysWithOneOwner() {
+        desk.play(0, 120, _ -> {
+            desk.report("west", -5, noise());
+            desk.report("east", 5, noise());
+            assertThat(desk.liveRows().size()).isLessThanOrEqualTo(1);
+        });
+
+        assertThat(desk.liveRows()).hasSize(1);
+        assertThat(desk.handoffs).isLessThanOrEqualTo(1);
+        desk.assertAllApplied();
+    }
+
+    @Test
+    void tracksThatGrewUpUnawareOfEachOtherAreMerged() {
+        IntConsumer traffic = _ -> {
+            desk.report("west", -5, noise());
+            desk.report("east", 5, noise());
+        };
+        desk.ghostsArrive = false;
+        desk.play(0, 30, traffic);
+        assertThat(desk.liveRows()).hasSize(2);
+
+        desk.ghostsArrive = true;
+        desk.play(0, 5, traffic);
+
+        assertThat(desk.picture.rows().size()).isEqualTo(1);
+        assertThat(desk.liveRows()).hasSize(1);
+    }
+
+    @Test
+    void aLateReportFindsItsTrackFromACellThatItHasLeft() {
+        desk.play(0, 50, second -> desk.report("radar", 200 * (second - 30), 0));
+
+        Observations late = desk.report("other", -1_000, 0);
+        late.time[0] -= 25_000;
+        long version = desk.picture.rows().version(desk.liveRows().getFirst());
+        desk.assertAllApplied();
+
+        assertThat(desk.picture.rows().version(desk.liveRows().getFirst())).isEqualTo(version + 1);
+    }
+
+    @Test
+    void aWildFixInAnotherTrackersCellIsNotShown() {
+        desk.play(0, 120, second -> {
+            if (second % 10 == 0) {
+                desk.fix("ais", "mmsi:240000123", second == 50 ? 2_000 : -2_000, 5 * second, 5, 0);
+            }
+        });
+
+        assertThat(desk.everLive).hasSize(1);
+    }
+
+    @Test
+    void anAircraftKeepsItsIdOverThePole() {
+        var polar = new Desk(Earth.POLE_E7, 0, 2, (_, lonE7) -> lonE7 > 0 ? 0 : 1);
+
+        polar.play(0, 80, second -> polar.report("radar", 200 * (second - 40) + noise(), 30 + noise()));
+
+        assertThat(polar.everLive).hasSize(1);
+        assertThat(polar.missM(polar.liveRows().getFirst(), 7_800, 30)).isLessThan(60);
+    }
+
+    private double noise() {
+        return 5 * random.nextGaussian();
+    }
+}

@@ -1,0 +1,192 @@
+package harborwatch.tracking;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.model.Observations;
+import harborwatch.model.TrackRows;
+import java.util.Random;
+import java.util.function.IntConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Reports with only the required fields, as someone trying the interface by hand would send them. */
+class PlainTrafficTest {
+    private final Desk desk = new Desk();
+    private final Random random = new Random(1);
+
+    @ParameterizedTest(name = "every {0} s at {1} m/s, seen by {2}")
+    @CsvSource({
+        "1,0,1", "1,8,1", "1,8,3", "2,15,2", "5,8,1", "10,8,1", "30,4,1", "1,30,1", "1,80,1", "1,250,1", "2,250,3",
+        "5,200,1"
+    })
+    void showsEachObjectOnceAndSoon(int periodS, double speedMps, int sensors) {
+        double spacingM = Math.max(500, 40 * speedMps);
+        IntConsumer traffic = second -> {
+            for (int sensor = 0; sensor < sensors && second % periodS == 0; sensor++) {
+                for (int object = 0; object < 20; object++) {
+                    double along = speedMps * second * (object % 2 == 0 ? 1 : -1);
+                    desk.report("s" + sensor, along + noise(8), spacingM * object + noise(8));
+                }
+            }
+        };
+
+        int dueS = 4 * periodS + 2;
+
+        desk.play(0, dueS, traffic);
+        assertThat(desk.liveRows()).hasSize(20);
+        desk.play(dueS, 20 * periodS + 30, traffic);
+
+        assertThat(desk.liveRows()).hasSize(20);
+        assertThat(desk.everLive).hasSize(20);
+        assertThat(desk.hides).isZero();
+        desk.assertAllApplied();
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {20, 45, 100})
+    void keepsCloseNeighboursApart(double spacingM) {
+        desk.play(0, 60, second -> {
+            for (int object = 0; object < 25; object++) {
+                desk.report(
+                        "radar",
+                        5.0 * second + spacingM * (object % 5) + noise(3),
+                        spacingM * Math.floorDiv(object, 5) + noise(3));
+            }
+        });
+
+        assertThat(desk.liveRows()).hasSize(25);
+        assertThat(desk.everLive).hasSize(25);
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {6, 100, 250})
+    void tenReportsASecondShowOneObject(double speedMps) {
+        desk.play(0, 30, second -> {
+            for (int tenth = 0; tenth < 10; tenth++) {
+                Observations batch = desk.report("camera", speedMps * (second + tenth / 10.0) + noise(5), noise(5));
+                batch.time[batch.size() - 1] += 100L * (tenth - 9);
+            }
+        });
+
+        assertThat(desk.everLive).hasSize(1);
+    }
+
+    @Test
+    void followsARightAngleTurnWithOneId() {
+        desk.play(0, 90, second -> {
+            desk.report("radar", 15 * Math.min(second, 40) + noise(5), 15 * Math.max(second - 40, 0) + noise(5));
+            assertThat(desk.liveRows().size()).isLessThanOrEqualTo(1);
+        });
+
+        assertThat(desk.everLive).hasSize(1);
+        assertThat(desk.missM(desk.liveRows().getFirst(), 600, 735)).isLessThan(20);
+    }
+
+    @Test
+    void dropsAnObjectThatItsSensorNoLongerSees() {
+        desk.play(0, 42, second -> {
+            desk.report("radar", noise(5), noise(5));
+            if (second < 30) {
+                desk.report("radar", 1000 + noise(5), noise(5));
+            }
+        });
+
+        assertThat(desk.liveRows()).hasSize(1);
+    }
+
+    @Test
+    void carriesTracksThroughASilenceButNotForEver() {
+        desk.play(0, 20, second -> desk.report("radar", 5 * second, 0));
+        desk.play(0, 45, _ -> {});
+        assertThat(desk.liveRows()).hasSize(1);
+
+        desk.play(0, 45, _ -> {});
+
+        assertThat(desk.picture.rows().size()).isZero();
+    }
+
+    @Test
+    void aShipAtAnchorKeepsItsTrackBetweenReportsThreeMinutesApart() {
+        desk.play(0, 1_200, second -> {
+            if (second % 180 == 0 && second != 540) {
+                desk.fix("ais", "mmsi:240000123", noise(5), noise(5), 0, 0);
+            }
+        });
+
+        assertThat(desk.liveRows()).hasSize(1);
+        assertThat(desk.everLive).hasSize(1);
+        assertThat(desk.hides).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2,6,400", "10,6,2000", "180,0,800"})
+    void oneWildFixNeitherMovesNorDoublesATrack(int periodS, float speedMps, double wildM) {
+        desk.play(0, 6 * periodS, second -> {
+            for (int receiver = 0; receiver < 3 && second % periodS == 0; receiver++) {
+                desk.fix(
+                        "ais" + receiver,
+                        "mmsi:240000123",
+                        speedMps * second,
+                        second == 5 * periodS ? wildM : 0,
+                        speedMps,
+                        90);
+            }
+        });
+
+        assertThat(desk.everLive).hasSize(1);
+        assertThat(desk.missM(desk.liveRows().getFirst(), speedMps * 4 * periodS, 0))
+                .isLessThan(10);
+        desk.assertAllApplied();
+    }
+
+    @Test
+    void twoShipsWithOneIdentityAreTwoFlaggedTracks() {
+        desk.play(0, 60, second -> {
+            desk.fix("ais", "mmsi:240000123", 5 * second, 0, 5, 90);
+            desk.fix("ais", "mmsi:240000123", 5 * second, 3_000, 5, 90);
+        });
+
+        assertThat(desk.liveRows())
+                .hasSize(2)
+                .allMatch(row -> desk.picture.rows().flags(row) == TrackRows.FLAG_IDENTITY_CONFLICT);
+    }
+
+    @Test
+    void oneTransmissionHeardThriceIsOneFilterUpdate() {
+        var heardOnce = new Desk();
+        heardOnce.play(0, 10, second -> heardOnce.fix("a", "mmsi:240000123", 5 * second, 0, 5, 90));
+        desk.play(0, 10, second -> {
+            for (String receiver : new String[] {"a", "b", "c"}) {
+                desk.fix(receiver, "mmsi:240000123", 5 * second, 0, 5, 90);
+            }
+        });
+
+        assertThat(desk.picture.rows().errM(0))
+                .isEqualTo(heardOnce.picture.rows().errM(0));
+        desk.assertAllApplied();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {500, 60_000, 600_000})
+    void neitherBlinksNorDoublesAfterAFailover(long outageMs) {
+        IntConsumer traffic = _ -> {
+            for (int object = 0; object < 10; object++) {
+                desk.report("radar", 6e-3 * (desk.nowMs - Desk.START_MS) + noise(5), 2_000 * object + noise(5));
+            }
+        };
+        desk.play(0, 40, traffic);
+
+        desk.failOver(outageMs);
+        desk.play(0, 30, traffic);
+
+        assertThat(desk.liveRows()).hasSize(10);
+        assertThat(desk.everLive).hasSize(10);
+        assertThat(desk.hides).isZero();
+    }
+
+    private double noise(double sigmaM) {
+        return sigmaM * random.nextGaussian();
+    }
+}
