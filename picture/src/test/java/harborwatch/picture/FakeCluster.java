@@ -111,7 +111,7 @@ final class FakeCluster implements Directory {
                 world.commit(shard, nowMs);
             }
         }
-        nodes.forEach(Node::tick);
+        nodes.stream().filter(node -> !node.isFrozen).forEach(Node::tick);
         after(TICK_MS, this::tick);
     }
 
@@ -122,6 +122,7 @@ final class FakeCluster implements Directory {
 
         final Set<Integer> askedAbout = new HashSet<>();
         boolean isCutOff;
+        boolean isFrozen;
         long logStartsAtIndex;
 
         private final int id;
@@ -130,7 +131,7 @@ final class FakeCluster implements Directory {
 
         Node(int id) {
             this.id = id;
-            Executor queue = task -> after(0, task);
+            Executor queue = task -> after(0, () -> runWhenAwake(task));
             var context = new PictureContext(
                     this, this, FakeCluster.this, this::barrier, names::get, () -> nowMs * 1_000_000, () -> nowMs);
             picture = new Picture(context, queue, queue);
@@ -212,6 +213,14 @@ final class FakeCluster implements Directory {
             }
             after(4_000, () -> result.completeExceptionally(new TimeoutException()));
             return result;
+        }
+
+        private void runWhenAwake(Runnable task) {
+            if (isFrozen) {
+                after(TICK_MS, () -> runWhenAwake(task));
+            } else {
+                task.run();
+            }
         }
 
         private int applied(int shard) {

@@ -79,6 +79,7 @@ final class Screen {
         }
         Matcher end = FRAME.matcher(lines.getLast());
         assertThat(end.matches()).isTrue();
+        assertThat(Long.parseLong(end.group(1))).isGreaterThanOrEqualTo(frame.logTime());
         List<Integer> stale = end.group(2) == null
                 ? List.of()
                 : Pattern.compile(",")

@@ -153,6 +153,7 @@ class ViewTest {
         assertThat(old.frame.staleAreas().isEmpty()).isNotEqualTo(binary);
         assertThat(old.shown()).containsKey(lost.tracks.rows().id(0));
         assertThat(fresh.frame.staleShards()).containsExactly(2);
+        assertThat(fresh.frame.logTime() == 0).isNotEqualTo(binary);
         assertThat(fresh.versions.keySet()).isNotEmpty().allMatch(id -> lost.tracks.rowOf(id) == TrackTable.ABSENT);
 
         cluster.world.isStill = true;
@@ -179,6 +180,20 @@ class ViewTest {
         cluster.settle();
 
         after.assertShows(cluster.world);
+    }
+
+    @Test
+    void aViewThatOutlastsALongFreezeOfItsNodeRepeatsNothing() {
+        cluster.settle();
+        var screen = new Screen(cluster.node(3), new ViewQuery(Bbox.WORLD, true, false));
+        cluster.run(1_000);
+
+        cluster.node(3).isFrozen = true;
+        cluster.run(70_000);
+        cluster.node(3).isFrozen = false;
+        cluster.settle();
+
+        screen.assertShows(cluster.world);
     }
 
     @Test

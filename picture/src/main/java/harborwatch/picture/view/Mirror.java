@@ -24,7 +24,7 @@ final class Mirror {
         CommitReader reader;
 
         long logTime;
-        long wantedAtMs;
+        long wantedAtAwakeMs;
         long loadAtMs = Long.MIN_VALUE;
         int failedLoads;
     }
@@ -43,8 +43,10 @@ final class Mirror {
         return feeds;
     }
 
-    void want(int shard, long nowMs) {
-        shards.computeIfAbsent(shard, _ -> new Shard()).wantedAtMs = nowMs;
+    /** By the clock that a freeze stops: an open view has had no turn to say so again, and must not be reset. */
+    void want(int shard) {
+        shards.computeIfAbsent(shard, _ -> new Shard()).wantedAtAwakeMs =
+                feeds.loop().awakeMs();
     }
 
     /** Of the last commit applied, or 0 if the shard is not loaded. */
@@ -74,7 +76,7 @@ final class Mirror {
     }
 
     private boolean follow(int shard, Shard state, long nowMs) {
-        if (nowMs - state.wantedAtMs > WANTED_FOR_MS && state.loadAtMs != Long.MAX_VALUE) {
+        if (feeds.loop().awakeMs() - state.wantedAtAwakeMs > WANTED_FOR_MS && state.loadAtMs != Long.MAX_VALUE) {
             table.unload(shard);
             return false;
         }

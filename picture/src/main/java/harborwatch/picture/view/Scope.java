@@ -40,7 +40,7 @@ final class Scope {
 
     void poll(long nowMs) {
         followCellMap();
-        shards.forEach(shard -> mirror.want(shard, nowMs));
+        shards.forEach(mirror::want);
         // Snapshots are of different moments, so a track on its way can be in neither. A later barrier brings it.
         if (nowMs - cameAtMs > LOAD_PATIENCE_MS || unconfirmed.stream().allMatch(shard -> mirror.sequence(shard) > 0)) {
             unconfirmed.removeIf(shard -> mirror.sequence(shard) >= barriers.sequence(shard));

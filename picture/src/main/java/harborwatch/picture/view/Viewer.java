@@ -117,7 +117,10 @@ final class Viewer {
         }
         hasWithheld = !scope.isConfirmed();
         since = frame.stamp;
-        logTime = scope.logTime();
+        // A JSON client may know of no other sign that tracks are missing, so its time stands still until all are in.
+        if (query.binary() || scope.isConfirmed()) {
+            logTime = Math.max(logTime, scope.logTime());
+        }
         return pieces;
     }
 

@@ -1,0 +1,45 @@
+# Views: "what changed since stamp S", once for each tile
+
+**The problem.** 200 officers, 20 of them with all 60,000 tracks, for one core and 1 MB/s each. In a storm nearly every
+track changes each second, which leaves 16 bytes a track. An update line is about 200 bytes, and a stored row 88.
+
+**Where tiles are made.** The first design had each shard encode tiles and nodes relay them. But cells are hashed over
+shards, so a tile has several owners, and a track that changes shards needs somebody to keep its highest version anyway.
+On three nodes each already has every commit. So each node keeps one table of tracks by tile, only while somebody is
+looking, and only of the shards that they need.
+
+**The encoding.**
+
+| option | bytes a change | why not |
+| --- | --- | --- |
+| Id, version and absolute fields | about 30, on paper | twice the budget |
+| Differences from the tile's previous frame | about 9, on paper | a client that skips a frame needs a whole new picture, just when it is slow |
+| **A slot in the tile, and absolute values within the tile** | 14.6, measured | chosen |
+
+Since no record depends on an earlier value, one question serves a first picture (S = 0), a frame, a slow client and the
+slower pace of large views. Its answer is cached by tile and S for the length of a frame. JSON is another spelling of the
+same sections. A slow client holds a stamp and a set of ids, never a queue. The page reads a streamed response and not a
+WebSocket, because a browser's WebSocket has no backpressure.
+
+**Order.** Views do not wait for dependencies, as the update stream does: those are transitive, so one lagging shard
+would freeze the screen. They keep the highest version, with tombstones for 20 s. A shard that falls 10 s behind is
+reloaded from a snapshot, so nothing that is applied can be older than a tombstone.
+
+**A wrong guess: that edge tiles are few.** The first version (1e1ac36) shared only the tiles that lay wholly inside a
+box, and encoded the rest for each officer. A local view is 10 km wide and a tile about 5, so most of it is edge. In a
+profile, the views' thread took 0.18 of a core on each of three nodes: about 45% of it in applying commits, and a third in
+edge tiles. Edge tiles now pick from the shared records, with a bit for each slot in place of a hash look-up, and commits
+do their look-ups first so that the cache misses overlap. In three alternating runs, the cost of 200 officers on JSON
+went from 2.3-2.6 cores to 1.1-1.6. The tracker got faster between the two commits, and the baseline was still falling
+as the nodes warmed, so that gain is not this change's alone. A longer warm-up would settle it, and the target of one core.
+
+**What fault runs found,** after all our own tests had passed:
+
+- Snapshots of two shards are of different moments. A track that was handed over and then ended between them stayed in
+  the sender's as "in transit", and came back at an old version: 4 seeds in 500. We had seen this hole and judged it too
+  narrow to matter. The receiver's count of consumed letters now closes it.
+- A track in transit for 5 s was dropped, so that a dead receiver could not leave it frozen on screens. After a restart
+  of everything a live track can take that long, and reads lacked it: 3 seeds in some thousands. It now leaves the screens, but
+  stays in reads.
+- A node that was frozen for 70 s woke, saw that nobody had asked for its table in 30 s, and unloaded it under an open
+  view, which then repeated versions. That timer now runs only while the process does.
