@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -34,6 +35,9 @@ final class Nodes {
 
     private final HttpClient http;
     private final String token;
+    /** Under overload a node shares its intake between senders, and tells them apart by this. */
+    private final String agent = "harbor-watch-client/" + UUID.randomUUID();
+
     private final CopyOnWriteArrayList<URI> known;
     private final Set<URI> failed = ConcurrentHashMap.newKeySet();
     private final Set<URI> probing = ConcurrentHashMap.newKeySet();
@@ -50,7 +54,9 @@ final class Nodes {
     }
 
     HttpRequest.Builder request(URI node, String pathAndQuery) {
-        return HttpRequest.newBuilder(node.resolve(pathAndQuery)).header("Authorization", "Bearer " + token);
+        return HttpRequest.newBuilder(node.resolve(pathAndQuery))
+                .header("Authorization", "Bearer " + token)
+                .header("User-Agent", agent);
     }
 
     /** Tries each node once, those that have not failed first. A refusal ends the round. */

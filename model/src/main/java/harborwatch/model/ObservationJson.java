@@ -18,6 +18,7 @@ import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.exc.UnexpectedEndOfInputException;
 import tools.jackson.core.io.SerializedString;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.core.sym.PropertyNameMatcher;
 import tools.jackson.core.util.JsonRecyclerPools;
 import tools.jackson.core.util.Named;
@@ -58,6 +59,8 @@ public final class ObservationJson {
             // Each line has a parser of its own, and the default pool is shared between threads.
             .recyclerPool(JsonRecyclerPools.threadLocalPool())
             .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
+            // Python writes NaN. It is read so that the refusal can name the field.
+            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
             .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
             .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
             .disable(StreamWriteFeature.AUTO_CLOSE_TARGET, StreamWriteFeature.FLUSH_PASSED_TO_STREAM)
@@ -141,7 +144,7 @@ public final class ObservationJson {
             case ERR_ALT_M -> into.errAltM[row] = (float) number(in, field);
             case SPEED_MPS -> into.speedMps[row] = (float) number(in, field);
             case COURSE_DEG -> into.courseDeg[row] = (float) number(in, field);
-            case SCAN -> into.scan[row] = wholeNumber(in, field);
+            case SCAN -> into.scan[row] = scan(in);
             case KIND -> into.kind[row] = kind(in).code();
             case IDENTITY -> into.identityText[row] = text(in, field).isEmpty() ? null : in.getString();
         }
@@ -160,7 +163,7 @@ public final class ObservationJson {
     }
 
     private static double number(JsonParser in, Field field) {
-        if (!in.currentToken().isNumeric()) {
+        if (!in.currentToken().isNumeric() || Double.isNaN(in.getDoubleValue())) {
             throw wrongValue(in, field, "a number");
         }
         return in.getDoubleValue();
@@ -178,6 +181,13 @@ public final class ObservationJson {
         return (long) value;
     }
 
+    /** Checked here, where -1 is a value and not yet the mark of an absent one. */
+    private static long scan(JsonParser in) {
+        long scan = wholeNumber(in, Field.SCAN);
+        ObservationRules.SCAN.check(scan);
+        return scan;
+    }
+
     private static int degrees(double value, ObservationRules.Range range) {
         range.check(value);
         return Degrees.toE7(value);
@@ -185,13 +195,21 @@ public final class ObservationJson {
 
     private static long time(JsonParser in) {
         if (in.currentToken().isNumeric()) {
-            return Math.round(in.getDoubleValue());
+            return Math.round(number(in, Field.TIME));
         }
         try {
-            return Instant.parse(in.getString().replace(' ', 'T')).toEpochMilli();
+            return Instant.parse(toNanoseconds(in.getString().replace(' ', 'T')))
+                    .toEpochMilli();
         } catch (DateTimeParseException | ArithmeticException e) {
             throw wrongValue(in, Field.TIME, "milliseconds since 1970, or RFC 3339 as in 2027-01-04T22:15:03.120Z");
         }
+    }
+
+    /** RFC 3339 allows any number of decimals, and the JDK nine. */
+    private static String toNanoseconds(String time) {
+        return time.length() > "2027-01-04T22:15:03.123456789Z".length()
+                ? time.replaceFirst("(\\.\\d{9})\\d+", "$1")
+                : time;
     }
 
     private static Kind kind(JsonParser in) {

@@ -10,9 +10,9 @@ public final class ObservationRules {
 
     static final Range LAT = new Range("lat", -90, 90);
     static final Range LON = new Range("lon", -180, 180);
+    static final Range SCAN = new Range("scan", 0, 1L << 53);
 
     private static final Range SEQ = new Range("seq", 0, 1L << 53);
-    private static final Range SCAN = new Range("scan", 0, 1L << 53);
     // Up to the end of the year 9999.
     private static final Range TIME = new Range("time", 0, 253_402_300_799_999L);
     private static final Range ERR = new Range("err_m", 0, 1_000_000);

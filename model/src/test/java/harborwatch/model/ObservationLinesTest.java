@@ -57,7 +57,7 @@ class ObservationLinesTest {
     @ValueSource(
             strings = {
                 "\"time\":\"2027-01-04T22:15:03.120Z\"",
-                "\"time\":\"2027-01-05t00:15:03.120456+02:00\"",
+                "\"time\":\"2027-01-05t00:15:03.120456789012+02:00\"",
                 "\"time\":\"2027-01-04 22:15:03.12z\"",
                 "\"time\":1799100903120.4",
                 "\"seq\":1.0",
@@ -89,7 +89,11 @@ class ObservationLinesTest {
             "err_m":-0.5 | err_m -0.5 is outside
             "speed_mps":1e39 | speed_mps Infinity is outside
             "kind":"whale" | kind must be vessel, aircraft or drone, not the string "whale"
-            "lat":NaN | not valid JSON
+            "lat":NaN | lat must be a number, not NaN
+            "time":NaN | time must be a number, not NaN
+            "seq":Infinity | seq must be a whole number
+            "lat":1.2.3 | not valid JSON
+            "scan":-1 | scan -1 is outside
             "x":1}{"y":2 | more follows the object
             """)
     void saysWhatIsWrongAndKeepsTheNextLine(String fields, String detail) {

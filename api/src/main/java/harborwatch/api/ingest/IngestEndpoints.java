@@ -64,9 +64,11 @@ public final class IngestEndpoints implements Endpoints {
             String detail = Refusal.explain(refusal.verdict(), times[refusal.row()], refusal.logTime());
             submission.refuse(refusal.row(), refusal.verdict(), detail);
         }
-        if (outcome.refusals().stream().anyMatch(refusal -> refusal.verdict() == Verdict.OVERLOAD)) {
-            LoopGuard.onShed(tookNanos);
-        }
+        long shed = outcome.refusals().stream()
+                .filter(refusal -> refusal.verdict() == Verdict.OVERLOAD)
+                .count();
+        LoopGuard.onAnswer(
+                tookNanos, (double) shed / Math.max(1, submission.batch().size()));
         submission
                 .refusals()
                 .forEach(refusal -> sensors.onRefused(refusal.sensor(), refusal.reason(), refusal.detail()));

@@ -1,7 +1,11 @@
 package harborwatch.api.ingest;
 
+import harborwatch.api.http.Routes;
 import io.vertx.core.Vertx;
-import java.util.SplittableRandom;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.ext.web.RoutingContext;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
 /** Runs the current event loop's {@link Throttle}, with a timer that sleeps while no observations come. */
@@ -9,21 +13,26 @@ final class LoopGuard {
     private static final long PROBE_MS = 25;
     private static final ThreadLocal<LoopGuard> OF_LOOP = ThreadLocal.withInitial(LoopGuard::new);
 
-    private final Throttle throttle = new Throttle(new SplittableRandom(), now());
+    private final Throttle throttle = new Throttle(now());
     private boolean probing;
 
     private LoopGuard() {}
 
-    static boolean admits(Vertx vertx, long bytes) {
+    /** A sender is a token, a machine and a user agent. The Java client's names its own instance. */
+    static boolean admits(RoutingContext request, long bytes) {
         LoopGuard guard = OF_LOOP.get();
         if (!guard.probing) {
-            guard.probe(vertx);
+            guard.probe(request.vertx());
         }
-        return guard.throttle.admits(bytes, now());
+        int sender = Objects.hash(
+                Routes.caller(request).hash(),
+                request.request().remoteAddress().hostAddress(),
+                request.request().getHeader(HttpHeaders.USER_AGENT));
+        return guard.throttle.admits(HashCommon.mix(sender), bytes, now());
     }
 
-    static void onShed(long tookNanos) {
-        OF_LOOP.get().throttle.onShed(TimeUnit.NANOSECONDS.toMillis(tookNanos), now());
+    static void onAnswer(long tookNanos, double shedFraction) {
+        OF_LOOP.get().throttle.onAnswer(TimeUnit.NANOSECONDS.toMillis(tookNanos), shedFraction, now());
     }
 
     private void probe(Vertx vertx) {

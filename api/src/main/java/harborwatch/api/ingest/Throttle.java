@@ -1,69 +1,87 @@
 package harborwatch.api.ingest;
 
-import harborwatch.api.http.Limits;
-import java.util.random.RandomGenerator;
-
 /**
- * Refuses requests before they are read, which costs far less than a worker's refusal. It closes while one event
- * loop stays behind, or while workers are both shedding and slow. Every request gets the same share of bytes: a
- * smaller one always passes, and a larger one by chance, so a flood does not crowd out a modest sender. For that
- * loop's thread only.
+ * Refuses requests before they are read, which costs far less than a worker's refusal. It closes when one event loop
+ * stays behind, or when workers are both shedding and slow. It then holds every sender to one rate of bytes, so only
+ * the loudest notice, and lets that rate grow back, until it opens after 5 s with no cut. For that loop's thread only.
  */
 final class Throttle {
     private static final long BEHIND_MS = 200;
+    private static final long BETWEEN_LAG_CUTS_MS = 400;
     private static final long SLOW_ANSWER_MS = 1_500;
-    /** A cut shows in the workers' answers only after about this long. */
-    private static final long BETWEEN_CUTS_MS = 400;
+    /** Soon after a cut, this is slow enough for another: the aim is to stay short of the workers' own shedding. */
+    private static final long SLOW_AGAIN_MS = 800;
 
-    private static final double DOUBLING_MS = 1_000;
-    private static final double OPEN = Limits.MAX_OBSERVATION_BODY_BYTES;
-    /** About a hundred observations. Refusing less than that saves next to nothing. */
-    private static final double LEAST_SHARE = 8 << 10;
+    private static final long SOON_MS = 5_000;
+    private static final double DEEPEST_CUT = 0.2;
+    private static final double MILDEST_CUT = 0.7;
+    private static final double DOUBLING_MS = 2_000;
+    private static final double MEMORY_MS = 500;
+    /** About 2,000 binary observations a second. */
+    private static final double LEAST_ALLOWANCE = 64 << 10;
+    /** Senders are hashed into this many, which bounds the memory. */
+    private static final int SLOTS = 1_024;
 
-    private final RandomGenerator random;
-    private double shareAtCut = OPEN;
+    // The bytes admitted of late, fading over MEMORY_MS.
+    private final double[] recentBytes = new double[SLOTS];
+    private final long[] countedAt = new long[SLOTS];
+    private double allowanceAtCut;
     private long cutAt;
-    private long largestAdmitted;
     private boolean wasBehind;
 
-    Throttle(RandomGenerator random, long now) {
-        this.random = random;
-        cutAt = now - BETWEEN_CUTS_MS;
+    Throttle(long now) {
+        cutAt = now - SOON_MS;
     }
 
-    boolean admits(long bytes, long now) {
-        boolean admitted = random.nextDouble() * bytes <= share(now);
-        if (admitted) {
-            largestAdmitted = Math.max(largestAdmitted, bytes);
+    boolean admits(int senderHash, long bytes, long now) {
+        int slot = Math.floorMod(senderHash, SLOTS);
+        double recent = recent(slot, now);
+        if (recent > allowance(now)) {
+            return false;
         }
-        return admitted;
+        recentBytes[slot] = recent + (double) bytes;
+        countedAt[slot] = now;
+        return true;
     }
 
     /** Takes how late a timer ran. It must be late twice in a row, so that one pause refuses nothing. */
     void onLag(long lagMs, long now) {
         boolean behind = lagMs > BEHIND_MS;
-        if (behind && wasBehind) {
-            cut(now);
+        if (behind && wasBehind && now - cutAt >= BETWEEN_LAG_CUTS_MS) {
+            cut(MILDEST_CUT, now);
         }
         wasBehind = behind;
     }
 
-    /** A worker refused some of a request for overload. While it answers quickly, it is the better judge of which. */
-    void onShed(long tookMs, long now) {
-        if (tookMs > SLOW_ANSWER_MS) {
-            cut(now);
+    /**
+     * While workers answer quickly, they are the better judges of what to refuse. A slow answer with nothing shed
+     * is a takeover. One to a request from before the last cut says nothing about that cut.
+     */
+    void onAnswer(long tookMs, double shedFraction, long now) {
+        boolean slow = now - cutAt < SOON_MS ? tookMs > SLOW_AGAIN_MS : tookMs > SLOW_ANSWER_MS && shedFraction > 0;
+        if (slow && now - tookMs >= cutAt) {
+            cut(Math.clamp(1 - shedFraction, DEEPEST_CUT, MILDEST_CUT), now);
         }
     }
 
-    private void cut(long now) {
-        if (now - cutAt >= BETWEEN_CUTS_MS && largestAdmitted > 0) {
-            shareAtCut = Math.max(LEAST_SHARE, Math.min(share(now), (double) largestAdmitted) / 2);
+    private void cut(double factor, long now) {
+        double loudest = 0;
+        for (int slot = 0; slot < SLOTS; slot++) {
+            loudest = Math.max(loudest, recent(slot, now));
+        }
+        if (loudest > LEAST_ALLOWANCE) {
+            allowanceAtCut = Math.max(LEAST_ALLOWANCE, Math.min(allowance(now), loudest) * factor);
             cutAt = now;
-            largestAdmitted = 0;
         }
     }
 
-    private double share(long now) {
-        return shareAtCut >= OPEN ? OPEN : Math.min(OPEN, shareAtCut * Math.pow(2, (now - cutAt) / DOUBLING_MS));
+    private double recent(int slot, long now) {
+        return recentBytes[slot] == 0 ? 0 : recentBytes[slot] * Math.exp((countedAt[slot] - now) / MEMORY_MS);
+    }
+
+    private double allowance(long now) {
+        return now - cutAt < SOON_MS
+                ? allowanceAtCut * Math.pow(2, (now - cutAt) / DOUBLING_MS)
+                : Double.POSITIVE_INFINITY;
     }
 }

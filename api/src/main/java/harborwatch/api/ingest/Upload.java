@@ -3,7 +3,6 @@ package harborwatch.api.ingest;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Limits;
 import harborwatch.model.ObservationFormat;
-import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
@@ -43,19 +42,20 @@ final class Upload {
                 .setTimer(
                         DEADLINE_S * 1000,
                         id -> upload.refuse(new ApiException(408, "the body took over " + DEADLINE_S + " s to come")));
-        upload.onHead(request, context.vertx());
+        upload.onHead(context);
         return upload.result.whenComplete(
                 (submission, failure) -> context.vertx().cancelTimer(timer));
     }
 
-    private void onHead(HttpServerRequest request, Vertx vertx) {
+    private void onHead(RoutingContext context) {
+        HttpServerRequest request = context.request();
         try {
             if (!header(request, HttpHeaders.CONTENT_ENCODING, "identity").equalsIgnoreCase("identity")) {
                 throw new ApiException(415, "send the body without compression");
             }
             long length = Long.parseLong(header(request, HttpHeaders.CONTENT_LENGTH, ASSUMED_LENGTH));
             checkLength(length);
-            if (!LoopGuard.admits(vertx, length)) {
+            if (!LoopGuard.admits(context, length)) {
                 throw new ApiException(429, "the cluster is receiving more than it can publish in time");
             }
             memory.add(FIXED_BYTES);

@@ -2,50 +2,55 @@ package harborwatch.api.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ThrottleTest {
-    private final Throttle throttle = new Throttle(new SplittableRandom(1), 0);
+    private final Throttle throttle = new Throttle(0);
     private long now;
+    private int floodAdmitted;
+    private int modestAdmitted;
 
     @Test
-    void singlePausesAndQuickSheddingRefuseNothing() {
-        for (long lagMs : new long[] {5_000, 0, 900, 10}) {
-            assertThat(admitted(1_000_000)).isEqualTo(1_000);
-            now += lagMs;
-            throttle.onLag(lagMs, now);
-            throttle.onShed(1_100, now);
-        }
-        assertThat(admitted(1_000_000)).isEqualTo(1_000);
+    void aPauseATakeoverAndQuickSheddingRefuseNothing() {
+        runOneSecond();
+        throttle.onLag(5_000, now);
+        throttle.onLag(0, now);
+        throttle.onAnswer(1_900, 0, now);
+        throttle.onAnswer(1_100, 0.9, now);
+        runOneSecond();
+        assertThat(floodAdmitted).isEqualTo(200);
     }
 
     @Test
-    void aLoopThatStaysBehindShedsTheFloodSparesTheModestAndRecovers() {
-        for (int round = 0; round < 7; round++) {
-            assertThat(admitted(800_000)).isPositive();
-            now += 400;
-            throttle.onLag(375, now);
-        }
-        assertThat(admitted(800_000)).isBetween(30L, 100L);
-        assertThat(admitted(20_000)).isEqualTo(1_000);
-        now += 5_000;
-        assertThat(admitted(800_000)).isEqualTo(1_000);
+    void slowSheddingCutsTheFloodOnceSparesALargerButRarerRequestAndWearsOff() {
+        IntStream.range(0, 3).forEach(second -> runOneSecond());
+        IntStream.range(0, 30).forEach(answer -> throttle.onAnswer(2_000, 0.8, now));
+        runOneSecond();
+        runOneSecond();
+        assertThat(floodAdmitted).isBetween(50, 100);
+        assertThat(modestAdmitted).isEqualTo(2);
+        IntStream.range(0, 5).forEach(second -> runOneSecond());
+        assertThat(floodAdmitted).isEqualTo(200);
     }
 
     @Test
-    void aBurstOfSlowAnswersIsOneCut() {
-        for (int answer = 0; answer < 30; answer++) {
-            assertThat(admitted(800_000)).isGreaterThan(400);
-            throttle.onShed(2_000, now++);
+    void aLoopThatStaysBehindKeepsCutting() {
+        for (int second = 0; second < 5; second++) {
+            runOneSecond();
+            throttle.onLag(400, now);
         }
-        assertThat(admitted(800_000)).isLessThan(600);
+        runOneSecond();
+        assertThat(floodAdmitted).isLessThan(170);
+        assertThat(modestAdmitted).isEqualTo(2);
     }
 
-    private long admitted(long bytes) {
-        return IntStream.range(0, 1_000)
-                .filter(request -> throttle.admits(bytes, now))
-                .count();
+    private void runOneSecond() {
+        floodAdmitted = 0;
+        modestAdmitted = 0;
+        for (long end = now + 1_000; now < end; now += 5) {
+            floodAdmitted += throttle.admits(1, 70_000, now) ? 1 : 0;
+            modestAdmitted += now % 500 == 0 && throttle.admits(2, 300_000, now) ? 1 : 0;
+        }
     }
 }
