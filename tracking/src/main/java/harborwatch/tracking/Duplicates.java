@@ -205,7 +205,7 @@ final class Duplicates {
             return false;
         }
         Looks.Overlap looks = tracks.looks.overlap(track, other, sensors, WINDOW_MS, LEAST_LOOKS);
-        if (track.hasIdentity() && track.identity == other.identity && gap.distanceSquared() < NEAR_SQUARED / 2) {
+        if (track.hasIdentity() && track.identity == other.identity) {
             return looks.both() <= TOUCHING_MERGE_SHARE * looks.either();
         }
         if (!isClose()) {

@@ -29,8 +29,8 @@ final class Filters {
     private static final double STOPPING_MPS = 0.9;
     private static final double STILL_DRIFT_M2_PER_S = 0.06;
     private static final double STILL_MPS = 0.1;
-    private static final double LOOSE_M = 10;
-    private static final double LOOSE_MPS = 4;
+    static final double LOOSE_M = 10;
+    static final double LOOSE_MPS = 4;
     private static final double LOOSE_STILLNESS = 0.3;
     private static final double UNKNOWN_MPS = 4;
     private static final double LEAST_WEIGHT = 1e-3;
@@ -67,19 +67,19 @@ final class Filters {
         summarise(track, belief, agileShare, stillShare);
     }
 
-    /** Makes a track as unsure of itself as a young one. */
-    void loosen(Track track) {
+    /** Makes a track less sure of its position and velocity. */
+    void loosen(Track track, double metres, double mps) {
         Gaussian belief = mixture(track, first);
-        belief.xx += square(LOOSE_M);
-        belief.yy += square(LOOSE_M);
-        belief.uu += square(LOOSE_MPS);
-        belief.vv += square(LOOSE_MPS);
+        belief.xx += square(metres);
+        belief.yy += square(metres);
+        belief.uu += square(Math.min(mps, FASTEST_MPS));
+        belief.vv += square(Math.min(mps, FASTEST_MPS));
         start(track, belief, USUAL_AGILITY, stillness(track) * LOOSE_STILLNESS);
     }
 
     /** Lets the steady model try a velocity, which the next plots bear out or not. */
     void suggest(Track track, double eastMps, double northMps) {
-        loosen(track);
+        loosen(track, LOOSE_M, LOOSE_MPS);
         int at = track.slot * STRIDE;
         steady.load(states, at + STEADY).halt(1, square(LOOSE_M));
         steady.u = eastMps;

@@ -7,7 +7,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 final class Gate {
     static final double NO_FIT = Double.POSITIVE_INFINITY;
 
-    private static final double SEARCH_SIGMAS = 4;
+    private static final double SEARCH_SIGMAS = 3.7;
     /** Beyond this squared distance the cost grows slowly, since manoeuvres and bad plots give errors a long tail. */
     private static final double TAIL_START = 14;
 
@@ -16,7 +16,8 @@ final class Gate {
     private static final int SURELY_STILL_HITS = 15;
     private static final double MANOEUVRE_COST = 1.1;
     private static final double BLIND_FLIGHT_MS = 4_000;
-    private static final double LONG_SILENCE_S = 15;
+    private static final double POOR_FIX_M = 200;
+    static final double LONG_SILENCE_S = 15;
     private static final double WRONG_KIND_COST = 6;
     private static final double WRONG_HEIGHT_COST = 8;
     private static final double HEIGHT_TOLERANCE_M = 150;
@@ -79,14 +80,18 @@ final class Gate {
         return cost + natureCost(track, report);
     }
 
-    /** True if a track could have got to or from a report that is far from it in time, by any course at its speeds. */
+    /** True if an object could have got from its track to a report that bears its identity, by any manoeuvre. */
     boolean couldHaveSailedTo(Track track, Report report) {
         double seconds = (report.timeMs - track.timeMs) * 1e-3;
         double speedMps = Math.max(track.speedMps(), Math.hypot(report.velocity.east, report.velocity.north));
-        double distanceM = offset.between(track.latE7, track.lonE7, report.position.latE7, report.position.lonE7)
-                .length();
-        return (seconds > LONG_SILENCE_S || seconds * 1000 < -Trails.PAST_MS)
-                && distanceM < (1.5 * speedMps + 1) * Math.abs(seconds);
+        double distanceM = compare(track, report).length();
+        if (seconds > LONG_SILENCE_S || seconds * 1000 < -Trails.PAST_MS) {
+            return distanceM < (1.5 * speedMps + 1) * Math.abs(seconds);
+        }
+        if (track.hits == 1 && !report.hasVelocity() && report.kind != Kind.VESSEL) {
+            return distanceM < Motion.FASTEST_AIRCRAFT_MPS * seconds + POOR_FIX_M;
+        }
+        return Math.hypot(residual.east, residual.north) < POOR_FIX_M + Motion.swerveM(speedMps, seconds);
     }
 
     /** After a long silence an aircraft's gate is full of ships and clutter. It is found afresh, and then merged. */

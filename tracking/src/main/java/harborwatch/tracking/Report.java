@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class Report {
     private static final double LEAST_ERROR_M = 1.5;
     private static final double LARGEST_ERROR_M = 20_000;
-    private static final double UNSTATED_ERROR_M = 8;
+
     private static final double SPEED_ERROR_MPS = 0.4;
     private static final double COURSE_ERROR_RADIANS = 0.04;
     private static final double FASTEST_MPS = 1_500;
@@ -108,7 +108,7 @@ final class Report {
 
         double major = statesError
                 ? Numbers.clamp(batch.errM[row], LEAST_ERROR_M, LARGEST_ERROR_M)
-                : hasIdentity() ? UNSTATED_ERROR_M : Patch.UNSTATED_ERROR_M;
+                : hasIdentity() ? sensor.fixErrorM : Patch.UNSTATED_ERROR_M;
         float axisDeg = batch.errAxisDeg[row];
         if (Float.isNaN(axisDeg) || Float.isNaN(batch.errMinorM[row]) || !bearingsHold) {
             error.spread(major * major, 0, major * major);

@@ -28,6 +28,7 @@ final class Sensor {
     final Bias clockS = new Bias(CLOCK_PRIOR_S2, CLOCK_DRIFT_S2);
 
     final Long2ObjectOpenHashMap<Patch> patches = new Long2ObjectOpenHashMap<>(4);
+    double fixErrorM = 12;
     long heardAwakeMs;
     /** How many reports its clock and bias have been learnt from. */
     long residuals;
@@ -81,6 +82,11 @@ final class Sensor {
     int looksArrivedSince(int timeMs, long nowMs) {
         long completeMs = Math.min(progressMs + TIMING_MS, (long) (nowMs - usualDelayMs - REORDERING_MS));
         return (int) (((int) completeMs - timeMs) * rhythm.looksPerMs() - (rhythm.isRegular() ? 0 : 1));
+    }
+
+    /** Brings the error that is assumed for a transponder's fixes, if it states none, towards what they show. */
+    void learnFixError(double distanceSquared) {
+        fixErrorM = Numbers.clamp(fixErrorM * (1 + (Math.min(distanceSquared, 12) - 2) / 80), 5, 100);
     }
 
     double clockVariance() {

@@ -56,7 +56,7 @@ final class SweepGrid {
                 needed.widened(SLACK_M + SLACK_SHARE * needed.reachM, (long) (1000 * Numbers.clamp(lastsS, 2, 120)));
         listed[slot] = sweep;
         list(slot, sweep);
-        if (entries > 2 * buckets.length) {
+        if (entries > buckets.length) {
             grow();
         }
     }
@@ -158,7 +158,7 @@ final class SweepGrid {
     }
 
     private void grow() {
-        buckets = emptyBuckets(4 * buckets.length);
+        buckets = emptyBuckets(2 * buckets.length);
         entries = 0;
         coarseSweeps = 0;
         for (int slot = 0; slot < listed.length; slot++) {

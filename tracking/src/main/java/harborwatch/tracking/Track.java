@@ -96,6 +96,7 @@ final class Track {
     int lastFix;
 
     int fixBefore;
+    boolean lastFixWasFarOff;
 
     /** This step's row, and this scan's column in the assignment. */
     int row = NONE;

@@ -21,6 +21,7 @@ final class Updater {
     private static final long YOUTH_MS = 4_000;
     private static final long FREQUENT_MS = 1_200;
     private static final double OUTRUN_SQUARED = 6;
+    private static final double FAR_OFF_SQUARED = 30;
     private static final double MISFIT_GAIN = 0.2;
     private static final double LARGEST_MISFIT = 4;
     private static final double SURPRISE_SQUARED = 4;
@@ -170,7 +171,7 @@ final class Updater {
             learn(track, report);
         }
         Measurement error = report.error;
-        double doubt = report.hasIdentity() ? 1 : 1 / certainty;
+        double doubt = report.hasIdentity() ? weighFix(track, report) : 1 / certainty;
         place.at(offset.east, offset.north)
                 .spread(error.ee * doubt, error.en * doubt, error.nn * doubt)
                 .widenAlong(track.eastMps, track.northMps, report.timeVariance);
@@ -184,8 +185,30 @@ final class Updater {
         track.misfit += (float) (MISFIT_GAIN * (Math.min(gate.distanceSquared, 12) - track.misfit));
         if (track.misfit > LARGEST_MISFIT && tracks.filters.stillness(track) > 0.3) {
             track.misfit = 2;
-            tracks.filters.loosen(track);
+            tracks.filters.loosen(track, Filters.LOOSE_M, Filters.LOOSE_MPS);
         }
+    }
+
+    /**
+     * Returns by how much to widen a fix's error. One fix that is far off is doubted. After a second, or if there is
+     * little to hold against it, the track is doubted instead.
+     */
+    private double weighFix(Track track, Report report) {
+        boolean wasFarOff = track.lastFixWasFarOff;
+        track.lastFixWasFarOff = gate.distanceSquared > FAR_OFF_SQUARED;
+        if (!report.statesError && track.hits > 2) {
+            report.sensor.learnFixError(gate.distanceSquared);
+        }
+        if (!track.lastFixWasFarOff) {
+            return 1;
+        }
+        double seconds = Math.max(1, (report.timeMs - track.timeMs) * 1e-3);
+        if (!wasFarOff && track.hits > 2 && seconds < Gate.LONG_SILENCE_S / 3) {
+            return gate.distanceSquared;
+        }
+        double missM = Math.hypot(gate.residual.east, gate.residual.north);
+        tracks.filters.loosen(track, 0, missM / seconds);
+        return 1;
     }
 
     /** Frequent reports of a fast object are each close to the last, so a slow track takes them, and falls behind. */

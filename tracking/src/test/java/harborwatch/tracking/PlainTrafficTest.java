@@ -32,7 +32,7 @@ class PlainTrafficTest {
             }
         };
 
-        int dueS = 4 * periodS + 2;
+        int dueS = 4 * periodS + 4;
 
         desk.play(0, dueS, traffic);
         assertThat(desk.liveRows()).hasSize(20);
@@ -139,6 +139,25 @@ class PlainTrafficTest {
         assertThat(desk.missM(desk.liveRows().getFirst(), speedMps * 4 * periodS, 0))
                 .isLessThan(10);
         desk.assertAllApplied();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,30,50", "2,250,3", "10,250,3"})
+    void anIdentityChainsPoorFixesAndHardTurns(int periodS, double speedMps, double errorM) {
+        double radiusM = 17 * speedMps;
+        desk.play(0, 200, second -> {
+            if (second % periodS == 0) {
+                double angle = second / 17.0;
+                Observations batch = desk.report(
+                        "receiver",
+                        radiusM * Math.sin(angle) + noise(errorM),
+                        radiusM * Math.cos(angle) + noise(errorM));
+                batch.setIdentity(batch.size() - 1, "icao:4600aa");
+            }
+        });
+
+        assertThat(desk.liveRows()).hasSize(1);
+        assertThat(desk.everLive).hasSize(1);
     }
 
     @Test
