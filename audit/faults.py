@@ -149,6 +149,7 @@ FAULTS: dict[str, Callable[[Faults, list[int]], None]] = {
     "old-disk": Faults.old_disk,
     "damaged-disk": Faults.damaged_disk,
     "long-pause": lambda faults, victims: faults.pause(victims, 70),
+    "pause-past-the-log": lambda faults, victims: faults.pause(victims, 125),
     "rolling-kills": Faults.rolling_kills,
     "tempt": Faults.tempt,
     "pause-all": Faults.pause_all,

@@ -11,7 +11,7 @@ from audit.api import BROKEN, Api, line_blocks
 from audit.log import Log
 
 SILENCE_S = 1.2
-PATIENCE_S = 100
+PATIENCE_S = 150
 NAP_S = 55
 
 # The background load lies between 30 and 40 degrees north. Of it, only tracks with these digits in their id are kept.
