@@ -32,6 +32,8 @@ The last two rows are on different hardware, and are no measure of the gain.
   cut nothing, and filled its disk with 8 GB. The count now starts from the files' times.
 - A full disk then never healed: the log was cut only while it ran, and could not run. It is now cut early when room is
   short, and before each try.
+- A log that is reopened replays from its checkpoint, while the machine is already further on. A new checkpoint and an early
+  cut then removed entries that Ratis had yet to replay, and it waited for them for ever. Checkpoints now wait for the replay.
 - A damaged block that a machine met while it restored itself was taken for a broken invariant, and stopped the node. The
   machine is now set aside until a peer's copy has been restored.
 - A follower was told to copy a checkpoint as of the leader's first entry. If the leader had only a checkpoint and its own

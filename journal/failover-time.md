@@ -42,3 +42,9 @@ leader does not take it for dead.
 **What went wrong.** A full disk first cost 1,174 ms, again and again. The node led nothing, so the controller kept giving
 it shards; the leader resigned, and only then did the election fail. A leader now asks its successor first, and a node
 whose disk has lately stalled or failed says no.
+
+**A starved cluster.** Five nodes on one core were not ready after 150 s. Each TLS handshake outlasted the call that wanted
+it and was begun again, and each new leader resigned after a second without answers. Handshakes now finish in the
+background, and a new leader has 10 s for its first commit. That cluster was then ready in 96 s, but still held about one
+election a second. Now the 500 ms doubles whenever a leader that was given up is back within 3 s: ready in 93 s, and no
+election for a lost leader in the last 40 s. The price is that a freeze within a minute of a short pause takes 1 s to notice.

@@ -153,8 +153,8 @@ final class Keeper implements RaftMember.Owner {
         neededIndex = -1;
         LogCutter cutter = new LogCutter(services.retention(), folder.raft().segmentTimes());
         boolean yields = membersHint.getFirst() != services.self();
-        RaftMember.Parts parts =
-                new RaftMember.Parts(group, services.self(), yields, folder, services.disk(), gate, delivery);
+        RaftMember.Parts parts = new RaftMember.Parts(
+                group, services.self(), yields, folder, services.disk(), services.patience(), gate, delivery);
         Optional<Checkpoint> copy;
         CompletableFuture<Void> closed = new CompletableFuture<>();
         try (RaftMember raft = new RaftMember(parts, gate.voters(), services.links(), services.workers(), this)) {

@@ -8,6 +8,7 @@ import harborwatch.storage.disk.ReplicaFolder;
 import harborwatch.storage.gate.Reports;
 import harborwatch.storage.link.Links;
 import harborwatch.storage.raft.Ids;
+import harborwatch.storage.raft.Patience;
 import harborwatch.stream.log.KeyValueStore;
 import harborwatch.stream.log.LogMachine;
 import harborwatch.stream.log.ReplicatedLog;
@@ -91,6 +92,7 @@ public final class LogServer implements Closeable {
                 links,
                 workers,
                 new DiskHealth(),
+                new Patience(System::nanoTime),
                 new Reports(links, workers),
                 new Copies(links, workers),
                 settings.retention,

@@ -4,6 +4,7 @@ import harborwatch.storage.copy.Copies;
 import harborwatch.storage.disk.DiskHealth;
 import harborwatch.storage.gate.Reports;
 import harborwatch.storage.link.Links;
+import harborwatch.storage.raft.Patience;
 import java.util.concurrent.Executor;
 
 /** What the replicas of one node share. */
@@ -12,6 +13,7 @@ record Services(
         Links links,
         Executor workers,
         DiskHealth disk,
+        Patience patience,
         Reports reports,
         Copies copies,
         Retention retention,

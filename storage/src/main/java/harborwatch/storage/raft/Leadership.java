@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
 public final class Leadership {
     private static final Logger log = LoggerFactory.getLogger(Leadership.class);
     private static final Duration FITNESS_PATIENCE = Duration.ofMillis(300);
-    private static final long MAJORITY_SILENT_MS = 1000;
+
     // A leader that has committed nothing serves no one, so waiting costs nothing, and a starved one needs the time.
     private static final long FIRST_COMMIT_MS = 10_000;
     private static final long FOLLOWER_SILENT_MS = 500;
@@ -50,6 +50,7 @@ public final class Leadership {
     private final RaftServer.Division division;
     private final Delivery delivery;
     private final DiskHealth disk;
+    private final Patience patience;
     private final Links links;
     private final Executor executor;
     private final ClientId client = ClientId.randomId();
@@ -67,6 +68,7 @@ public final class Leadership {
         group = parts.group();
         delivery = parts.delivery();
         disk = parts.disk();
+        patience = parts.patience();
         this.division = division;
         this.links = links;
         this.executor = executor;
@@ -217,9 +219,10 @@ public final class Leadership {
             awaitedFlush = -1;
         }
         int majority = division.getRaftConf().getCurrentPeers().size() / 2 + 1;
-        List<FollowerInfo> answering = answering(MAJORITY_SILENT_MS);
+        long silentMs = 2 * patience.silence().toMillis();
+        List<FollowerInfo> answering = answering(silentMs);
         // Ratis checks this only while nothing is appended.
-        long graceMs = division.getInfo().isLeaderReady() ? MAJORITY_SILENT_MS : FIRST_COMMIT_MS;
+        long graceMs = division.getInfo().isLeaderReady() ? silentMs : FIRST_COMMIT_MS;
         if (answering.size() + 1 < majority && nowMs - leadingSinceMs > graceMs) {
             var _ = handOver(term, Optional::empty, "a majority does not answer");
         } else if (diskStalled(answering, majority, nowMs)) {

@@ -67,7 +67,14 @@ public final class RaftMember implements Closeable {
 
     /** What a replica lends to each run. {@code yields} leaves a new log's first election to another member. */
     public record Parts(
-            int group, int self, boolean yields, ReplicaFolder folder, DiskHealth disk, Gate gate, Delivery delivery) {}
+            int group,
+            int self,
+            boolean yields,
+            ReplicaFolder folder,
+            DiskHealth disk,
+            Patience patience,
+            Gate gate,
+            Delivery delivery) {}
 
     private final int group;
     private final Gate gate;
@@ -111,7 +118,7 @@ public final class RaftMember implements Closeable {
         division = server.getDivision(Ids.group(group));
         leadership = new Leadership(parts, division, links, executor);
         entries = new Entries(group, division, this::fail);
-        takeover = new Takeover(this, parts.self, links, executor);
+        takeover = new Takeover(this, parts.self, parts.patience, links, executor);
     }
 
     public void start() throws IOException {
@@ -131,6 +138,7 @@ public final class RaftMember implements Closeable {
 
     /** Answers a peer's Ratis. May block. */
     public MessageLite answer(Request.Incoming request) throws IOException {
+        takeover.onCallFrom(request.from());
         Request.Body body = request.body();
         return switch (request.kind()) {
             case APPEND -> append(body.as(AppendEntriesRequestProto.parser()), request.argument(), request.link());
@@ -276,8 +284,8 @@ public final class RaftMember implements Closeable {
 
     void beforeStanding(RequestVoteRequestProto request) throws IOException {
         requireAdmitted(request);
-        if (retiring
-                || (request.getPreVote() && request.getCandidateTerm() == 0 && System.nanoTime() - standFromNs < 0)) {
+        boolean yields = request.getCandidateTerm() == 0 && System.nanoTime() - standFromNs < 0;
+        if (retiring || (request.getPreVote() && (yields || takeover.isWaitingLonger()))) {
             throw new IOException("log " + group + " is left to another to lead");
         }
         gate.promise(new Progress(request.getCandidateTerm(), LogEnd.EMPTY));

@@ -28,9 +28,9 @@ import org.slf4j.LoggerFactory;
  */
 final class Takeover {
     private static final Logger log = LoggerFactory.getLogger(Takeover.class);
-    private static final Duration SILENCE = Duration.ofMillis(500);
+
     private static final Duration ANSWER_WITHIN = Duration.ofMillis(200);
-    private static final Duration PATIENCE = Duration.ofSeconds(2);
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
     /** The ordinals are sent. */
     private enum Answer {
@@ -41,6 +41,7 @@ final class Takeover {
 
     private final RaftMember member;
     private final int self;
+    private final Patience patience;
     private final Links links;
     private final Executor executor;
     private final AtomicInteger appending = new AtomicInteger();
@@ -48,9 +49,10 @@ final class Takeover {
     private volatile @Nullable Link leadersLink;
     private volatile long heardNs = System.nanoTime();
 
-    Takeover(RaftMember member, int self, Links links, Executor executor) {
+    Takeover(RaftMember member, int self, Patience patience, Links links, Executor executor) {
         this.member = member;
         this.self = self;
+        this.patience = patience;
         this.links = links;
         this.executor = executor;
     }
@@ -77,9 +79,26 @@ final class Takeover {
     /** A killed process closes its links at once. A frozen or cut-off one only falls silent. */
     private boolean leaderIsLost() {
         Link link = leadersLink;
-        return appending.get() == 0
-                && member.follows()
-                && ((link != null && !link.isOpen()) || System.nanoTime() - heardNs > SILENCE.toNanos());
+        return appending.get() == 0 && member.follows() && ((link != null && !link.isOpen()) || silenceIsLong());
+    }
+
+    private boolean silenceIsLong() {
+        return System.nanoTime() - heardNs > patience.silence().toNanos();
+    }
+
+    /** Ratis's own timer knows nothing of a stretched patience, so it is held back. */
+    boolean isWaitingLonger() {
+        return patience.isStretched() && !silenceIsLong();
+    }
+
+    void onCallFrom(int node) {
+        patience.onHeard(node);
+    }
+
+    private void giveUpOnLeader() {
+        if (silenceIsLong()) {
+            patience.onGivenUp(member.leader());
+        }
     }
 
     /** Called several times a second. Never blocks. */
@@ -120,6 +139,7 @@ final class Takeover {
         if (backers > voters.size() / 2 && !answers.contains(Answer.LEAVE_IT_TO_ME) && leaderIsLost()) {
             long silentMs = Duration.ofNanos(System.nanoTime() - heardNs).toMillis();
             log.info("leader lost, standing group={} leader={} silent_ms={}", member.group(), leader, silentMs);
+            giveUpOnLeader();
             restartTimer();
             member.stand(leader, body);
         }
@@ -129,7 +149,9 @@ final class Takeover {
         try {
             Request request = new Request(Request.Kind.TAKEOVER, member.group(), rank(), end);
             return Answer.values()[
-                    links.call(node, request, PATIENCE).as(Int32Value.parser()).getValue()];
+                    links.call(node, request, CALL_TIMEOUT)
+                            .as(Int32Value.parser())
+                            .getValue()];
         } catch (IOException e) {
             return Answer.NO;
         }
@@ -149,6 +171,7 @@ final class Takeover {
             watch();
             return Answer.LEAVE_IT_TO_ME;
         }
+        giveUpOnLeader();
         return member.wouldVoteFor(theirs) ? Answer.GO_AHEAD : Answer.NO;
     }
 
