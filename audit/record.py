@@ -51,6 +51,10 @@ class Stream:
     started: float
     updates: list[tuple[float, Update]] = field(default_factory=list)
     read_to_end: bool = False
+    shards: tuple[int, ...] = ()
+
+    def covers(self, update: Update) -> bool:
+        return not self.shards or update.shard in self.shards
 
 
 class Picture(NamedTuple):
@@ -92,7 +96,7 @@ def load(folder: Path) -> Record:
             case "post":
                 record.posts.append(_post(event))
             case "start":
-                record.streams.append(Stream(name, event["at"]))
+                record.streams.append(Stream(name, event["at"], shards=tuple(event.get("shards", ()))))
             case "batch":
                 updates = map(_update, event["lines"])
                 record.streams[-1].updates += [(event["at"], known.setdefault(u, u)) for u in updates]

@@ -28,7 +28,7 @@ def recording(api: Api, folder: Path, seed: int) -> Iterator[None]:
 
     readers = [
         start(habit.__name__, habit, Reader(api, Log(folder, f"stream-{habit.__name__}")), stop_reading)
-        for habit in (Reader.steady, Reader.roaming, Reader.napping)
+        for habit in (Reader.steady, Reader.roaming, Reader.narrow, Reader.napping)
     ]
     for node in range(len(api.urls)):
         readers.append(start("pinned", Reader(api, Log(folder, f"stream-node-{node + 1}")).pinned, stop_reading, node))

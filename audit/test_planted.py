@@ -71,6 +71,7 @@ PLANTS: dict[str, Callable[[Record], object]] = {
     "missing from a stream": lambda r: r.streams[1].updates.pop(),
     "version did not rise": lambda r: r.streams[1].updates.insert(6, (5.3, update(5))),
     "update skipped": lambda r: r.streams[1].updates.pop(5),
+    "shard not asked for": lambda r: r.streams.append(Stream("narrow", 4, [(5.2, update(5))], shards=(1,))),
     "updated after its end": lambda r: rewrite(r, 5, update(5)._replace(status="ended")),
     "merged into nothing": lambda r: rewrite(r, 29, update(29)._replace(status="merged")),
     "version did not rise in a view": lambda r: r.views[0].append(update(11)),

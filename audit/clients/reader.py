@@ -24,6 +24,7 @@ class Reader:
         self._api, self._log = api, log
         self._cursor: str | None = None
         self._cursor_at = 0.0
+        self._shards: list[int] = []
 
     def steady(self, stop: Event) -> None:
         """Changes node only when it must."""
@@ -32,6 +33,11 @@ class Reader:
     def roaming(self, stop: Event) -> None:
         """Takes its cursor to the next node every two seconds."""
         self._move_on(stop, 2)
+
+    def narrow(self, stop: Event) -> None:
+        """Roams too, but reads only every other shard. Each node has brought two."""
+        self._shards = list(range(0, 2 * len(self._api.urls), 2))
+        self.roaming(stop)
 
     def pinned(self, stop: Event, node: int) -> None:
         """Stays with one node, and so hears what a frozen one says on waking."""
@@ -62,6 +68,8 @@ class Reader:
         """`held` says that the cursor was fresh when it came, so that its age is known."""
         leave_at = time.time() + stay_s
         path = "/v1/updates?lineage=true" + (f"&after={quote(self._cursor, safe='')}" if self._cursor else "")
+        if self._shards:
+            path += "&shards=" + ",".join(map(str, self._shards))
         try:
             with self._api.open(node, path, timeout_s) as response:
                 if response.status == 410:
@@ -85,7 +93,7 @@ class Reader:
                 batch.append(line)
                 continue
             if self._cursor is None:
-                self._log.write("start")
+                self._log.write("start", shards=self._shards)
             self._cursor, self._cursor_at = json.loads(line)["cursor"], time.time()
             if batch:
                 self._log.write("batch", batch)

@@ -11,6 +11,7 @@ from audit.judges.evidence import Breach, Evidence
 LIMIT_S = 10
 LAST_REPORTS = 9
 STEP_S = 0.25
+SILENCE_S = 1
 
 
 def showings(evidence: Evidence) -> Iterator[tuple[float, dict[str, set[str]]]]:
@@ -38,7 +39,8 @@ def judge(evidence: Evidence) -> Iterator[Breach]:
     doubled_s: dict[str, float] = {}
     before = 0.0
     for at, tracks in showings(evidence):
-        step_s = 0 if evidence.record.in_outage(at) else at - before
+        frozen = at - before > SILENCE_S and evidence.record.in_outage(at)
+        step_s = 0 if frozen else at - before
         before = at
         earlier = doubled_s
         doubled_s = {source: earlier.get(source, -step_s) + step_s for source, ids in tracks.items() if len(ids) > 1}

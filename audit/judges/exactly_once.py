@@ -25,6 +25,7 @@ def judge(evidence: Evidence) -> Iterator[Breach]:
     for stream in evidence.record.streams:
         if stream.read_to_end:
             listed = {id for _, update in stream.updates for id in update.applied}
-            for id, fate in evidence.fates.items():
-                if id in listings and id not in listed and fate.first_sent > stream.started:
+            due = {id for update in evidence.first_seen if stream.covers(update) for id in update.applied}
+            for id in due - listed:
+                if id in evidence.fates and evidence.fates[id].first_sent > stream.started:
                     yield Breach("missing from a stream", f"{stream.reader} never listed {id}")

@@ -19,11 +19,15 @@ def judge(evidence: Evidence) -> Iterator[Breach]:
         if update.status == "merged" and update.into in (None, update.track):
             yield Breach("merged into nothing", str(update))
     for stream in record.streams:
+        for shard in {update.shard for _, update in stream.updates if not stream.covers(update)}:
+            yield Breach("shard not asked for", f"{stream.reader} got shard {shard}")
         for old, new in _steps(update for _, update in stream.updates):
             if new.version <= old.version:
                 yield Breach("version did not rise", f"{stream.reader}: {old}, then {new}")
-            elif following[old].version < new.version and following[old].version != old.version:
-                yield Breach("update skipped", f"{stream.reader} lacks {following[old]}")
+                continue
+            while (old := following[old]).version < new.version:
+                if stream.covers(old):
+                    yield Breach("update skipped", f"{stream.reader} lacks {old}")
     for view in record.views:
         for old, new in _steps(view):
             if new.version <= old.version:
