@@ -13,6 +13,10 @@ final class Throttle {
     private static final long SLOW_AGAIN_MS = 800;
 
     private static final long SOON_MS = 5_000;
+    /** Code that is not compiled yet is slow, and more work is what cures it. */
+    private static final long WARM_UP_MS = 15_000;
+
+    private static final double HEAVY_SHEDDING = 0.5;
     private static final double DEEPEST_CUT = 0.2;
     private static final double MILDEST_CUT = 0.7;
     private static final double DOUBLING_MS = 2_000;
@@ -27,10 +31,12 @@ final class Throttle {
     private final long[] countedAt = new long[SLOTS];
     private double allowanceAtCut;
     private long cutAt;
+    private final long warmAt;
     private boolean wasBehind;
 
     Throttle(long now) {
         cutAt = now - SOON_MS;
+        warmAt = now + WARM_UP_MS;
     }
 
     boolean admits(int senderHash, long bytes, long now) {
@@ -58,7 +64,9 @@ final class Throttle {
      * is a takeover. One to a request from before the last cut says nothing about that cut.
      */
     void onAnswer(long tookMs, double shedFraction, long now) {
-        boolean slow = now - cutAt < SOON_MS ? tookMs > SLOW_AGAIN_MS : tookMs > SLOW_ANSWER_MS && shedFraction > 0;
+        boolean slow = now - cutAt < SOON_MS
+                ? tookMs > SLOW_AGAIN_MS
+                : tookMs > SLOW_ANSWER_MS && shedFraction >= HEAVY_SHEDDING;
         if (slow && now - tookMs >= cutAt) {
             cut(Math.clamp(1 - shedFraction, DEEPEST_CUT, MILDEST_CUT), now);
         }
@@ -69,7 +77,7 @@ final class Throttle {
         for (int slot = 0; slot < SLOTS; slot++) {
             loudest = Math.max(loudest, recent(slot, now));
         }
-        if (loudest > LEAST_ALLOWANCE) {
+        if (now >= warmAt && loudest > LEAST_ALLOWANCE) {
             allowanceAtCut = Math.max(LEAST_ALLOWANCE, Math.min(allowance(now), loudest) * factor);
             cutAt = now;
         }

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 
 class ThrottleTest {
     private final Throttle throttle = new Throttle(0);
-    private long now;
+    private long now = 60_000;
     private int floodAdmitted;
     private int modestAdmitted;
 
@@ -18,6 +18,16 @@ class ThrottleTest {
         throttle.onLag(0, now);
         throttle.onAnswer(1_900, 0, now);
         throttle.onAnswer(1_100, 0.9, now);
+        runOneSecond();
+        assertThat(floodAdmitted).isEqualTo(200);
+    }
+
+    @Test
+    void aColdStartRefusesNothing() {
+        now = 0;
+        runOneSecond();
+        runOneSecond();
+        throttle.onAnswer(2_000, 0.9, now);
         runOneSecond();
         assertThat(floodAdmitted).isEqualTo(200);
     }

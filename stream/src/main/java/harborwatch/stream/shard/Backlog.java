@@ -21,6 +21,9 @@ final class Backlog {
     private static final double STEP_MS = 60;
     private static final double FIRST_GUESS_ROWS_PER_MS = 100;
     private static final double PACE_MEMORY_MS = 500;
+    // A new worker meets what piled up during the takeover, or runs code that is not compiled yet. Both pass.
+    private static final long SETTLING_MS = 10_000;
+    private static final double SETTLING_PATIENCE = 1.7;
 
     /** A batch, and which of its rows there is no room for. */
     record Waiting(Submit submit, long arrivedAtMs, BitSet shed) {
@@ -33,9 +36,13 @@ final class Backlog {
     private final Deque<Waiting> queue = new ArrayDeque<>();
     private final Shedding shedding = new Shedding();
     private long queuedRows;
+    private long settledAtMs = Long.MAX_VALUE;
     private double rowsPerMs = FIRST_GUESS_ROWS_PER_MS;
 
     void add(Submit submit, long nowMs) {
+        if (submit.observations().size() > 0) {
+            settledAtMs = Math.min(settledAtMs, nowMs + SETTLING_MS);
+        }
         arrivals.add(new Waiting(submit, nowMs, new BitSet(0)));
     }
 
@@ -87,7 +94,8 @@ final class Backlog {
         arrivals.clear();
     }
 
-    private long roomWithin(long waitMs, long nowMs) {
+    private long roomWithin(long usualWaitMs, long nowMs) {
+        long waitMs = nowMs < settledAtMs ? Math.round(usualWaitMs * SETTLING_PATIENCE) : usualWaitMs;
         long byPace = (long) (rowsPerMs * waitMs);
         if (queue.isEmpty()) {
             return Math.max(ROOM_WHEN_IDLE, byPace);

@@ -9,10 +9,13 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import harborwatch.model.FormatException;
 import harborwatch.model.Observations;
+import harborwatch.model.Verdict;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.message.Message.Dropped;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ShardReplicaTest {
     private final ShardRig rig = new ShardRig();
@@ -126,16 +129,20 @@ class ShardReplicaTest {
         assertThat(rig.verdicts(5, 5, 10)).containsOnly(SAVED);
     }
 
-    @Test
-    void aQueueThatHasWaitedTooLongTakesNothingMore() {
+    @ParameterizedTest
+    @CsvSource({"10000, 1500, OVERLOAD", "0, 1500, SAVED", "0, 2100, OVERLOAD"})
+    void aQueueThatHasWaitedTooLongTakesNothingMore(long workerAgeMs, long waitedMs, Verdict verdict) {
+        rig.submit(4, rig.reports("first", 0, 1, 0));
+        rig.verdicts(5, 4, 1);
+        rig.nowMs += workerAgeMs;
         rig.submit(1, rig.reports("radar", 0, 10_000, 0));
         rig.submit(2, rig.reports("radar", 10_000, 10_000, 0));
         rig.tick();
-        rig.nowMs += 1_500;
+        rig.nowMs += waitedMs;
         rig.submit(3, rig.reports("radar", 20_000, 10, 0));
 
         assertThat(rig.verdicts(5, 2, 10_000)).containsOnly(SAVED);
-        assertThat(rig.verdicts(5, 3, 10)).containsOnly(OVERLOAD);
+        assertThat(rig.verdicts(5, 3, 10)).containsOnly(verdict);
     }
 
     @Test
