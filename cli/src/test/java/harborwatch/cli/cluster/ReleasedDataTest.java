@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.client.HarborClient;
 import harborwatch.node.config.ClusterFolder;
+import harborwatch.storage.LogServer;
+import harborwatch.storage.disk.DurableFiles;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.zip.ZipEntry;
@@ -30,6 +34,21 @@ final class ReleasedDataTest {
     @Timeout(120)
     void aNodeFindsTheTrackItsTrailItsNameAndATokenThatAReleaseSaved(String release) throws Exception {
         ClusterFolder folder = unpack(release);
+        // Every run on this machine has the fixture's cluster id. Another's progress marks would show this disk as old.
+        Path marks = LogServer.markFolder(folder.config(1).clusterId(), 1);
+        Path turn = marks.resolveSibling(marks.getFileName() + ".lock");
+        try (var lock = FileChannel.open(turn, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                var _ = lock.lock()) {
+            DurableFiles.delete(marks);
+            try {
+                startAndFindEverything(folder);
+            } finally {
+                folder.delete();
+            }
+        }
+    }
+
+    private static void startAndFindEverything(ClusterFolder folder) throws Exception {
         JsonNode saved = JSON.readTree(folder.path().resolve("track.json"));
         String token = JSON.readTree(folder.path().resolve("issued.json"))
                 .required("token")
@@ -57,8 +76,6 @@ final class ReleasedDataTest {
                 assertThat(found.required("identity").asString()).isEqualTo("mmsi:240000123");
                 assertThat(found.required("name").asString()).isEqualTo("ARGO");
             }
-        } finally {
-            folder.delete();
         }
     }
 
