@@ -46,7 +46,8 @@ final class HttpFront implements AutoCloseable {
     private final Tokens tokens;
     private final List<Endpoints> endpoints;
 
-    HttpFront(NodeConfig config, ClusterView cluster, DataPath data, PrometheusRegistry metrics) throws IOException {
+    HttpFront(NodeConfig config, ClusterView cluster, DataPath data, PrometheusRegistry metrics, WarmUp warmUp)
+            throws IOException {
         this.metrics = metrics;
         this.config = config;
         this.cluster = cluster;
@@ -69,7 +70,8 @@ final class HttpFront implements AutoCloseable {
                 new AdminEndpoints(cluster),
                 new MapEndpoints(chart.geojson(), chart.tiles(), chart.attribution()),
                 new TokenEndpoints(tokens, InstantSource.system()),
-                new MonitoringEndpoints(metrics, () -> ClusterStatus.whyNotReady(cluster)));
+                new MonitoringEndpoints(
+                        metrics, () -> ClusterStatus.whyNotReady(cluster).or(warmUp::whyNotReady)));
         ClusterMetrics.register(metrics, cluster);
     }
 

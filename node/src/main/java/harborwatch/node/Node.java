@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,7 +40,6 @@ public final class Node implements Closeable {
     private static final Logger log = LoggerFactory.getLogger(Node.class);
     private static final int LINK_THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 2);
     private static final int DISK_READ_THREADS = 4;
-    private static final int LOAD_FOR_A_COLD_WORKER = 10_000;
     private static final long RECONCILE_EVERY_MS = 100;
     private static final long REFRESH_REPORTS_EVERY_MS = 500;
     private static final long SERVE_UNINFORMED_AFTER_MS = 3000;
@@ -51,6 +51,7 @@ public final class Node implements Closeable {
     private final StateKeeper stateKeeper;
     private final Gossip gossip;
     private final Membership membership;
+    private final WarmUp warmUp;
     private final DataPath data;
     private final LogServer logs;
     private final Hosting hosting;
@@ -59,7 +60,6 @@ public final class Node implements Closeable {
     private final Timers reconciler;
     private final CompletableFuture<Void> mayServe = new CompletableFuture<>();
     private final CompletableFuture<Void> removed = new CompletableFuture<>();
-    private volatile boolean warm;
     private volatile boolean stopping;
 
     /** {@code onFatal} is told of a broken invariant, after which the process must not go on. */
@@ -80,6 +80,8 @@ public final class Node implements Closeable {
         stateKeeper = new StateKeeper(stateFile, saved, Timers::monotonicMs);
         copy = new StateCopy(saved, peers, ForkJoinPool.commonPool());
         gossip = new Gossip(peers, links::nodes, copy, System::currentTimeMillis, Timers::monotonicMs);
+        warmUp = new WarmUp(
+                gossip::health, Timers::monotonicMs, Runtime.getRuntime().availableProcessors());
         var controller = new ControllerClient(peers, copy, this::controllerLeader);
         membership = new Membership(config, links, copy, gossip, controller);
 
@@ -108,15 +110,15 @@ public final class Node implements Closeable {
         ControllerClient.serve(peers, machines::decide);
         ClusterView.serveVouching(peers, logs::vouch);
         startTimers();
-        http = new HttpFront(config, new ClusterView(peers, copy, gossip, controller, workers), data, metrics);
+        http = new HttpFront(config, new ClusterView(peers, copy, gossip, controller, workers), data, metrics, warmUp);
     }
 
     /**
      * Serves clients, and returns only if the node is removed from the cluster.
      *
-     * @param warmUp gets the workers' code compiled; it is run before taking workers from a busy cluster
+     * @param rehearsal gets the workers' code compiled: see {@link WarmUp#run}
      */
-    public void serve(Runnable warmUp) throws IOException {
+    public void serve(Consumer<BooleanSupplier> rehearsal) throws IOException {
         // A node that has been away first learns of new shards and revoked tokens. If it cannot, it can still say why.
         if (copy.get().topology().shardCount() > 0) {
             var _ = mayServe.completeOnTimeout(null, SERVE_UNINFORMED_AFTER_MS, TimeUnit.MILLISECONDS);
@@ -124,12 +126,7 @@ public final class Node implements Closeable {
         mayServe.join();
         http.open();
         log.info("serving node={} url={}", config.id(), config.self().url());
-        if (gossip.health().reports().values().stream().anyMatch(report -> report.load() > LOAD_FOR_A_COLD_WORKER)) {
-            long startedMs = Timers.monotonicMs();
-            warmUp.run();
-            log.info("warmed-up took_ms={}", Timers.monotonicMs() - startedMs);
-        }
-        warm = true;
+        warmUp.run(rehearsal);
         removed.join();
         log.warn("removed node={}", config.id());
     }
@@ -182,7 +179,7 @@ public final class Node implements Closeable {
 
     private void beat() {
         peers.review(links.nodes());
-        gossip.describe(hosting.condition(stopping || !warm));
+        gossip.describe(hosting.condition(stopping || !warmUp.isDone()));
         gossip.beat();
     }
 

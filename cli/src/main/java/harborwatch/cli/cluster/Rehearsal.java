@@ -19,10 +19,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Runs the workers' code on a simulated coast, in memory and on a clock of its own, so that the JVM has compiled it
- * before a busy cluster hands this node a worker. Standbys never run that code, and cold it cannot keep up.
+ * before real load comes. Standbys never run that code, and cold it cannot keep up.
  */
 final class Rehearsal implements Directory, Network {
     private static final int NODE = 1;
@@ -53,13 +54,13 @@ final class Rehearsal implements Directory, Network {
     }
 
     /** Returns the number of live tracks that it ended with. */
-    static int run() {
-        return new Rehearsal().play();
+    static int run(BooleanSupplier cutShort) {
+        return new Rehearsal().play(cutShort);
     }
 
-    private int play() {
+    private int play(BooleanSupplier cutShort) {
         var coast = new Simulation(Scenarios.named("tessaly", OBJECTS).withRate(OBSERVATIONS_PER_SECOND), START_MS);
-        for (; nowMs < START_MS + LENGTH_MS; nowMs += STEP_MS) {
+        for (; nowMs < START_MS + LENGTH_MS && !cutShort.getAsBoolean(); nowMs += STEP_MS) {
             if ((nowMs - START_MS) % EPOCH_MS == 0) {
                 epoch++;
                 replicas.forEach(replica -> replica.onLeader(epoch));

@@ -7,6 +7,6 @@ import org.junit.jupiter.api.Test;
 final class RehearsalTest {
     @Test
     void itsWorkersReallyTrackTheCoast() {
-        assertThat(Rehearsal.run()).isBetween(3600, 4400);
+        assertThat(Rehearsal.run(() -> false)).isBetween(3600, 4400);
     }
 }
