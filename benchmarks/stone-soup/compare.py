@@ -219,7 +219,9 @@ def main() -> None:
     parser.add_argument("--ships", type=int, default=40)
     parser.add_argument("--seconds", type=int, default=300)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--noise", type=float, nargs="*", default=[0.01, 0.1], help="Stone Soup's, in m2/s3: one run each")
+    parser.add_argument(
+        "--noise", type=float, nargs="*", default=[0.01, 0.1], help="Stone Soup's, in m2/s3: one run each"
+    )
     options = parser.parse_args()
     harbor = Harbor(options.csv, options.ships, options.seconds)
     scans = observe(harbor, options.seconds, np.random.default_rng(options.seed))

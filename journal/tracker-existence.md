@@ -1,0 +1,44 @@
+# Which tracks are real, with no markers and no known cover
+
+**The problem.** The prototype could keep the 10-second promise or show 99% of vessels, not both, and it needed sector
+markers, each radar's cover and an air-or-surface hint. No feed guarantees any of them. Figures below are from one process,
+on seeds 1 to 5; a *long spell* is an object shown twice for over 10 s.
+
+**Cover.** A map of which sensor covers which tile was rejected on paper: a tile that a radar half covers charges misses
+to everything in its other half. Instead each track remembers the sensors that have reported it, *or have reported
+something that it competed for and lost*. A look counts as a miss once the sensor's own reports have got past it and its
+packets have had 0.9 s to arrive. After a silence nothing is charged until the sensor has flowed again for 1.5 s.
+
+**Score.** The first version (`d6c7ce5`) credited a plot with its likelihood over the best other explanation of that one
+plot. In the harbor (5,000 vessels, 120 s) it had 125 long spells and 14 id switches an object-hour. A spare track in a
+crowd lives by pushing each neighbour one plot along, so one step sees nothing. Now a track earns what the whole look would
+lose without it: the cheapest chain of reassignments that ends in clutter or in a track that the look missed, whose miss is
+then saved. That and the still model went in together (`ebe67fd`): 18 long spells and 2.7 switches in 100 s.
+
+**The still model.** Two constant-velocity models let tracks drift through an anchorage at 3 m/s for 40 s, taking each
+ship in turn. A third model, at rest, stopped that: on clean sensors, with the new score, 24 long spells became 0, switches 5.9 became 0.3, and
+RMS error 8.5 m became 5.6. It brought the mirror fault: a still track in the path of a convoy gets a plot on every look.
+Three remedies are in: the prior of being still follows the tile's settled tracks; a still track whose plots fit badly is
+loosened; and one that a moving track is about to run down tries that track's velocity. On three convoy runs they took 7
+long spells to 2. The last, tried everywhere, doubled the harbor's spells, since there it is the mover that is wrong; it now
+needs a mover with an identity, or a lane.
+
+**What the long spells really were.** I expected cell edges and crowds. At full size (`3da4aed`, 5 to 8 a run) most of those
+that I traced were one wild transponder fix, shown because it had an identity and then confirmed by one clutter plot. The
+others were aircraft split by receivers' clocks, and aircraft that took clutter with a gate grown over a silence.
+
+**Failovers.** The cluster simulation (30 objects, 4 shards, a failover every few seconds) doubled an object in 165 of 200
+seeds. Part of that was its own late and future reports, which copied real ships and so drew phantoms; with those made into
+bare plots, and two bugs fixed, 34 remained. A shard that sparse never learns a sensor's period, and each failover erased
+the looks that the duplicate test counts. What took it to 0 in 1,000: judging silence by a track's own usual gap, counting
+looks only since both tracks were watched, and presuming a young track near an older one to be its double unless a bit in its
+row says that looks once told them apart. Keeping the looks in the row was never an option: they are up to 160 bytes, and the
+row is 88.
+
+**Tuning.** About 45 constants were tuned by simultaneous perturbation, some 600 pairs of runs in two rounds, and then
+rounded by hand. Unchecked, the search made it impossible to show two close tracks, and lost 86% of the aircraft under one
+radar; those moves were refused. Hiding at a score of 4 instead of 1 took the harbor's spells over 7 s from 6 to 2 in five runs, for 0.8 more blinks
+an object-hour.
+
+**Not solved.** In a crowd or a convoy under a single radar, the right number of tracks can sit one place along, and no look
+contradicts that. Two real ships under 28 m apart are merged now and then by chance, and one gets a new id.

@@ -1,0 +1,26 @@
+# The tracker's index, and late reports
+
+**The problem.** On the cluster the first tracker took 10 µs an observation against a goal of 1.5. A profile put three
+quarters of that in finding and gating candidates.
+
+| index | µs an observation | commit |
+| --- | --- | --- |
+| Linked lists of slots by tile, rebuilt every second, with a sketch of each track in a side array | 6.5 | `13bb76a` |
+| The sketch inside each tile's array; a track is listed with slack, and again only when it outgrows that | 2.8 | `7589a4c` |
+
+Both are single runs of 20,000 objects in one process on a busy shared machine, so only the ratio means much. The second
+commit also made the search for unhinted aircraft guess less often: its guesses had huge boxes, and every plot met them.
+Without the rebuild, upkeep could be spread evenly over the steps. The duplicate rules that came later gave some of the
+gain back. What remains is mostly cache misses in the search and the gate, and the goal is not met.
+
+**Late reports.** The prototype ran a track's present course backwards and kept no history. That fails for anything that
+has turned, and in a flush most reports are late. Each track now keeps eight waypoints, and a second grid lists those trails.
+I blamed back-prediction for a storm's 87% of reports on their own track, but trails alone did not move that figure: the cause
+was the period estimate (see [sensor-models.md](sensor-models.md)), and with both it was 98%. So the trails' own gain is not
+measured. They stayed because they keep a late report's search small.
+
+**Geometry.** There is no projection. Each track's filter is in metres from its own position, and offsets come from tables,
+so the antimeridian and the cube's corners are not cases at all, and the poles are one branch.
+
+**Bookkeeping is objects.** Filters, looks, trails and the index are flat arrays. The thirty small fields of a track are one
+object, since they are read together and a column each would cost a cache line each.
