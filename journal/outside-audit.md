@@ -1,0 +1,26 @@
+# A second check, written apart
+
+**Problem.** The checker and the simulator were written beside the system, share its client library, and gave the traffic
+that the tracker was tuned on. A mistake common to both sides would pass.
+
+**Choice.** `audit/` was written from the documents alone, in another language, over JSON, with traffic of its own.
+
+| decision | why |
+| --- | --- |
+| Record first, judge later | A record can be judged again after a judge is corrected, and a breach can be planted in one. |
+| Small scenes of known truth, and the simulator only as load | Python cannot parse a storm's stream. Readers drop the storm's lines by a byte match on latitude, and keep a sample. |
+| Scenes on the equator and on multiples of 45° of longitude | These are cell edges at every level, so no cell geometry is needed to cross one. |
+| Duplicates by lineage, not by distance | It needs no radius, and works for ships and aircraft alike. The price: a false track that hops between ships in a crowd counts against the ship that fed it most. |
+| Clients that stay connected to a frozen node | What a node says on waking is where fencing would fail. |
+
+**What it found.**
+
+| finding | outcome |
+| --- | --- |
+| A view that was open on a node frozen for 70 s sent `gone`, and then a version that it had sent before. Two runs of two. | Fixed; later runs, with freezes of 70 and 125 s, were clean. |
+| Five idle nodes on under one core never became ready in 150 s: each new leader resigned after 1.2 s. | The timeouts now back off. |
+| With 140 random mixes of sensors in place of the fixed scenes, 560 objects gave 3 and 4 duplicates in two minutes, mostly where an identity came with poor fixes. An aircraft in a steady 1.5 g turn never went live. | The aircraft is shown now. The duplicates are not gone: four mixes then gave 0 to 6 each, most in an object's first 25 s. |
+
+**Wrong guess.** I expected losses around empty and stale disks, and found none. Both broken promises were in places that
+no disk fault reaches. The fixed scenes, which state their errors honestly, were also too kind: only random mixes broke the
+fourth promise repeatably.
