@@ -1,0 +1,38 @@
+# Overload: where the queue really was
+
+**The problem.** `harbor-watch faults overload --objects 12000 --no-score` pins each node to one core, and floods the cluster
+with 600,000 reports a second for 30 s beside 24,000 from ordinary sensors. Workers already shed by expected delay, and
+nothing was lost. Yet accepted reports took 29 s, and a million timely ones came back as late.
+
+Each row below is one run on a busy shared machine, so only large differences count. p99 is from first send to seen.
+
+| change | p99 | ordinary reports unsaved |
+| --- | --- | --- |
+| The gateway refuses large requests while its event loop lags; the sender gives up on rows queued behind a node that answers | 26 s | 6% |
+| The sender stops resending a row in doubt after three refusals; slow shedding also closes the gateway | 9.7 s | 13% |
+| The sender waits for a node whose `/readyz` answers, and paces its requests | 7.8 s | 9% |
+| The router does not resend within an epoch; workers shed by real waiting time, and by each sensor's recent rate | 4.3 s | 13% |
+| The gateway limits each sender's rate, in place of each request's size | 2.3 s | 10% |
+| The same, staying closed for longer and cutting sooner (dropped) | 2.4 s | 16% |
+| **The gateway closes only on heavy shedding, and not while cold** | 2.4 s | 6% |
+
+**The first guess was wrong.** We blamed the gateway's event loop, and the first throttle hardly ever fired. Logging every
+request showed a loop of doubt. Workers let queues reach 1.6 s, which with a starved core's hops passed the router's resend
+at 2.5 s. A resent part is in doubt, so its refusal became a 503. The sender, which may not believe a refusal after a 503,
+then pressed those rows until they were saved, 20 s later. Its own 0.7 s watchdog made more doubt. The cure was to stop
+making doubt, at each of the three places.
+
+**Fairness was wrong twice, in the same way.** Workers shared out the room among one step's arrivals, but a flood comes in
+bursts, so one step took all the room and in the next everyone was cut. The gateway gave every request an equal share, but a
+flood that is refused quickly sends many small requests, while a modest sender with slow answers sends few large ones. Both
+now go by recent rate.
+
+**A throttle costs something when it is wrong.** The dropped variant refused 1.8% of a 100 s run at a mere 150,000/s, after a
+cold start, and the workers 0.8% more. Slowness from uncompiled code, or from the pile that a takeover leaves, is cured by
+doing the work. So the gateway does not close in its first 15 s, and a worker allows 1.7 times the wait in its first 10 s.
+The next cold start refused nothing, though the machine was also less busy.
+
+**Still missed.** Accepted reports are published within 3 s, memory stays near 2 GiB and there is no election, but the case
+fails: ordinary sensors should lose under 1%, and lose 6%. We have not measured which rule refuses them. One suspect is the
+order itself, which sheds a quiet sensor's old reports before a flood's live ones. Another is the first seconds of the
+flood, before any slow answer has told the gateway.
