@@ -40,5 +40,7 @@ rounded by hand. Unchecked, the search made it impossible to show two close trac
 radar; those moves were refused. Hiding at a score of 4 instead of 1 took the harbor's spells over 7 s from 6 to 2 in five runs, for 0.8 more blinks
 an object-hour.
 
-**Not solved.** In a crowd or a convoy under a single radar, the right number of tracks can sit one place along, and no look
+**Not solved.** The tuning seeds flattered it: they gave 0 to 2 long spells a run and 98 to 99% in the harbor, and ten fresh
+seeds gave 2.5 and 97.6%. In an anchorage, a ship with no track loses its plots to whichever neighbour was missed, so such gaps
+fill slowly; making new tracks cheaper (cost 16.5 to 13) gained under 0.1 points. In a crowd or a convoy under a single radar, the right number of tracks can sit one place along, and no look
 contradicts that. Two real ships under 28 m apart are merged now and then by chance, and one gets a new id.
