@@ -33,3 +33,10 @@ the last byte, because a node can send frames on time that say nothing new.
 - A lost WebGL context would have left a blank chart under a sign that said LIVE. The page now stops and says so.
 - The picture was first asked for when the map had started, 1.4 s after the page began on four busy cores. It is now
   asked for from the address and the window's size, before the map exists.
+
+**An hour's memory** was measured against a stand-in server, not a cluster: 60,000 tracks, 200 of them replaced each
+second. The browser's renderers and graphics process held 568 MiB after a minute, about 600 from minute 13 to 42, and 622
+after 62 minutes, with a peak of 718. The drift of some 50 MiB was not traced, and a whole shift has not been run.
+
+**Not fixed.** Panning the whole coast has frames of 15 ms at p99, and a cold page takes 2.4 s to its first picture. Neither
+has been profiled.

@@ -46,7 +46,32 @@ cell's edge needs two. No setting is best at both latency and CPU, so the compar
   The checker also found observations applied twice in that run. Ids expired by the clock, before the lagging task had
   read their repeats; they now expire by the input's times. Both were faults of our application, not of Kafka.
 
+**The comparison at 40a23c2** (`kafka-peer/compare --cores 0-23`, same machine). Two rounds: the first kills a machine and
+the second freezes one.
+
+| | Harbor Watch | peer, 6 partitions, step 50 ms | peer, 3 partitions, 1 thread, step 100 ms |
+| --- | --- | --- | --- |
+| p50, ms | 36 / 33 | 417 / 327 | 11,199 / 7,455 |
+| p99, ms | 86 / 64 | 803 / 683 | 15,167 / 41,471 |
+| cores | 4.6 / 4.0 | 7.2 / 6.3 | 4.4 / 4.3 |
+| largest process, GiB | 3.6 / 2.8 | 2.2 / 2.2 | 2.1 / 2.1 |
+| longest stall, ms | 478 / 1,124 | 4,970 / 14,190 | 7,347 / 19,799 |
+| p99 of the worst 10 s, ms | 287 / 1,031 | 33,023 / 37,887 | 38,143 / 49,919 |
+| timely reports not saved | 1.52% / 0.06% | none | none |
+
+Harbor Watch has a ninth of the peer's p99 and a tenth of its stall, but uses two thirds of its CPU, not a third. Three
+things in that table are not settled:
+
+- Harbor Watch's first round left over 1% of timely reports unsaved, so by our own rule it does not count. Whether the cold
+  start or the kill caused that was not recorded.
+- The last column fell behind before any fault. Its step of 100 ms was an untried guess, and the only other run with one
+  thread and that step failed too. The command now uses 50 ms, which kept up during tuning; that was not run again.
+- After a fault the peer never caught up. The checker waits 30 s after sending ends, and then reported 0.08 to 6 million
+  observations as `LOST`. Its examples are from the last ten seconds, so this looks like backlog; at 20,000 a second a kill
+  lost nothing. The cause of the slow catch-up was not found, and may lie in our application. So the peer's stalls can be
+  quoted, but its p99 after a fault is no verdict on Kafka.
+
 **The wrong guess** was that Kafka's CPU cost is inherent. With batches as records, most of it goes, and what is left is
-largely what we pay too: the tracker, TLS and three copies. Its latency and its failover are what cannot be tuned away.
+largely what we pay too: the tracker, TLS and three copies. No tuning that we tried brought its latency near ours.
 
 Not tried: `group.protocol=streams`, RocksDB stores, more than 6 partitions, a balanced cell map, separate disks.

@@ -27,7 +27,7 @@ import picocli.CommandLine.Option;
 public final class Comparison implements Callable<Integer> {
     /** Fewer, larger transactions, which cost less CPU and take longer. */
     private static final Map<String, String> THRIFTY =
-            Map.of("streams.job.partitions", "3", "streams.num.stream.threads", "1", "streams.job.step.ms", "100");
+            Map.of("streams.job.partitions", "3", "streams.num.stream.threads", "1");
 
     private enum Side {
         HARBOR("Harbor Watch"),
