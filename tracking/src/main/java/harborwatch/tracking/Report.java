@@ -100,7 +100,8 @@ final class Report {
     }
 
     boolean isAirborne() {
-        return kind == Kind.AIRCRAFT || (kind != Kind.VESSEL && altM > AIRBORNE_M);
+        boolean hasAircraftAddress = identity >= Identity.icao(0) && Identity.isPacked(identity);
+        return kind == Kind.AIRCRAFT || (kind != Kind.VESSEL && (altM > AIRBORNE_M || hasAircraftAddress));
     }
 
     private void readError(Observations batch, boolean bearingsHold) {
