@@ -38,11 +38,10 @@ public final class Controller implements LogMachine {
      * The world outside the log.
      *
      * @param founding the first topology, should this replica lead an empty log
-     * @param rebuildAfterMs how long a node may be down before its copies are made again elsewhere
      */
     public record Context(
             Topology founding,
-            long rebuildAfterMs,
+            Placer.Policy policy,
             StateCopy copy,
             Supplier<Health> health,
             Workers workers,
@@ -183,7 +182,7 @@ public final class Controller implements LogMachine {
             }
             if (nowMs - placedAtMs >= PLACE_EVERY_MS) {
                 placedAtMs = nowMs;
-                next = Placer.next(next, context.health().get(), context.rebuildAfterMs());
+                next = Placer.next(next, context.health().get(), context.policy());
             }
             if (nowMs - spreadAtMs >= SPREAD_EVERY_MS) {
                 spreadAtMs = nowMs;

@@ -36,7 +36,8 @@ final class ControllerTest implements ReplicatedLog, Workers {
             IntStream.rangeClosed(1, 2)
                     .mapToObj(id -> new Member(id, "", "", "", ""))
                     .toList(),
-            9);
+            9,
+            2);
     private final Map<String, Peers.Responder> responders = new HashMap<>();
     private final Map<Integer, ShardReport> reports = new HashMap<>();
     private final Queue<ByteBuffer> appended = new ArrayDeque<>();
@@ -46,7 +47,12 @@ final class ControllerTest implements ReplicatedLog, Workers {
     private final Controller controller = new Controller(
             this,
             new Controller.Context(
-                    founding, 60_000, copy, () -> new Health(Map.of(), Map.of(), Map.of()), this, () -> nowMs));
+                    founding,
+                    new Placer.Policy(2, 60_000),
+                    copy,
+                    () -> new Health(Map.of(), Map.of(), Map.of()),
+                    this,
+                    () -> nowMs));
 
     ControllerTest() {
         controller.onLeader(1);

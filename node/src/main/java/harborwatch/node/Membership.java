@@ -45,7 +45,10 @@ final class Membership {
         int cellLevel = config.tuning().cellLevel();
         return config.id() > config.founders()
                 ? Topology.empty(new CellMap(cellLevel, 1))
-                : Placer.found(config.nodes().subList(0, config.founders()), cellLevel);
+                : Placer.found(
+                        config.nodes().subList(0, config.founders()),
+                        cellLevel,
+                        config.tuning().shardsPerNode());
     }
 
     /** On one thread. */

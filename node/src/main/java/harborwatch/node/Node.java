@@ -4,6 +4,7 @@ import harborwatch.api.monitoring.PromiseWatch;
 import harborwatch.api.standards.NameDirectory;
 import harborwatch.control.Controller;
 import harborwatch.control.ControllerClient;
+import harborwatch.control.plan.Placer;
 import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.StateCopy;
 import harborwatch.control.topology.Topology;
@@ -92,12 +93,13 @@ public final class Node implements Closeable {
         data = DataPath.create(config.tuning(), peers, gossip.directory(), shards, names);
         var workers = new RemoteWorkers(peers, gossip.directory(), shards);
         logs = startLogs(onFatal);
-        long rebuildAfterMs = config.tuning().rebuildAfter().toMillis();
+        var policy = new Placer.Policy(
+                config.tuning().shardsPerNode(), config.tuning().rebuildAfter().toMillis());
         var metrics = new PrometheusRegistry();
         links.register(metrics);
         var machines = new NodeMachines(
                 logs,
-                new Controller.Context(founding, rebuildAfterMs, copy, gossip::health, workers, Timers::monotonicMs),
+                new Controller.Context(founding, policy, copy, gossip::health, workers, Timers::monotonicMs),
                 new NodeMachines.ShardParts(
                         shards,
                         gossip,

@@ -22,19 +22,25 @@ import java.util.TreeMap;
  * A copy is given up only once those that replace it are whole, and every move is an improvement, so plans end.
  */
 public final class Placer {
-    public static final int SHARDS_PER_NODE = 2;
+    /**
+     * What the operator has chosen.
+     *
+     * @param rebuildAfterMs how long a node may be down before its copies are made again elsewhere
+     */
+    public record Policy(int shardsPerNode, long rebuildAfterMs) {}
+
     private static final int MAX_INCOMING_COPIES = 2;
 
     private final Health health;
-    private final long rebuildAfterMs;
+    private final Policy policy;
     private final Map<Integer, Integer> copies = new HashMap<>();
     private final Map<Integer, Integer> incoming = new HashMap<>();
     private Topology topology;
 
-    private Placer(Topology topology, Health health, long rebuildAfterMs) {
+    private Placer(Topology topology, Health health, Policy policy) {
         this.topology = topology;
         this.health = health;
-        this.rebuildAfterMs = rebuildAfterMs;
+        this.policy = policy;
         topology.groups().values().forEach(placement -> count(placement, 1));
     }
 
@@ -44,23 +50,19 @@ public final class Placer {
     }
 
     /** The topology of a new cluster, which each of its founders works out alike. */
-    public static Topology found(List<Member> founders, int cellLevel) {
-        Topology topology = Topology.empty(new CellMap(cellLevel, SHARDS_PER_NODE * founders.size()));
+    public static Topology found(List<Member> founders, int cellLevel, int shardsPerNode) {
+        Topology topology = Topology.empty(new CellMap(cellLevel, shardsPerNode * founders.size()));
         var up = new HashMap<Integer, Long>();
         for (Member founder : founders) {
             topology = topology.with(founder);
             up.put(founder.id(), Health.WARM_UP_MS);
         }
-        return next(topology, new Health(up, Map.of(), Map.of()), Long.MAX_VALUE);
+        return next(topology, new Health(up, Map.of(), Map.of()), new Policy(shardsPerNode, Long.MAX_VALUE));
     }
 
-    /**
-     * The next step toward a good placement: an equal topology if there is nothing to do.
-     *
-     * @param rebuildAfterMs how long a node may be down before its copies are made again elsewhere
-     */
-    public static Topology next(Topology topology, Health health, long rebuildAfterMs) {
-        var placer = new Placer(topology, health, rebuildAfterMs);
+    /** The next step toward a good placement: an equal topology if there is nothing to do. */
+    public static Topology next(Topology topology, Health health, Policy policy) {
+        var placer = new Placer(topology, health, policy);
         topology.groups().keySet().forEach(placer::settle);
         topology.groups().keySet().forEach(placer::repair);
         // Nodes are often added together, and placing for the first of them alone would be work to undo.
@@ -91,9 +93,9 @@ public final class Placer {
     private void addGroups() {
         List<Integer> active = topology.nodesThatAre(Standing.ACTIVE);
         var firsts = new TreeMap<Integer, Integer>();
-        int end = SHARDS_PER_NODE * active.size();
+        int end = policy.shardsPerNode() * active.size();
         for (int group = Topology.CONTROLLER + topology.groups().size(); group < end; group++) {
-            firsts.put(group, active.get(Math.max(group, 0) / SHARDS_PER_NODE));
+            firsts.put(group, active.get(Math.max(group, 0) / policy.shardsPerNode()));
         }
         if (!firsts.values().stream().allMatch(health::isUp)
                 || active.stream().filter(health::isUp).count() < wanted()) {
@@ -205,7 +207,7 @@ public final class Placer {
     }
 
     private boolean isLost(int node) {
-        return health.downForMs().getOrDefault(node, -1L) >= rebuildAfterMs;
+        return health.downForMs().getOrDefault(node, -1L) >= policy.rebuildAfterMs();
     }
 
     private int copiesOn(int node) {

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 /** Logs that do at once whatever is planned for them, if they have a quorum. */
 final class FakeCluster {
     static final long REBUILD_AFTER_MS = 60_000;
+    static final Placer.Policy POLICY = new Placer.Policy(2, REBUILD_AFTER_MS);
     private static final int MAX_ROUNDS = 500;
 
     final Set<Integer> down = new HashSet<>();
@@ -26,7 +27,7 @@ final class FakeCluster {
     FakeCluster(int nodes, int zones) {
         this.zones = zones;
         topology = Placer.found(
-                IntStream.rangeClosed(1, nodes).mapToObj(this::member).toList(), 9);
+                IntStream.rangeClosed(1, nodes).mapToObj(this::member).toList(), 9, POLICY.shardsPerNode());
     }
 
     Member member(int id) {
@@ -36,7 +37,7 @@ final class FakeCluster {
     /** Runs until nothing more is planned, and fails if that never happens. */
     void settle() {
         for (int round = 0; round < MAX_ROUNDS; round++) {
-            Topology next = Placer.next(topology, health(), REBUILD_AFTER_MS);
+            Topology next = Placer.next(topology, health(), POLICY);
             next.groups()
                     .values()
                     .forEach(placement -> copiesMade += placement.joining().size());

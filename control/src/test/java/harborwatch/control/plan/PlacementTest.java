@@ -94,7 +94,7 @@ final class PlacementTest {
     void aMoveToANodeThatDiesIsCalledOff() {
         var cluster = new FakeCluster(3, 1);
         ask(cluster, new Request.Join(cluster.member(4), 1));
-        cluster.topology = Placer.next(cluster.topology, cluster.health(), FakeCluster.REBUILD_AFTER_MS);
+        cluster.topology = Placer.next(cluster.topology, cluster.health(), FakeCluster.POLICY);
         assertThat(cluster.topology.groupsOn(4)).isNotEmpty();
 
         cluster.down.add(4);

@@ -33,7 +33,13 @@ public record NodeConfig(
     /** The addresses to bind. */
     public record Listen(Address http, Address peers, Address log) {}
 
-    public record Tuning(int cellLevel, int tickMs, Duration rebuildAfter, Duration historyAge, long historyBytes) {}
+    public record Tuning(
+            int cellLevel,
+            int shardsPerNode,
+            int tickMs,
+            Duration rebuildAfter,
+            Duration historyAge,
+            long historyBytes) {}
 
     /** What the officers' map draws under the tracks. */
     public record Chart(Optional<Path> geojson, Optional<String> tiles, Optional<String> attribution) {}

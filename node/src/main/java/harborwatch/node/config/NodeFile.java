@@ -36,6 +36,7 @@ public final class NodeFile {
 
     private static final int MAX_NODE_ID = 100_000;
     private static final int DEFAULT_CELL_LEVEL = 9;
+    private static final int DEFAULT_SHARDS_PER_NODE = 2;
     private static final int DEFAULT_REBUILD_AFTER_S = 300;
     private static final int DEFAULT_HISTORY_HOURS = 7 * 24;
     private static final int DEFAULT_HISTORY_GIB = 20;
@@ -73,8 +74,8 @@ public final class NodeFile {
         var top = new Section(
                 tree,
                 "",
-                "id data pid_file listen nodes founders replaces cell_level tick_ms rebuild_after_s history_hours"
-                        + " history_gib map https admin_token_sha256 tls");
+                "id data pid_file listen nodes founders replaces cell_level shards_per_node tick_ms"
+                        + " rebuild_after_s history_hours history_gib map https admin_token_sha256 tls");
         int id = top.required("id", whole(1, MAX_NODE_ID));
         int founders = top.required("founders", whole(1, MAX_NODE_ID));
         Section listen = top.section("listen", "http peers log");
@@ -123,6 +124,7 @@ public final class NodeFile {
     private static NodeConfig.Tuning tuning(Section top) {
         return new NodeConfig.Tuning(
                 top.optional("cell_level", whole(4, 16)).orElse(DEFAULT_CELL_LEVEL),
+                top.optional("shards_per_node", whole(1, 16)).orElse(DEFAULT_SHARDS_PER_NODE),
                 top.optional("tick_ms", whole(1, 200)).orElse((int) ShardConfig.DEFAULT_TICK_MS),
                 Duration.ofSeconds(
                         top.optional("rebuild_after_s", whole(5, 604_800)).orElse(DEFAULT_REBUILD_AFTER_S)),
