@@ -40,3 +40,22 @@ the rest of the process at full speed.
 - The storm case took its time from the wrong scenario, and killed the node 30 s after the flush.
 - On a shared machine with a load average of 100, a full-size run had a p99 of 27 s; on quiet machines a build of a few
   minutes later had 94 ms. Timings from a busy machine say nothing.
+- The check that a view is complete first went by the frame's time, and blamed a view that had said in `stale_shards` that it
+  was partial. It now goes by that field. The view's frame time was misleading too, and is now 0 until every shard is in.
+
+## What the suite found
+
+| case | fault | outcome |
+| --- | --- | --- |
+| `flipped-store-byte` | A damaged store file halted the node. | Fixed: the replica is copied again. |
+| Restarts at 400,000/s | Each restart reset the log's age, so it grew until the disk was full, and then could not be cut. | Fixed. |
+| `random`, at a full disk, twice | A log was cut ahead of its replay, never closed, and halted the node two minutes later. Five runs of `full-disk` alone missed it. | Fixed; three full disks since then were clean, which is thin proof. |
+| A killed node's return | Its cold JVM took workers back, and cost more than its death: a p99 of 1.6 s against 0.23 s. | Fixed by warming up first. |
+| `one-link`, `one-way-in` | Messages between two shards waited for the link to heal. | Fixed by a relay through the third node. |
+| `overload` | The wait was in front of the workers, which could not see it: p99 29 s. | 2.1 s; quiet sensors still lose 3%. |
+| All | Objects shown twice for over 10 s: 34 in a full-size run with one kill, and 315 with all killed. | Down to 2 with one kill. Not fixed. |
+
+An hour of `random` at 3,000 objects, on the build from before most of these fixes, had 85 faults and 22,009,417 saved
+observations. It broke only the promise on doubles, 541 times. The largest data folder stayed under 213 MiB, and the largest
+node between 0.9 and 1.6 GiB. Nodes were killed every few minutes, so that says nothing about a slow leak. The hour has not been
+run at full size, nor on the fixed build.
