@@ -84,7 +84,7 @@ final class Backlog {
 
     private void queueArrivals(long logTime, long nowMs) {
         long offered = arrivals.stream().mapToLong(Waiting::keptRows).sum();
-        if (offered > roomWithin(Priority.OLD.waitMs, nowMs)) {
+        if (offered > roomWithin(Priority.OLD_BEYOND_SHARE.waitMs, nowMs)) {
             shedding.mark(arrivals, logTime, rowsPerMs, priority -> roomWithin(priority.waitMs, nowMs));
         }
         for (Waiting arrival : arrivals) {

@@ -7,7 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToLongFunction;
 
-/** Chooses what to refuse under overload: old reports before live ones, and from the loudest sensors first. */
+/** Chooses what to refuse under overload: first from sensors beyond their share, and old reports before live. */
 final class Shedding {
     private static final long LIVE_WITHIN_MS = 3_000;
     private static final double MEMORY_MS = 1_000;
@@ -18,8 +18,9 @@ final class Shedding {
      */
     enum Priority {
         LIVE_WITHIN_SHARE(1_200),
+        OLD_WITHIN_SHARE(1_100),
         LIVE_BEYOND_SHARE(850),
-        OLD(700);
+        OLD_BEYOND_SHARE(700);
 
         final long waitMs;
 
@@ -30,6 +31,7 @@ final class Shedding {
 
     // A flood comes in bursts, so one step's arrivals do not show who is loud.
     private final Object2DoubleOpenHashMap<String> recentLiveRows = new Object2DoubleOpenHashMap<>();
+    private final Object2DoubleOpenHashMap<String> recentRows = new Object2DoubleOpenHashMap<>();
     private double recentShare = Double.POSITIVE_INFINITY;
     private long rememberedAtMs;
 
@@ -45,13 +47,15 @@ final class Shedding {
     private void remember(List<Waiting> arrivals, long logTime, double rowsPerMs) {
         double decay = Math.exp((rememberedAtMs - logTime) / MEMORY_MS);
         rememberedAtMs = logTime;
-        recentLiveRows.replaceAll((_, rows) -> rows * decay);
-        recentLiveRows.values().removeIf((double rows) -> rows < 1);
-        visit(
-                arrivals,
-                logTime,
-                (_, _, sensor, priority) -> recentLiveRows.addTo(sensor, priority == Priority.OLD ? 0 : 1));
-        recentShare = fairShare(recentLiveRows.values().toDoubleArray(), rowsPerMs * MEMORY_MS);
+        for (Object2DoubleOpenHashMap<String> counts : List.of(recentRows, recentLiveRows)) {
+            counts.replaceAll((_, rows) -> rows * decay);
+            counts.values().removeIf((double rows) -> rows < 1);
+        }
+        visit(arrivals, logTime, (batch, row, sensor, _) -> {
+            recentRows.addTo(sensor, 1);
+            recentLiveRows.addTo(sensor, isOld(batch, row, logTime) ? 0 : 1);
+        });
+        recentShare = fairShare(recentRows.values().toDoubleArray(), rowsPerMs * MEMORY_MS);
     }
 
     private double markBeyond(double room, List<Waiting> arrivals, long logTime, Priority marked) {
@@ -98,13 +102,20 @@ final class Shedding {
             Observations observations = batch.submit().observations();
             for (int row = 0; row < observations.size(); row++) {
                 String sensor = observations.sensor[row];
-                boolean old = observations.time[row] < logTime - LIVE_WITHIN_MS;
-                visitor.visit(batch, row, sensor, old ? Priority.OLD : livePriority(sensor));
+                visitor.visit(batch, row, sensor, priority(sensor, isOld(batch, row, logTime)));
             }
         }
     }
 
-    private Priority livePriority(String sensor) {
+    /** A sensor's backlog counts against its old reports only, so a flush never costs it its live ones. */
+    private Priority priority(String sensor, boolean old) {
+        if (old) {
+            return recentRows.getDouble(sensor) > recentShare ? Priority.OLD_BEYOND_SHARE : Priority.OLD_WITHIN_SHARE;
+        }
         return recentLiveRows.getDouble(sensor) > recentShare ? Priority.LIVE_BEYOND_SHARE : Priority.LIVE_WITHIN_SHARE;
+    }
+
+    private static boolean isOld(Waiting batch, int row, long logTime) {
+        return batch.submit().observations().time[row] < logTime - LIVE_WITHIN_MS;
     }
 }

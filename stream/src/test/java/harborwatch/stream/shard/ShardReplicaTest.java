@@ -113,19 +113,23 @@ class ShardReplicaTest {
     }
 
     @Test
-    void overloadRefusesOldReportsAndTheLoudSensorButNeverARepeat() {
+    void overloadRefusesAFlushThenTheLoudSensorButNeverARepeat() {
         Observations saved = rig.reports("loud", 0, 10, 10_000);
         rig.submit(1, saved);
         rig.verdicts(5, 1, 10);
 
         rig.submit(2, rig.reports("loud", 100, 170_000, 0));
         rig.submit(3, rig.reports("quiet", 0, 100, 0));
-        rig.submit(4, rig.reports("flushing", 0, 100, 10_000));
+        rig.submit(4, rig.reports("flushing", 0, 100_000, 10_000));
+        rig.submit(6, rig.reports("flushing", 100_000, 100, 0));
+        rig.submit(7, rig.reports("quiet", 100, 100, 10_000));
         rig.submit(5, saved);
 
         assertThat(rig.verdicts(5, 2, 170_000).stream().distinct()).containsExactly(SAVED, OVERLOAD);
         assertThat(rig.verdicts(5, 3, 100)).containsOnly(SAVED);
-        assertThat(rig.verdicts(5, 4, 100)).containsOnly(OVERLOAD);
+        assertThat(rig.verdicts(5, 4, 100_000)).containsOnly(OVERLOAD);
+        assertThat(rig.verdicts(5, 6, 100)).containsOnly(SAVED);
+        assertThat(rig.verdicts(5, 7, 100)).containsOnly(SAVED);
         assertThat(rig.verdicts(5, 5, 10)).containsOnly(SAVED);
     }
 
