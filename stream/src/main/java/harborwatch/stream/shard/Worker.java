@@ -141,11 +141,7 @@ final class Worker {
     }
 
     private long nextRecordAtMs() {
-        if (backlog.isBehind()) {
-            return lastRecordAtMs;
-        }
-        boolean hasWork = !backlog.isEmpty() || inbox.hasWork() || composer.wantsRecord();
-        return lastRecordAtMs + (hasWork ? config.tickMs() : IDLE_TICK_MS);
+        return lastRecordAtMs + config.tickMs();
     }
 
     private void appendRecord(long majorityTime) {
