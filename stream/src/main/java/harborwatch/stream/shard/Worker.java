@@ -141,7 +141,11 @@ final class Worker {
     }
 
     private long nextRecordAtMs() {
-        return lastRecordAtMs + config.tickMs();
+        if (backlog.isBehind()) {
+            return lastRecordAtMs;
+        }
+        boolean hasWork = !backlog.isEmpty() || inbox.hasWork() || composer.wantsRecord();
+        return lastRecordAtMs + (hasWork ? config.tickMs() : IDLE_TICK_MS);
     }
 
     private void appendRecord(long majorityTime) {
