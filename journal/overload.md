@@ -32,7 +32,12 @@ cold start, and the workers 0.8% more. Slowness from uncompiled code, or from th
 doing the work. So the gateway does not close in its first 15 s, and a worker allows 1.7 times the wait in its first 10 s.
 The next cold start refused nothing, though the machine was also less busy.
 
+**The order starved the late.** One report in twenty comes over 3 s late in any weather, and all old reports were shed before
+any live one, a flood's included. Putting a modest sensor's old reports ahead of a loud one's live reports brought the loss
+to 2.9%, at a p99 of 1.9 s, in one run. A run just before the change, with other settings, had 3.1%, so the gain is not shown.
+
 **Still missed.** Accepted reports are published within 3 s, memory stays near 2 GiB and there is no election, but the case
-fails: ordinary sensors should lose under 1%, and lose 6%. We have not measured which rule refuses them. One suspect is the
-order itself, which sheds a quiet sensor's old reports before a flood's live ones. Another is the first seconds of the
-flood, before any slow answer has told the gateway.
+fails: ordinary sensors should lose under 1%. Counting refusals by rule, in a run whose cores were shared with other work,
+showed two causes. An ordinary radar sends more than an equal share of a starved worker, so it is cut like the flood's. And
+once the queue's head has waited too long, nobody gets in, whatever their share. In that run the flood was 9 times capacity,
+and answers took up to 16 s.
