@@ -50,6 +50,7 @@ public final class Links implements Closeable {
     private final Set<Link> open = ConcurrentHashMap.newKeySet();
     private final Map<Integer, Deque<Link>> idle = new ConcurrentHashMap<>();
     private final Map<Integer, Future<?>> dials = new ConcurrentHashMap<>();
+    private volatile @Nullable Thread acceptor;
 
     public Links(int self, InetSocketAddress listen, IntFunction<@Nullable InetSocketAddress> addresses, SSLContext tls)
             throws IOException {
@@ -66,7 +67,7 @@ public final class Links implements Closeable {
     }
 
     public void serve(Handler handler) {
-        Thread.ofPlatform().name("log-accept").daemon().start(() -> {
+        acceptor = Thread.ofPlatform().name("log-accept").daemon().start(() -> {
             while (listener.isOpen()) {
                 try {
                     Link link = register(listener.accept(), HANDSHAKE);
@@ -210,6 +211,15 @@ public final class Links implements Closeable {
     @Override
     public void close() throws IOException {
         listener.close();
+        // The port stays bound until the thread that waits on it has woken.
+        Thread accepting = acceptor;
+        if (accepting != null) {
+            try {
+                accepting.join();
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+            }
+        }
         open.forEach(Link::close);
     }
 }
