@@ -99,7 +99,9 @@ public final class Gate {
         nodesToAsk.remove(self);
         Map<Integer, Report> answers = reports.ask(group, nodesToAsk);
         heard.putAll(answers);
-        Optional<Progress> found = vouched ? Optional.of(VoteGate.highest(own, answers)) : provenFloor(own);
+        // Read once: a word that comes after this line is kept for the next round.
+        boolean onWord = vouched;
+        Optional<Progress> found = onWord ? Optional.of(VoteGate.highest(own, answers)) : provenFloor(own);
         Progress known = floor;
         if (found.isPresent() && (known == null || found.get().end().isBefore(known.end()))) {
             if (known != null && found.get().end().equals(LogEnd.EMPTY)) {
@@ -108,7 +110,9 @@ public final class Gate {
             mark.set(found.get());
             floor = found.get();
         }
-        vouched = false;
+        if (onWord) {
+            vouched = false;
+        }
         explain(own, answers);
         return Optional.ofNullable(floor);
     }
