@@ -44,3 +44,39 @@ an object-hour.
 seeds gave 2.5 and 97.6%. In an anchorage, a ship with no track loses its plots to whichever neighbour was missed, so such gaps
 fill slowly; making new tracks cheaper (cost 16.5 to 13) gained under 0.1 points. In a crowd or a convoy under a single radar, the right number of tracks can sit one place along, and no look
 contradicts that. Two real ships under 28 m apart are merged now and then by chance, and one gets a new id.
+
+## Hiding doubtful tracks sooner
+
+Two tests had been loosened after they failed: five scenarios allowed one long spell each, and plain traffic had 2 s more to be
+shown. Two of the five already passed at zero, and are strict again. The rules below make the rest pass, but were not kept. The deadline had been lost by narrowing the search from 4 to
+3.7 sigmas. The other three were traced, so their seed is no longer a fresh one:
+
+| case | what the trace showed | rule | longest spell |
+| --- | --- | --- | --- |
+| Convoy | Looks saw both tracks 33 to 60% of the time: too often to merge, too seldom to have shown the second. | At 50% or less, hide one. | 11 s to 5 |
+| Storm | With few sensors left, four misses take too long to come. | Hide after two misses and 6.5 s, if a track within 100 m is fed. | 11 s to 9 |
+| One radar | A still track lay in a convoy's way, but the mover's speed error of 2.2 m/s was over the limit of 2. | The limit is 3. | 24 s to 8, but only with the first rule |
+
+At full size, with a storm, on seeds 1 to 8 (spells are totals of the eight runs):
+
+| variant | long spells | of 8 s or more | harbor, % | blinks |
+| --- | --- | --- | --- | --- |
+| Before | 8 | 28 | 98.39 | 0.51 |
+| The three rules and the wider search | 5 | 28 | 98.30 | 0.69 |
+| ... with a top score of 14 in place of the storm rule | 7 | 31 | 98.09 | 0.80 |
+| ... also hiding after three misses and 2.5 s, both within 200 m | 5 | 26 | 98.27 | 1.51 |
+| ... and that, with the 50% rule for any pair within 90 m | 0 | 18 | 93.36 | 11.28 |
+| ... the 50% rule within 70 m, once it has held for 5 s | 4 | 24 | 97.13 | 1.82 |
+| ... a 40% rule within 70 m, once it has held for 3 s | 6 | 28 | 98.03 | 1.07 |
+
+Eight against five is within chance, and the spells of 8 s or more did not fall. On a harbor of 2,500 ships with a storm, the
+three rules did worse: 5 long spells in 8 seeds, against 1 in 12 before, with 2.6 blinks against 1.1. There, hiding a track
+whose score stays under 13 for 5 s gave none in 12 seeds, but cost 0.6 points of completeness and 6.9 blinks. Longer chains, a
+heavier spared miss and a lower floor on evidence each gave 3 long spells in 4 seeds, against none.
+
+I expected stale tracks to be the main cause. Most of the spells left are in the harbor, with both tracks fed. The one variant that
+reached zero hides real neighbours too: it buys the promise with five points of the harbor. Not explained: an
+aircraft kept two tracks 50 m apart that were never compared with each other.
+
+On the fresh seeds 201 to 210 the three rules took 39 long spells to 37, the harbor from 97.41% to 97.22%, and blinks from 0.61
+to 0.92. The cost is clear and the gain is not, so the tracker stays as it was.

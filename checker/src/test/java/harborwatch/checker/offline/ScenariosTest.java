@@ -21,7 +21,7 @@ class ScenariosTest {
     private static final long SEED = 21;
     private static final Partitioning SMALL_CELLS = new Partitioning(4, 12);
 
-    /** Convoys, and crowds under one radar, are where the fourth promise is known to break: see docs/tracking.md. */
+    /** A last column of 1 marks a known breach of the fourth promise, and should be 0: see docs/tracking.md. */
     @ParameterizedTest(name = "{0}")
     @CsvSource({
         "tessaly,1000,60,99,0",
@@ -39,8 +39,8 @@ class ScenariosTest {
         "false-identities,500,60,99,0",
         "one-radar,150,90,85,1",
         "transponders-only,300,200,99,0",
-        "storm-oldest-first,500,100,97,1",
-        "storm-newest-first,500,100,97,1",
+        "storm-oldest-first,500,100,97,0",
+        "storm-newest-first,500,100,97,0",
         "storm-mixed,500,100,97,1",
         "edges,300,60,99,0",
         "antimeridian,300,60,99,0",
