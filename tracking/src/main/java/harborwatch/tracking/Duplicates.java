@@ -25,6 +25,7 @@ final class Duplicates {
     private static final double YOUNG_NEAR_M = 220;
     private static final double CONVOY_MPS = 13;
     private static final double LANE_STILL_SHARE = 0.2;
+    private static final double SURE_OF_COURSE_MPS = 3;
     private static final double WAY_M = 20;
     private static final double WAY_LENGTH_M = 75;
     private static final int WINDOW_MS = 4_500;
@@ -36,6 +37,7 @@ final class Duplicates {
     private static final int LOOKS_TO_PROVE = 2;
     private static final double PROOF_SHARE = 0.6;
     private static final double TOUCHING_PROOF_SHARE = 0.65;
+    private static final double DOUBT_SHARE = 0.5;
     private static final int PATIENCE_REVIEWS = 2;
     private static final int PROBATION_MS = 25_000;
     /** A track this far behind is being fed from a backlog, if at all. */
@@ -43,6 +45,10 @@ final class Duplicates {
 
     private static final long OVERLAP_MS = 1_500;
     private static final double LOST_SEARCH_M = 400;
+
+    private static final double STARVED_NEAR_M = 100;
+    private static final int MISSES_TO_STARVE = 2;
+    private static final long QUIET_TO_STARVE_MS = 6_500;
 
     private final Tracks tracks;
     private final Sensors sensors;
@@ -118,10 +124,37 @@ final class Duplicates {
                 merge(track, other);
                 return true;
             }
+            mayStay &= !isInDoubt(track, other) && !isStarvedBy(track, other);
             mayStay &= !(junior && track.spanMs() < PROBATION_MS && isUntested(track, other));
         }
         track.reviewsDoubled = waiting ? track.reviewsDoubled + 1 : 0;
         return mayStay;
+    }
+
+    /** Of two close tracks that looks see together too seldom, one is hidden until the looks prove or merge them. */
+    private boolean isInDoubt(Track track, Track other) {
+        boolean preferred = track.hasIdentity() == other.hasIdentity() ? track.outranks(other) : track.hasIdentity();
+        if (preferred) {
+            return false;
+        }
+        compare(track, other, Math.max(track.timeMs, other.timeMs));
+        if (!isClose()) {
+            return false;
+        }
+        Looks.Overlap looks = tracks.looks.overlap(track, other, sensors, WINDOW_MS, LEAST_LOOKS);
+        return looks.either() >= LOOKS_TO_MERGE && looks.both() <= DOUBT_SHARE * looks.either();
+    }
+
+    /** A track that looks keep missing while they feed its neighbour may have lost its object to that neighbour. */
+    private boolean isStarvedBy(Track track, Track fed) {
+        if (track.missesInARow < MISSES_TO_STARVE
+                || clock.awakeMs() - track.heardAwakeMs <= QUIET_TO_STARVE_MS
+                || fed.timeMs - track.timeMs < OVERLAP_MS
+                || reportsItself(track, fed.timeMs)) {
+            return false;
+        }
+        compare(track, fed, fed.timeMs);
+        return Math.hypot(gap.east, gap.north) < STARVED_NEAR_M;
     }
 
     /** A young track may have been shown while a failover hid its neighbour, and so never been tested against it. */
@@ -154,7 +187,7 @@ final class Duplicates {
                 || track.hasIdentity()
                 || speedMps < 3
                 || speedMps > CONVOY_MPS
-                || other.errMps > 2) {
+                || other.errMps > SURE_OF_COURSE_MPS) {
             return false;
         }
         // In an anchorage it is more likely the moving track that is wrong.

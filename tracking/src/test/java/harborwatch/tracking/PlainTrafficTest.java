@@ -32,8 +32,7 @@ class PlainTrafficTest {
             }
         };
 
-        // A known breach: this should be 2 s less, but one object of 20 at 80 m/s is shown late.
-        int dueS = 4 * periodS + 4;
+        int dueS = 4 * periodS + 2;
 
         desk.play(0, dueS, traffic);
         assertThat(desk.liveRows()).hasSize(20);

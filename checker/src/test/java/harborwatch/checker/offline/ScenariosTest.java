@@ -21,39 +21,38 @@ class ScenariosTest {
     private static final long SEED = 21;
     private static final Partitioning SMALL_CELLS = new Partitioning(4, 12);
 
-    /** A last column of 1 marks a known breach of the fourth promise, and should be 0: see docs/tracking.md. */
     @ParameterizedTest(name = "{0}")
     @CsvSource({
-        "tessaly,1000,60,99,0",
-        "harbor,1000,60,98,0",
-        "crowd-appears,600,80,90,0",
-        "convoys,200,60,99,1",
-        "crossings,400,60,99,0",
-        "sharp-turns,200,60,99,0",
-        "overflights,400,60,99,0",
-        "biased-radars,500,60,99,0",
-        "clutter,500,60,99,0",
-        "shuffled-scans,500,60,99,0",
-        "careless-sensors,500,60,99,0",
-        "late-reports,500,60,99,0",
-        "false-identities,500,60,99,0",
-        "one-radar,150,90,85,1",
-        "transponders-only,300,200,99,0",
-        "storm-oldest-first,500,100,97,0",
-        "storm-newest-first,500,100,97,0",
-        "storm-mixed,500,100,97,1",
-        "edges,300,60,99,0",
-        "antimeridian,300,60,99,0",
-        "arctic,300,60,99,0",
-        "north-pole,300,60,99,0",
-        "cube-corner,300,60,99,0"
+        "tessaly,1000,60,99",
+        "harbor,1000,60,98",
+        "crowd-appears,600,80,90",
+        "convoys,200,60,99",
+        "crossings,400,60,99",
+        "sharp-turns,200,60,99",
+        "overflights,400,60,99",
+        "biased-radars,500,60,99",
+        "clutter,500,60,99",
+        "shuffled-scans,500,60,99",
+        "careless-sensors,500,60,99",
+        "late-reports,500,60,99",
+        "false-identities,500,60,99",
+        "one-radar,150,90,85",
+        "transponders-only,300,200,99",
+        "storm-oldest-first,500,100,97",
+        "storm-newest-first,500,100,97",
+        "storm-mixed,500,100,97",
+        "edges,300,60,99",
+        "antimeridian,300,60,99",
+        "arctic,300,60,99",
+        "north-pole,300,60,99",
+        "cube-corner,300,60,99"
     })
-    void showsEachObjectOnce(String name, int objects, int seconds, double leastCompletePercent, int mostDoubled) {
+    void showsEachObjectOnce(String name, int objects, int seconds, double leastCompletePercent) {
         Score score = new OfflineRun(scenario(name, objects), SMALL_CELLS)
                 .play(seconds)
                 .score();
 
-        assertThat(score.spellsOverPromise()).as(score.table()).isLessThanOrEqualTo(mostDoubled);
+        assertThat(score.spellsOverPromise()).as(score.table()).isZero();
         assertThat(100 * score.completeness()).as(score.table()).isGreaterThan(leastCompletePercent);
         assertThat(100 * score.spurious()).as(score.table()).isLessThan(100 - leastCompletePercent);
     }
