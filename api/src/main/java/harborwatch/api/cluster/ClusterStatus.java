@@ -119,7 +119,8 @@ public record ClusterStatus(int node, List<Node> nodes, List<Shard> shards, Cont
         GroupReport report = cluster.lastReport(id).orElse(new GroupReport(id, 0, 0, List.of(), List.of(), 0, 0, 0, 0));
         return new Shard(
                 id,
-                leader(cluster, id),
+                // From the same report as the epoch, or a handover could pair one worker with another's epoch.
+                cluster.isLed(id) ? report.leader() : 0,
                 report.epoch(),
                 report.cells(),
                 report.tracks(),

@@ -18,7 +18,9 @@ import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -27,6 +29,8 @@ import org.junit.jupiter.api.Timeout;
 final class PeerLinksTest {
     private static final String CHANNEL = "test";
     private static final long TIMEOUT_MS = 30_000;
+
+    private static final AtomicInteger PORTS = new AtomicInteger(12_000);
 
     private final Authority authority = Authority.create(Instant.now());
     private final List<PeerLinks> started = new ArrayList<>();
@@ -153,10 +157,13 @@ final class PeerLinksTest {
         return UTF_8.encode(text);
     }
 
-    private static Address freeAddress() throws IOException {
-        try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return new Address(socket.getInetAddress().getHostAddress(), socket.getLocalPort());
-        }
+    /** Below the ephemeral range, where any outgoing connection on the machine could take a port that is let go. */
+    private static Address freeAddress() {
+        return Stream.generate(
+                        () -> new Address(InetAddress.getLoopbackAddress().getHostAddress(), PORTS.incrementAndGet()))
+                .filter(PeerLinksTest::isFree)
+                .findFirst()
+                .orElseThrow();
     }
 
     private static boolean isFree(Address address) {
