@@ -28,8 +28,8 @@ and stop the very restart that the mark is for. So a follower raises it after th
 raises it before a commit is applied or sent.
 
 **Evidence.** `VoteGateTest` runs a small model of Raft with wiped and rolled-back disks: over 200 seeds each for three and
-five replicas, no commit is lost with the gate, and it requires losses without. `BadDiskTest` repeats the spike on real
-sockets and disks.
+five replicas, with any minority hurt at once, no commit is lost with the gate, and it requires losses without.
+`BadDiskTest` repeats the spike on real sockets and disks, for one disk of three and for two of five.
 
 **What went wrong.**
 
@@ -41,7 +41,28 @@ sockets and disks.
 - Ratis's guard against empty voters then blocked a safe election for good: one complete replica, one empty one that knew
   its floor, and a dead third. We leave the field that it looks at out of our replies.
 - Reports were first meant to carry a replica's floor as well as its disk. On paper, two replicas then keep each other
-  waiting for an entry that neither has. They carry only the disk, and whether it is known to be incomplete.
+  waiting for an entry that neither has. They carry only the disk, and how far it can be trusted.
+- At first any disk that looked sound was a witness. Of five replicas, two that were rolled back and rebooted then vouched
+  for each other while the last holder of their entries was silent. The model missed it because it hurt one disk at a
+  time; with two, it lost a commit at seed 75.
 
-**What remains.** With five replicas, three reports are enough, so two unnoticed rollbacks and one silent node defeat it.
-Demanding all four would stop a cluster of five after a power cut that one machine does not survive.
+**Who is a witness.** A commit's majority may be any three of five, and any two disks may be old.
+
+| rule | two old disks and a silent peer | one reboot beside a dead peer | a power cut that one machine does not survive |
+| --- | --- | --- | --- |
+| Any three sound-looking peers | loses commits | goes on | goes on |
+| Always all four peers | waits | waits | waits |
+| **Three peers that have reached their own floors, or else all four** | waits | goes on | waits |
+
+The last column is the price, and no safe rule avoids it: the four survivors look the same whether or not two of them were
+rolled back. The operator vouches, as in a cluster of three.
+
+**What remains.** A virtual machine that is restored with its memory cannot be caught from inside. Take two histories of A,
+B and C, with C cut off. In one, B is paused and A is killed. In the other, B is snapshotted, commits more with A, and is
+restored as A is killed. B and C then hold the same bytes in both, mark and clocks included, and B never restarts, so no
+gate runs. In the first history they must elect a leader, and in the second they must not. Telling them apart takes a
+witness outside the snapshot. A peer will not do, since only A saw the commits; asking all peers before each election
+would end failover. That leaves the hypervisor's generation id, which depends on the platform and which we cannot test.
+
+The minority is counted among the members that a disk remembers. Two of five that are rolled back to when the log had three
+members are a majority of those.

@@ -8,6 +8,7 @@ import harborwatch.stream.log.VoteGate;
 import harborwatch.stream.log.VoteGate.LogEnd;
 import harborwatch.stream.log.VoteGate.Progress;
 import harborwatch.stream.log.VoteGate.Report;
+import harborwatch.stream.log.VoteGate.Trust;
 import harborwatch.stream.shard.ShardReplica;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -148,7 +149,8 @@ final class SimulatedLog implements ReplicatedLog {
     }
 
     private Report report() {
-        return new Report(disk.progress(), disk.intact, List.of(Set.copyOf(members)));
+        Trust trust = isCaughtUp() ? Trust.CURRENT : disk.intact ? Trust.UNPROVEN : Trust.INCOMPLETE;
+        return new Report(disk.progress(), trust, List.of(Set.copyOf(members)));
     }
 
     private void askForFloor() {

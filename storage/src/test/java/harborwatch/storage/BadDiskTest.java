@@ -49,6 +49,53 @@ class BadDiskTest extends LogFixture {
         awaitComplete(1, 2, 3);
     }
 
+    /** Only nodes 1, 2 and 3 have the last entries. Nodes 1 and 2 forget them, and node 3 is down. */
+    @Test
+    void twoOldDisksOfFiveDoNotVouchForEachOther() throws Exception {
+        startOfFive(1, 2, 3, 4, 5);
+        write(3, 100);
+        awaitComplete(1, 2, 3, 4, 5);
+        stop(4, 5, 1, 2);
+        copyFolder(nodes.data(1), root.resolve("old-1"));
+        copyFolder(nodes.data(2), root.resolve("old-2"));
+        startOfFive(1, 2);
+        write(3, 100);
+        stop(3, 1, 2);
+        for (int node : List.of(1, 2)) {
+            DurableFiles.delete(nodes.data(node));
+            copyFolder(root.resolve("old-" + node), nodes.data(node));
+            nodes.clearMarks(node);
+        }
+
+        startOfFive(4, 5, 1, 2);
+        Thread.sleep(2500);
+        assertThat(currentLeader()).isEmpty();
+        assertThat(replica(1).status().gate()).contains("must hear from nodes [3]");
+
+        startOfFive(3);
+        write(1, 100);
+        awaitComplete(1, 2, 3, 4, 5);
+    }
+
+    @Test
+    void oneOfFiveRebootsBesideADeadPeer() throws Exception {
+        startOfFive(1, 2, 3, 4, 5);
+        write(3, 100);
+        awaitComplete(1, 2, 3, 4, 5);
+        stop(5, 4);
+        nodes.clearMarks(4);
+
+        startOfFive(4);
+        write(1, 100);
+        awaitComplete(1, 2, 3, 4);
+    }
+
+    private void startOfFive(int... which) throws IOException {
+        for (int node : which) {
+            start(node, List.of(1, 2, 3, 4, 5));
+        }
+    }
+
     @ParameterizedTest(name = "rebooted: {0}")
     @ValueSource(booleans = {true, false})
     void theWipedFounderOfALogThatHasGrownDoesNotFoundItAgain(boolean rebooted) throws Exception {

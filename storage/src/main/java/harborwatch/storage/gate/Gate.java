@@ -6,6 +6,7 @@ import harborwatch.stream.log.VoteGate;
 import harborwatch.stream.log.VoteGate.LogEnd;
 import harborwatch.stream.log.VoteGate.Progress;
 import harborwatch.stream.log.VoteGate.Report;
+import harborwatch.stream.log.VoteGate.Trust;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -175,9 +176,16 @@ public final class Gate {
         if (source == null) {
             throw new IOException("log " + group + " is not ready: " + waitingFor);
         }
-        boolean intact = folder.incomplete().isEmpty();
+        boolean incomplete = folder.incomplete().isPresent();
         Holdings now = source.get();
-        return new Report(now.progress(), intact, now.voters());
+        Trust trust = incomplete ? Trust.INCOMPLETE : isCurrent(now.progress()) ? Trust.CURRENT : Trust.UNPROVEN;
+        return new Report(now.progress(), trust, now.voters());
+    }
+
+    /** Peers rely on the term too, which an old disk may lack although it has every entry. */
+    private boolean isCurrent(Progress disk) {
+        Progress known = floor;
+        return open || (known != null && disk.max(known).equals(disk));
     }
 
     /** The members as far as is known, for a log that has no membership entry yet. */

@@ -7,6 +7,7 @@ import harborwatch.storage.link.Request;
 import harborwatch.stream.log.VoteGate.LogEnd;
 import harborwatch.stream.log.VoteGate.Progress;
 import harborwatch.stream.log.VoteGate.Report;
+import harborwatch.stream.log.VoteGate.Trust;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -63,13 +64,14 @@ public final class Reports {
                 .putLong(report.progress().term())
                 .putLong(report.progress().end().term())
                 .putLong(report.progress().end().index())
-                .putByte(report.intact() ? 1 : 0)
+                .putByte(report.trust() == Trust.INCOMPLETE ? 0 : 1)
                 .putVarint(report.voters().size());
         for (Set<Integer> voters : report.voters()) {
             out.putVarint(voters.size());
             voters.forEach(out::putVarint);
         }
-        return out.view();
+        // Last, since release 0.1 neither sends nor reads it.
+        return out.putByte(report.trust() == Trust.CURRENT ? 1 : 0).view();
     }
 
     private static Report decode(ByteBuffer bytes) {
@@ -84,6 +86,7 @@ public final class Reports {
             }
             sets.add(voters);
         }
-        return new Report(progress, intact, sets);
+        boolean current = in.remaining() > 0 && in.getByte() == 1;
+        return new Report(progress, current ? Trust.CURRENT : intact ? Trust.UNPROVEN : Trust.INCOMPLETE, sets);
     }
 }

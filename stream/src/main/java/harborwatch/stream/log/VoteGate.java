@@ -1,6 +1,5 @@
 package harborwatch.stream.log;
 
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -37,13 +36,22 @@ public final class VoteGate {
         }
     }
 
+    /** What a replica knows of its own disk. */
+    public enum Trust {
+        /** It is new or has lost something, and has not caught up since. */
+        INCOMPLETE,
+        /** It looks sound, as an old copy does too. */
+        UNPROVEN,
+        /** It has reached a floor that was learnt since the last reboot. */
+        CURRENT
+    }
+
     /**
      * What a replica says of its disk.
      *
-     * @param intact false if it is new, or knows that it lost something, and has not caught up since
      * @param voters the log's members: one set, or two while they change
      */
-    public record Report(Progress progress, boolean intact, List<Set<Integer>> voters) {}
+    public record Report(Progress progress, Trust trust, List<Set<Integer>> voters) {}
 
     private VoteGate() {}
 
@@ -56,15 +64,16 @@ public final class VoteGate {
         Progress highest = highest(own, peers);
         boolean brandNew = highest.equals(Progress.NONE);
         for (Set<Integer> voters : voters(own, peers)) {
-            List<Report> heard = new ArrayList<>();
-            voters.stream().filter(peers::containsKey).forEach(node -> heard.add(peers.get(node)));
-            boolean member = voters.contains(self);
-            boolean allHeard = heard.size() + (member ? 1 : 0) == voters.size();
-            // This disk may be an old copy that looks intact, so it counts only when no better witness can exist.
-            if (allHeard && member) {
-                heard.add(own);
-            }
-            long unsure = voters.size() - heard.stream().filter(Report::intact).count();
+            List<Trust> heard = voters.stream()
+                    .filter(node -> node == self || peers.containsKey(node))
+                    .map(node -> peers.getOrDefault(node, own).trust())
+                    .toList();
+            boolean allHeard = heard.size() == voters.size();
+            // An unproven disk may be an old copy, so it counts only when no better witness can exist.
+            long witnesses = heard.stream()
+                    .filter(trust -> trust == Trust.CURRENT || (allHeard && trust == Trust.UNPROVEN))
+                    .count();
+            long unsure = voters.size() - witnesses;
             boolean everyMajorityHasAWitness = unsure <= voters.size() / 2;
             if (!everyMajorityHasAWitness && !(allHeard && brandNew)) {
                 return Optional.empty();

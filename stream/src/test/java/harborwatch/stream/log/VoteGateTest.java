@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harborwatch.stream.log.VoteGate.LogEnd;
 import harborwatch.stream.log.VoteGate.Progress;
 import harborwatch.stream.log.VoteGate.Report;
+import harborwatch.stream.log.VoteGate.Trust;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,7 +22,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class VoteGateTest {
     private static final List<Set<Integer>> THREE = List.of(Set.of(1, 2, 3));
-    private static final Report BLANK = new Report(Progress.NONE, false, THREE);
+    private static final List<Set<Integer>> FIVE = List.of(Set.of(1, 2, 3, 4, 5));
+    private static final Report BLANK = new Report(Progress.NONE, Trust.INCOMPLETE, THREE);
     private static final int SEEDS = 200;
 
     @ParameterizedTest
@@ -46,32 +49,53 @@ class VoteGateTest {
 
     @Test
     void twoWipedDisksOfThreeAreNotTakenForANewLog() {
-        assertThat(VoteGate.floor(BLANK, 1, Map.of(2, BLANK, 3, intact(9, THREE))))
+        assertThat(VoteGate.floor(BLANK, 1, Map.of(2, BLANK, 3, current(9, THREE))))
                 .isEmpty();
     }
 
     @Test
     void theMembersComeFromTheMostCompleteLog() {
-        Report old = intact(5, THREE);
-        Report moved = intact(9, List.of(Set.of(1, 3, 4)));
+        Report old = rebooted(5, THREE);
+        Report moved = current(9, List.of(Set.of(1, 3, 4)));
         assertThat(VoteGate.floor(old, 1, Map.of(2, old, 3, moved))).isEmpty();
         assertThat(VoteGate.floor(old, 1, Map.of(3, moved, 4, moved))).contains(moved.progress());
     }
 
     @Test
     void whileMembersChangeBothSetsNeedAWitness() {
-        Report changing = intact(9, List.of(Set.of(1, 3, 4), Set.of(1, 2, 3)));
-        assertThat(VoteGate.floor(changing, 1, Map.of(3, changing, 4, changing)))
-                .isEmpty();
-        assertThat(VoteGate.floor(changing, 1, Map.of(2, changing, 3, changing, 4, changing)))
+        Report changing = current(9, List.of(Set.of(1, 3, 4), Set.of(1, 2, 3)));
+        Report own = rebooted(9, changing.voters());
+        assertThat(VoteGate.floor(own, 1, Map.of(3, changing, 4, changing))).isEmpty();
+        assertThat(VoteGate.floor(own, 1, Map.of(2, changing, 3, changing, 4, changing)))
                 .isPresent();
     }
 
-    private static Report intact(long index, List<Set<Integer>> voters) {
-        return new Report(new Progress(2, new LogEnd(2, index)), true, voters);
+    @Test
+    void twoRebootedReplicasOfFiveDoNotVouchForEachOther() {
+        Report old = rebooted(5, FIVE);
+        Report behind = current(5, FIVE);
+        Report silentUntilNow = rebooted(9, FIVE);
+        assertThat(VoteGate.floor(old, 1, Map.of(2, old, 4, behind, 5, behind))).isEmpty();
+        assertThat(VoteGate.floor(old, 1, Map.of(2, old, 3, silentUntilNow, 4, behind, 5, behind)))
+                .contains(silentUntilNow.progress());
     }
 
-    /** Raft in whole rounds, each reaching a random part of the replicas. One disk at a time is wiped or rolled back. */
+    @Test
+    void threeCurrentReplicasOfFiveAreEnough() {
+        Report running = current(9, FIVE);
+        assertThat(VoteGate.floor(rebooted(5, FIVE), 1, Map.of(3, running, 4, running, 5, running)))
+                .contains(running.progress());
+    }
+
+    private static Report rebooted(long index, List<Set<Integer>> voters) {
+        return new Report(new Progress(2, new LogEnd(2, index)), Trust.UNPROVEN, voters);
+    }
+
+    private static Report current(long index, List<Set<Integer>> voters) {
+        return new Report(new Progress(2, new LogEnd(2, index)), Trust.CURRENT, voters);
+    }
+
+    /** Raft in whole rounds, each reaching a random part of the replicas. A minority of disks is wiped or rolled back. */
     private static final class Model {
         private record Disk(long term, List<LogEnd> log, boolean intact) {
             static final Disk NEW = new Disk(0, List.of(), false);
@@ -95,7 +119,7 @@ class VoteGateTest {
         private final SplittableRandom random;
         private final List<Node> nodes;
         private final List<Set<Integer>> voters;
-        private @Nullable Node hurt;
+        private final Set<Node> hurt = new HashSet<>();
         private List<LogEnd> committed = List.of();
         private boolean lost;
 
@@ -128,8 +152,8 @@ class VoteGateTest {
         private void restart(Node node) {
             node.leads = false;
             node.floor = null;
-            if (hurt == null && !committed.isEmpty()) {
-                hurt = node;
+            if (hurt.size() < nodes.size() / 2 && !committed.isEmpty()) {
+                hurt.add(node);
                 node.disk = random.nextBoolean() ? node.backup : Disk.NEW;
             }
         }
@@ -187,8 +211,8 @@ class VoteGateTest {
             node.leads &= term == node.disk.term;
             boolean open = admits(node, new Disk(term, log, false).end());
             node.disk = new Disk(term, log, open || node.disk.intact);
-            if (open && node.equals(hurt) && log.size() >= committed.size()) {
-                hurt = null;
+            if (open && log.size() >= committed.size()) {
+                hurt.remove(node);
             }
         }
 
@@ -197,7 +221,9 @@ class VoteGateTest {
         }
 
         private Report report(Node node) {
-            return new Report(new Progress(node.disk.term, node.disk.end()), node.disk.intact, voters);
+            Trust look = node.disk.intact ? Trust.UNPROVEN : Trust.INCOMPLETE;
+            Trust trust = admits(node, node.disk.end()) ? Trust.CURRENT : look;
+            return new Report(new Progress(node.disk.term, node.disk.end()), trust, voters);
         }
 
         private List<Node> reached(Node from) {
