@@ -9,11 +9,14 @@ import harborwatch.control.topology.Member;
 import harborwatch.control.topology.Standing;
 import harborwatch.control.topology.Topology;
 import harborwatch.model.CellMap;
+import harborwatch.model.FormatException;
 import harborwatch.node.config.NodeConfig;
 import harborwatch.node.gossip.Gossip;
 import harborwatch.node.link.Address;
 import harborwatch.node.link.PeerLinks;
+import harborwatch.node.tls.Credentials;
 import java.net.InetSocketAddress;
+import java.security.cert.X509Certificate;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +70,14 @@ final class Membership {
 
     boolean isRemoved() {
         return links.isShutOut() || copy.get().topology().is(config.id(), Standing.REMOVED);
+    }
+
+    boolean welcomes(X509Certificate peer) {
+        try {
+            return !copy.get().topology().is(Credentials.nodeOf(peer), Standing.REMOVED);
+        } catch (FormatException notANode) {
+            return false;
+        }
     }
 
     /** Whether this node hears at least half of the members, and none of them knows a newer state. */

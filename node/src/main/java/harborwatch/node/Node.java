@@ -7,6 +7,7 @@ import harborwatch.control.ControllerClient;
 import harborwatch.control.plan.Placer;
 import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.StateCopy;
+import harborwatch.control.topology.Standing;
 import harborwatch.control.topology.Topology;
 import harborwatch.node.config.NodeConfig;
 import harborwatch.node.gossip.Gossip;
@@ -78,6 +79,8 @@ public final class Node implements Closeable {
         Topology founding = Membership.founding(config);
         var stateFile = new StateFile(config.data(), "node " + config.id() + " of cluster " + config.clusterId());
         ClusterState saved = stateFile.load().orElse(ClusterState.initial(founding));
+        // Before anything listens, or a removed node would be heard at each start.
+        saved.topology().nodesThatAre(Standing.REMOVED).forEach(links::shutOut);
         stateKeeper = new StateKeeper(stateFile, saved, Timers::monotonicMs);
         copy = new StateCopy(saved, peers, ForkJoinPool.commonPool());
         gossip = new Gossip(peers, links::nodes, copy, System::currentTimeMillis, Timers::monotonicMs);
@@ -157,6 +160,7 @@ public final class Node implements Closeable {
                 config.listen().log().resolve(),
                 membership::logAddress,
                 new Credentials(own.key(), own.certificate(), own.authority()),
+                membership::welcomes,
                 Retention.DEFAULT);
         return LogServer.start(config.id(), settings, new LogServer.Listener() {
             @Override

@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -35,6 +36,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +57,7 @@ public final class LogServer implements Closeable {
      * @param dataFolder for the logs alone
      * @param markFolder outside the data folder, and cleared by a reboot: see {@link #markFolder}
      * @param addresses where each node's log server listens, or null if that is not known yet
+     * @param welcome which of the authority's certificates are still accepted
      */
     public record Settings(
             Path dataFolder,
@@ -62,6 +65,7 @@ public final class LogServer implements Closeable {
             InetSocketAddress listen,
             IntFunction<@Nullable InetSocketAddress> addresses,
             Credentials credentials,
+            Predicate<X509Certificate> welcome,
             Retention retention) {}
 
     /** Calls come on the logs' own threads, and must not block. */
@@ -86,7 +90,8 @@ public final class LogServer implements Closeable {
     private LogServer(int self, Settings settings, FileChannel lock, Listener listener) throws IOException {
         this.settings = settings;
         this.lock = lock;
-        Links links = new Links(self, settings.listen, settings.addresses, settings.credentials.sslContext());
+        Links links = new Links(
+                self, settings.listen, settings.addresses, settings.credentials.sslContext(), settings.welcome);
         services = new Services(
                 self,
                 links,

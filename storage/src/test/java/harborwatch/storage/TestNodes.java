@@ -8,6 +8,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,6 +23,7 @@ final class TestNodes implements AutoCloseable, LogServer.Listener {
             new AtomicInteger(ThreadLocalRandom.current().nextInt(1000));
 
     final List<Throwable> fatal = new CopyOnWriteArrayList<>();
+    final List<X509Certificate> shutOut = new CopyOnWriteArrayList<>();
 
     private final Path root;
     private final Retention retention;
@@ -36,8 +38,14 @@ final class TestNodes implements AutoCloseable, LogServer.Listener {
 
     LogServer start(int node, Credentials credentials) throws IOException {
         addresses.computeIfAbsent(node, _ -> freeAddress());
-        LogServer.Settings settings =
-                new LogServer.Settings(data(node), marks(node), address(node), addresses::get, credentials, retention);
+        LogServer.Settings settings = new LogServer.Settings(
+                data(node),
+                marks(node),
+                address(node),
+                addresses::get,
+                credentials,
+                certificate -> !shutOut.contains(certificate),
+                retention);
         LogServer server = LogServer.start(node, settings, this);
         servers.put(node, server);
         return server;

@@ -73,6 +73,7 @@ public final class LogBenchmark implements LogServer.Listener {
                 address(node),
                 LogBenchmark::address,
                 new Credentials(issued.key(), issued.certificate(), issued.authority()),
+                _ -> true,
                 Retention.DEFAULT);
         LogServer server = LogServer.start(node, settings, this);
         for (int group = 0; group < LOGS; group++) {

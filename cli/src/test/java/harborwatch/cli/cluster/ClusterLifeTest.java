@@ -10,10 +10,15 @@ import harborwatch.cli.Main;
 import harborwatch.client.HarborClient;
 import harborwatch.node.config.ClusterFolder;
 import harborwatch.node.config.ClusterFolder.Host;
+import harborwatch.node.tls.Credentials;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.lang.ProcessBuilder.Redirect;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -73,6 +79,8 @@ final class ClusterLifeTest {
         awaitStatus(status -> status.nodes().stream().allMatch(node -> node.up() && node.waiting() == null));
         report(2);
 
+        Credentials first = folder.config(1).credentials();
+        assertThat(logPortHangsUpOn(first)).isFalse();
         kill(1);
         assertThat(folder.add(Host.LOCAL, 1)).isEqualTo(4);
         start("node", folder.nodeFile(4).toString());
@@ -80,6 +88,7 @@ final class ClusterLifeTest {
         command("remove", "1");
         assertThat(cluster.isAlive()).isTrue();
         assertThat(command("status")).doesNotContain("DOWN").contains("2,3,4");
+        eventually(() -> logPortHangsUpOn(first));
         report(4);
 
         ProcessHandle third = process(3);
@@ -116,6 +125,22 @@ final class ClusterLifeTest {
         assertThat(Main.commandLine().setOut(new PrintWriter(out, true)).execute(all.toArray(String[]::new)))
                 .isZero();
         return out.toString();
+    }
+
+    /** Node 2's log port waits for a member's first request. */
+    private boolean logPortHangsUpOn(Credentials caller) throws IOException {
+        var tls = (JdkSslContext) SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .keyManager(caller.key(), caller.certificate())
+                .trustManager(caller.authority())
+                .build();
+        try (var socket = (SSLSocket) tls.context().getSocketFactory().createSocket("127.0.0.1", basePort + 602)) {
+            socket.startHandshake();
+            socket.setSoTimeout(1000);
+            return socket.getInputStream().read() < 0;
+        } catch (SocketTimeoutException stillOpen) {
+            return false;
+        }
     }
 
     private ProcessHandle process(int node) throws IOException {

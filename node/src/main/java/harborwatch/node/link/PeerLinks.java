@@ -246,8 +246,11 @@ public final class PeerLinks implements Peers, AutoCloseable {
         @Override
         public void onFrame(Connection connection, Frame frame) {
             int from = connection.peer();
-            if (shutOut.contains(from) && frame.kind() != Frame.Kind.SHUT_OUT) {
-                connection.send(Frame.SHUT_OUT);
+            if (shutOut.contains(from)) {
+                // Two removed nodes would answer each other for ever.
+                if (frame.kind() != Frame.Kind.SHUT_OUT) {
+                    connection.send(Frame.SHUT_OUT);
+                }
                 return;
             }
             switch (frame.kind()) {

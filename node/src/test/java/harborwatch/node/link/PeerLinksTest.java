@@ -7,6 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harborwatch.node.tls.Authority;
 import harborwatch.node.tls.Credentials;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -14,6 +20,7 @@ import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -117,6 +124,34 @@ final class PeerLinksTest {
         assertThat(member.isShutOut()).isFalse();
         assertThat(List.copyOf(heard)).containsOnly("4: hello");
         assertThat(node.nodes()).containsExactly(4);
+    }
+
+    @Test
+    void aRemovedNodeCannotTellAMemberThatItIsRemoved() throws Exception {
+        Address address = freeAddress();
+        PeerLinks member = start(credentials(1), address);
+        member.shutOut(3);
+        Credentials removed = credentials(3);
+        SslContext tls = SslContextBuilder.forClient()
+                .keyManager(removed.key(), removed.certificate())
+                .trustManager(removed.authority())
+                .endpointIdentificationAlgorithm(null)
+                .build();
+        var threads = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+        var dialler = new Bootstrap().group(threads).channel(NioSocketChannel.class);
+        var answer = new CompletableFuture<Frame.Kind>();
+        var link = new Link(1, address, Frame.SHUT_OUT, dialler, tls, (_, frame) -> answer.complete(frame.kind()));
+        try {
+            await(() -> link.connection() != null);
+            // Frames are read in order, so the answer to this one shows that the first has been read.
+            Objects.requireNonNull(link.connection()).send(new Frame(Frame.Kind.MESSAGE, 0, CHANNEL, text("hello")));
+
+            assertThat(answer.get()).isEqualTo(Frame.Kind.SHUT_OUT);
+            assertThat(member.isShutOut()).isFalse();
+        } finally {
+            link.close();
+            var _ = threads.shutdownGracefully(0, 1, SECONDS);
+        }
     }
 
     @Test

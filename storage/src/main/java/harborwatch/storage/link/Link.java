@@ -7,6 +7,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.StandardSocketOptions;
 import java.nio.channels.SocketChannel;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.Objects;
 import javax.net.ssl.SSLContext;
@@ -36,6 +37,7 @@ public final class Link implements Closeable {
 
     private final SocketChannel channel;
     private volatile long deadlineNs;
+    private @Nullable X509Certificate peer;
     private @Nullable DataInputStream in;
     private @Nullable DataOutputStream out;
 
@@ -53,8 +55,13 @@ public final class Link implements Closeable {
         socket.setEnabledProtocols(new String[] {"TLSv1.3"});
         socket.setEnabledCipherSuites(new String[] {"TLS_AES_128_GCM_SHA256"});
         socket.startHandshake();
+        peer = (X509Certificate) socket.getSession().getPeerCertificates()[0];
         in = new DataInputStream(socket.getInputStream());
         out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream(), 16 << 10));
+    }
+
+    X509Certificate peer() {
+        return Objects.requireNonNull(peer);
     }
 
     /** The other side may be silent for {@code patience} at a time. {@code onAlive} hears that it is still working. */

@@ -7,6 +7,7 @@ import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.Deque;
 import java.util.Map;
@@ -20,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import javax.net.ssl.SSLContext;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +47,7 @@ public final class Links implements Closeable {
 
     private final int self;
     private final SSLContext tls;
+    private final Predicate<X509Certificate> welcome;
     private final IntFunction<@Nullable InetSocketAddress> addresses;
     private final ServerSocketChannel listener;
     private final Set<Link> open = ConcurrentHashMap.newKeySet();
@@ -52,10 +55,17 @@ public final class Links implements Closeable {
     private final Map<Integer, Future<?>> dials = new ConcurrentHashMap<>();
     private volatile @Nullable Thread acceptor;
 
-    public Links(int self, InetSocketAddress listen, IntFunction<@Nullable InetSocketAddress> addresses, SSLContext tls)
+    /** {@code welcome} judges the other side's certificate for each request, since a link may outlast a membership. */
+    public Links(
+            int self,
+            InetSocketAddress listen,
+            IntFunction<@Nullable InetSocketAddress> addresses,
+            SSLContext tls,
+            Predicate<X509Certificate> welcome)
             throws IOException {
         this.self = self;
         this.tls = tls;
+        this.welcome = welcome;
         this.addresses = addresses;
         listener = ServerSocketChannel.open().setOption(StandardSocketOptions.SO_REUSEADDR, true);
         try {
@@ -87,9 +97,11 @@ public final class Links implements Closeable {
     private void serve(Link link, Handler handler) {
         try (link) {
             link.shakeHands(tls, false);
+            requireWelcome(link);
             while (listener.isOpen()) {
                 link.allow(SERVER_KEEPS_IDLE);
                 Request.Incoming request = link.receive(self);
+                requireWelcome(link);
                 try {
                     link.answer(handler.answer(request));
                 } catch (IOException | RuntimeException e) {
@@ -110,6 +122,7 @@ public final class Links implements Closeable {
         Deque<Link> pool = idle.computeIfAbsent(node, _ -> new ConcurrentLinkedDeque<>());
         Link link = borrow(node, pool, patience);
         try {
+            requireWelcome(link);
             Request.Body answer = link.call(self, node, request, patience, onAlive);
             release(link, pool);
             return answer;
@@ -123,6 +136,12 @@ public final class Links implements Closeable {
                 link.close();
             }
             throw e;
+        }
+    }
+
+    private void requireWelcome(Link link) throws IOException {
+        if (!welcome.test(link.peer())) {
+            throw new IOException("the certificate of " + link.peer().getSubjectX500Principal() + " is shut out");
         }
     }
 
