@@ -102,7 +102,9 @@ public final class LogServer implements Closeable {
                 new Copies(links, workers),
                 settings.retention,
                 listener);
-        links.serve(request -> hosted(request.group()).answer(request));
+        links.serve(
+                request -> hosted(request.group()).answer(request),
+                Thread.ofPlatform().name("log-accept").daemon().factory());
         watchdog.start();
     }
 

@@ -50,7 +50,7 @@ public final class Replica<M extends LogMachine> implements LogReader {
         this.folder = folder;
         this.mark = mark;
         membersHint = List.copyOf(members);
-        gate = new Gate(group, services.self(), membersHint, folder, mark, services.reports());
+        gate = new Gate(group, services.self(), membersHint, folder, mark, services.reports(), System::nanoTime);
         appender = Executors.newSingleThreadExecutor(
                 Thread.ofPlatform().name("log-" + group + "-append").daemon().factory());
         Optional<Checkpoint> checkpoint = folder.open();

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,11 +33,18 @@ public final class Gate {
     /** What the replica holds now. */
     public record Holdings(Progress progress, List<Set<Integer>> voters) {}
 
+    /** The other replicas of a log. */
+    public interface Witnesses {
+        /** The reports of the nodes that answered. */
+        Map<Integer, Report> ask(int group, Set<Integer> nodes);
+    }
+
     private final int group;
     private final int self;
     private final ReplicaFolder folder;
     private final ProgressMark mark;
-    private final Reports reports;
+    private final Witnesses witnesses;
+    private final LongSupplier nanoTime;
     private final Set<Integer> nodesToAsk = new TreeSet<>();
     private final Map<Integer, Report> heard = new HashMap<>();
     private final Set<Integer> callers = ConcurrentHashMap.newKeySet();
@@ -47,12 +55,20 @@ public final class Gate {
     private volatile boolean vouched;
     private volatile String waitingFor = "checking its disk";
 
-    public Gate(int group, int self, List<Integer> members, ReplicaFolder folder, ProgressMark mark, Reports reports) {
+    public Gate(
+            int group,
+            int self,
+            List<Integer> members,
+            ReplicaFolder folder,
+            ProgressMark mark,
+            Witnesses witnesses,
+            LongSupplier nanoTime) {
         this.group = group;
         this.self = self;
         this.folder = folder;
         this.mark = mark;
-        this.reports = reports;
+        this.witnesses = witnesses;
+        this.nanoTime = nanoTime;
         nodesToAsk.addAll(members);
     }
 
@@ -78,7 +94,7 @@ public final class Gate {
         }
         heard.clear();
         callers.clear();
-        inspectedNs = System.nanoTime();
+        inspectedNs = nanoTime.getAsLong();
         Holdings held =
                 behind && !mark.members().isEmpty() ? new Holdings(disk.progress(), List.of(mark.members())) : disk;
         holdings = () -> held;
@@ -98,7 +114,7 @@ public final class Gate {
         VoteGate.voters(own, heard).forEach(nodesToAsk::addAll);
         nodesToAsk.addAll(callers);
         nodesToAsk.remove(self);
-        Map<Integer, Report> answers = reports.ask(group, nodesToAsk);
+        Map<Integer, Report> answers = witnesses.ask(group, nodesToAsk);
         heard.putAll(answers);
         // Read once: a word that comes after this line is kept for the next round.
         boolean onWord = vouched;
@@ -121,7 +137,7 @@ public final class Gate {
     /** A log that was founded with one member may have grown since. Its other members soon call, if so. */
     private Optional<Progress> provenFloor(Report own) {
         boolean alone = VoteGate.voters(own, heard).equals(List.of(Set.of(self)));
-        boolean listened = System.nanoTime() - inspectedNs > LISTEN_IF_ALONE.toNanos();
+        boolean listened = nanoTime.getAsLong() - inspectedNs > LISTEN_IF_ALONE.toNanos();
         return alone && !(listened && heard.keySet().containsAll(callers))
                 ? Optional.empty()
                 : VoteGate.floor(own, self, heard);
@@ -131,13 +147,18 @@ public final class Gate {
     public void review() throws IOException {
         if (!open && seekFloor().isPresent() && admits(report().progress().end())) {
             folder.markComplete();
-            open = true;
-            vouched = false;
+            openAndForgetWord();
             log.info("gate open group={}", group);
         }
         if (open) {
             mark.noteMembers(report().voters().getFirst());
         }
+    }
+
+    /** In one step with {@link #vouch}, or a late word would be kept for a start that nobody vouched for. */
+    private synchronized void openAndForgetWord() {
+        open = true;
+        vouched = false;
     }
 
     private void explain(Report own, Map<Integer, Report> answers) throws IOException {
@@ -194,7 +215,7 @@ public final class Gate {
     }
 
     /** Takes the operator's word that no silent or damaged disk holds more. False if the gate was open. */
-    public boolean vouch() {
+    public synchronized boolean vouch() {
         vouched = !open;
         return !open;
     }

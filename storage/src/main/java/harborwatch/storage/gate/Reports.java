@@ -24,7 +24,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.Empty;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
 /** Asks other nodes how far their replicas have come, and answers them. */
-public final class Reports {
+public final class Reports implements Gate.Witnesses {
     private static final int VERSION = 1;
     private static final Duration PATIENCE = Duration.ofSeconds(2);
 
@@ -41,7 +41,8 @@ public final class Reports {
     }
 
     /** Waits for every node to answer or fail, since a slow one may be the only witness. */
-    Map<Integer, Report> ask(int group, Set<Integer> nodes) {
+    @Override
+    public Map<Integer, Report> ask(int group, Set<Integer> nodes) {
         Request question = new Request(Request.Kind.REPORT, group, 0, Empty.getDefaultInstance());
         Map<Integer, CompletableFuture<Optional<Report>>> asked = new HashMap<>();
         nodes.forEach(node -> asked.put(node, CompletableFuture.supplyAsync(() -> ask(node, question), executor)));

@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
@@ -76,8 +77,9 @@ public final class Links implements Closeable {
         }
     }
 
-    public void serve(Handler handler) {
-        acceptor = Thread.ofPlatform().name("log-accept").daemon().start(() -> {
+    /** Takes one thread from {@code acceptors}, to wait on the port. */
+    public void serve(Handler handler, ThreadFactory acceptors) {
+        Thread accepting = acceptors.newThread(() -> {
             while (listener.isOpen()) {
                 try {
                     Link link = register(listener.accept(), HANDSHAKE);
@@ -92,6 +94,8 @@ public final class Links implements Closeable {
                 }
             }
         });
+        acceptor = accepting;
+        accepting.start();
     }
 
     private void serve(Link link, Handler handler) {
