@@ -2,6 +2,8 @@ package harborwatch.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.api.access.Grant;
+import harborwatch.api.access.Role;
 import harborwatch.api.access.Tokens;
 import harborwatch.api.http.ApiConfig;
 import harborwatch.api.http.ApiServer;
@@ -25,12 +27,14 @@ import java.io.StringReader;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -54,6 +58,7 @@ final class StandardsTest {
     private final Vertx vertx = Vertx.vertx();
     private final AtomicLong nowMs = new AtomicLong(START_MS);
     private final NameDirectory names = new NameDirectory(registry, () -> Instant.ofEpochMilli(nowMs.get()));
+    private final Tokens tokens = new Tokens(Tokens.hash(TestServer.ADMIN), registry);
     private final String origin;
     private volatile List<Integer> live = List.of(5, 3, 9, 1, 7);
     private volatile List<Integer> missingShards = List.of();
@@ -61,10 +66,9 @@ final class StandardsTest {
     StandardsTest() throws IOException {
         var config = new ApiConfig("127.0.0.1", 0, null, List::of, List.of(), TestServer.ROOMY);
         var endpoints = List.of(
-                new NameEndpoints(names),
+                new NameEndpoints(names, tokens),
                 new OgcEndpoints(this::tracks),
                 new CotEndpoints(this::tracks, () -> Instant.ofEpochMilli(nowMs.get())));
-        var tokens = new Tokens(Tokens.hash(TestServer.ADMIN), registry);
         origin = "http://127.0.0.1:"
                 + ApiServer.start(vertx, config, tokens, new PrometheusRegistry(), endpoints)
                         .port();
@@ -103,12 +107,84 @@ final class StandardsTest {
             newer.put("nuas:" + "0".repeat(40) + ship, "130000" + "N".repeat(64));
         }
         registry.update("names", newer, Set.of()).join();
-        nowMs.addAndGet(86_400_000);
+        pass(Duration.ofDays(2));
         postNames("{\"identity\":\"new\",\"name\":\"NEW\"}");
 
         assertThat(names.find(Identity.keyOf("old"))).isNull();
         assertThat(names.find(Identity.keyOf("new"))).isNotNull();
         assertThat(registry.table("names").size()).isLessThan(newer.size());
+    }
+
+    @Test
+    void aSensorCannotChangeANameThatAnotherKeepsSendingButAnAdminCan() {
+        String north = sensorToken();
+        String south = sensorToken();
+        for (int day = 0; day < 5; day++) {
+            postName(north, "mmsi:000000003", "SEA LARK");
+            pass(Duration.ofDays(1));
+        }
+
+        JsonNode reply = postNames(south, entry("mmsi:000000003", "name", "FORGED") + "," + entry("b", "name", "B"));
+        assertThat(reply.path("saved").asInt()).isOne();
+        assertThat(reply.at("/refused/0/identity").asString()).isEqualTo("mmsi:000000003");
+        assertThat(nameOf("mmsi:000000003")).isEqualTo("SEA LARK");
+        assertThat(nameOf("b")).isEqualTo("B");
+
+        assertThat(postName(south, "mmsi:000000003", "SEA LARK"))
+                .as("the same name")
+                .isTrue();
+        assertThat(postName(north, "mmsi:000000003", "SEA LARK II")).isTrue();
+        assertThat(postName(TestServer.ADMIN, "mmsi:000000003", "CORRECTED")).isTrue();
+        assertThat(postName(north, "mmsi:000000003", "SEA LARK II")).isFalse();
+        assertThat(nameOf("mmsi:000000003")).isEqualTo("CORRECTED");
+    }
+
+    @Test
+    void aHoldEndsWithSilenceOrRevocationAndSoonestForAFlightsCallsign() {
+        String north = sensorToken();
+        String south = sensorToken();
+        postName(north, "ship", "A");
+        postNames(north, entry("icao:4ca123", "callsign", "OAL1"));
+        String nextFlight = entry("icao:4ca123", "callsign", "OAL2");
+        assertThat(postNames(south, nextFlight).path("refused")).hasSize(1);
+
+        pass(Duration.ofHours(1));
+        assertThat(postNames(south, nextFlight).path("refused")).isEmpty();
+        assertThat(postName(south, "ship", "B")).isFalse();
+
+        pass(Duration.ofHours(47));
+        assertThat(postName(south, "ship", "B")).isTrue();
+        assertThat(postName(north, "ship", "A")).isFalse();
+
+        tokens.revoke(Objects.requireNonNull(tokens.withHash(Tokens.hash(south))))
+                .join();
+        assertThat(postName(north, "ship", "A")).isTrue();
+    }
+
+    @Test
+    void aNameFromTheFirstReleaseIsShownAndHeldByNobody() {
+        registry.update("names", Map.of("nship", "120822OLD"), Set.of()).join();
+        assertThat(nameOf("ship")).isEqualTo("OLD");
+        assertThat(postName(sensorToken(), "ship", "NEW")).isTrue();
+    }
+
+    @Test
+    void aTokenThatFloodsTheDirectoryLosesItsOwnNames() {
+        postName(sensorToken(), "ship", "SEA LARK");
+        pass(Duration.ofHours(1));
+        String flooder = sensorToken();
+        postName(flooder, "first", "N".repeat(64));
+        String value = Objects.requireNonNull(registry.table("names").get("nfirst"));
+        Map<String, String> flood = new HashMap<>();
+        for (int ship = 0; ship < Registry.MAX_CHARS / 200; ship++) {
+            flood.put("nuas:" + "0".repeat(40) + ship, value);
+        }
+        registry.update("names", flood, Set.of()).join();
+
+        postName(flooder, "last", "LAST");
+
+        assertThat(registry.table("names").size()).isLessThan(flood.size());
+        assertThat(nameOf("ship")).isEqualTo("SEA LARK");
     }
 
     @Test
@@ -199,6 +275,37 @@ final class StandardsTest {
     private HttpResponse<String> postNames(String entries) {
         return registry.send(request(origin + "/v1/names")
                 .POST(HttpRequest.BodyPublishers.ofString("{\"names\":[" + entries + "]}")));
+    }
+
+    private JsonNode postNames(String token, String entries) {
+        HttpRequest.Builder post = registry.post("/", token, "{\"names\":[" + entries + "]}");
+        return Replies.JSON.readTree(
+                registry.send(post.uri(URI.create(origin + "/v1/names"))).body());
+    }
+
+    /** Whether it was saved. */
+    private boolean postName(String token, String identity, String name) {
+        return postNames(token, entry(identity, "name", name)).required("saved").asInt() == 1;
+    }
+
+    private static String entry(String identity, String part, String text) {
+        return Replies.JSON.writeValueAsString(Map.of("identity", identity, part, text));
+    }
+
+    private @Nullable String nameOf(String identity) {
+        Name found = names.find(Identity.keyOf(identity));
+        return found == null ? null : found.name();
+    }
+
+    private String sensorToken() {
+        String token = Tokens.mint();
+        tokens.add(new Grant(Tokens.hash(token), "receiver", Role.SENSOR, List.of("ais*"), 0))
+                .join();
+        return token;
+    }
+
+    private void pass(Duration time) {
+        nowMs.addAndGet(time.toMillis());
     }
 
     private JsonNode get(String url) {

@@ -63,7 +63,7 @@ final class HttpFront implements AutoCloseable {
                         cluster.peers(),
                         () -> List.copyOf(cluster.topology().members().keySet()),
                         data.shards()::sensorEstimates),
-                new NameEndpoints(data.names()),
+                new NameEndpoints(data.names(), tokens),
                 new OgcEndpoints(data.picture()::tracks),
                 new CotEndpoints(data.picture()::tracks, InstantSource.system()),
                 new ClusterEndpoints(cluster),

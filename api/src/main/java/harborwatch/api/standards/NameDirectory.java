@@ -1,18 +1,15 @@
 package harborwatch.api.standards;
 
+import harborwatch.api.access.Grant;
 import harborwatch.control.registry.Registry;
 import harborwatch.model.Identity;
 import harborwatch.model.Name;
 import harborwatch.model.Names;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.time.Duration;
 import java.time.InstantSource;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -26,12 +23,10 @@ public final class NameDirectory implements Names {
     /** Room for about 100,000 objects. The rest of the registry is left for tokens and settings. */
     static final int MAX_CHARS = Registry.MAX_CHARS / 2;
 
-    private static final String TABLE = "names";
+    static final String CALLSIGN = "c";
+
     private static final String NAME = "n";
-    private static final String CALLSIGN = "c";
-    // A value is the format version, five digits for the day when it was last heard, and the text.
-    private static final String VERSION = "1";
-    private static final int TEXT_START = 6;
+    private static final String TABLE = "names";
 
     private final Registry registry;
     private final InstantSource clock;
@@ -50,38 +45,25 @@ public final class NameDirectory implements Names {
         return byIdentity.get(identity);
     }
 
-    /** Completes once the names are durable. A part that is null stays as it was. */
-    CompletableFuture<Void> put(List<Name> names) {
-        Map<String, String> table = registry.table(TABLE);
-        String stamp = String.format(
-                Locale.ROOT,
-                "%s%05d",
-                VERSION,
-                Duration.ofMillis(clock.millis()).toDays());
-        Map<String, String> puts = new HashMap<>();
+    /**
+     * Completes once the names are durable, with those that were refused in whole or part: see {@link NameChange}. A
+     * part that is null stays as it was.
+     */
+    CompletableFuture<List<Name>> put(List<Name> names, Grant caller, List<Grant> valid) {
+        var change = new NameChange(registry.table(TABLE), caller, valid, clock.millis());
+        List<Name> refused = new ArrayList<>();
         for (Name name : names) {
-            if (name.name() != null) {
-                puts.put(NAME + name.identity(), stamp + name.name());
-            }
-            if (name.callsign() != null) {
-                puts.put(CALLSIGN + name.identity(), stamp + name.callsign());
+            boolean named = change.set(NAME + name.identity(), name.name());
+            boolean called = change.set(CALLSIGN + name.identity(), name.callsign());
+            if (!named || !called) {
+                refused.add(name);
             }
         }
-        puts.entrySet().removeIf(entry -> entry.getValue().equals(table.get(entry.getKey())));
-        if (puts.isEmpty()) {
-            return CompletableFuture.allOf();
+        if (change.puts.isEmpty()) {
+            return CompletableFuture.completedFuture(refused);
         }
-        return registry.update(TABLE, puts, chars > MAX_CHARS ? longestUnheard(table) : Set.of());
-    }
-
-    /** A tenth of the table, so that the sort is seldom needed. */
-    private static Set<String> longestUnheard(Map<String, String> table) {
-        Set<String> keys = new HashSet<>();
-        table.entrySet().stream()
-                .sorted(Comparator.comparing(entry -> entry.getValue().substring(0, TEXT_START)))
-                .limit(table.size() / 10)
-                .forEach(entry -> keys.add(entry.getKey()));
-        return keys;
+        return registry.update(TABLE, change.puts, chars > MAX_CHARS ? change.keysToForget() : Set.of())
+                .thenApply(_ -> refused);
     }
 
     private synchronized void reload() {
@@ -90,9 +72,10 @@ public final class NameDirectory implements Names {
         long total = 0;
         for (Map.Entry<String, String> entry : table.entrySet()) {
             total += entry.getKey().length() + entry.getValue().length();
-            if (entry.getValue().startsWith(VERSION)) {
+            StoredName stored = StoredName.decode(entry.getValue());
+            if (stored != null) {
                 String identity = entry.getKey().substring(1);
-                String text = entry.getValue().substring(TEXT_START);
+                String text = stored.text();
                 Name part = entry.getKey().startsWith(NAME)
                         ? new Name(identity, text, null)
                         : new Name(identity, null, text);

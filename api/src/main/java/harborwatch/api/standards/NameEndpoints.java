@@ -1,6 +1,7 @@
 package harborwatch.api.standards;
 
 import harborwatch.api.access.Access;
+import harborwatch.api.access.Tokens;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Params;
@@ -17,9 +18,13 @@ import tools.jackson.databind.JsonNode;
 
 /** Takes names and callsigns, which have no position and so belong to no cell. */
 public final class NameEndpoints implements Endpoints {
-    private final NameDirectory directory;
+    private static final String HELD = "another token has set a different name or callsign, and still holds it";
 
-    public NameEndpoints(NameDirectory directory) {
+    private final NameDirectory directory;
+    private final Tokens tokens;
+
+    public NameEndpoints(NameDirectory directory, Tokens tokens) {
+        this.tokens = tokens;
         this.directory = directory;
     }
 
@@ -44,7 +49,12 @@ public final class NameEndpoints implements Endpoints {
             }
             names.add(new Name(identity, name, callsign));
         }
-        Replies.when(request, directory.put(names), _ -> Replies.json(request, Map.of("saved", names.size())));
+        Replies.when(request, directory.put(names, Routes.caller(request), tokens.all()), refused -> {
+            var reasons = refused.stream()
+                    .map(name -> Map.of("identity", name.identity(), "reason", "forbidden", "detail", HELD))
+                    .toList();
+            Replies.json(request, Map.of("saved", names.size() - refused.size(), "refused", reasons));
+        });
     }
 
     private static @Nullable String text(JsonNode entry, String where, String field, int maxLength) {

@@ -3,7 +3,9 @@ paths:
     post:
       operationId: putNames
       summary: Names and callsigns, to be shown with the tracks that have these identities
-      description: A part that is left out stays as it was. The body may have up to 64 KB.
+      description: >-
+        A part that is left out stays as it was, and so does one that another token holds, unless the caller is an admin.
+        The body may have up to 64 KB.
       requestBody:
         required: true
         content:
@@ -23,10 +25,23 @@ paths:
                       callsign: {type: [string, 'null'], maxLength: 64}
       responses:
         '200':
-          description: All are durable.
+          description: All that are not listed as refused are durable.
           content:
             application/json:
-              schema: {type: object, required: [saved], properties: {saved: {type: integer}}}
+              schema:
+                type: object
+                required: [saved, refused]
+                properties:
+                  saved: {type: integer}
+                  refused:
+                    type: array
+                    items:
+                      type: object
+                      required: [identity, reason, detail]
+                      properties:
+                        identity: {type: string}
+                        reason: {type: string, enum: [forbidden]}
+                        detail: {type: string}
         default: {$ref: '#/components/responses/Error'}
   /v1/cot:
     get:

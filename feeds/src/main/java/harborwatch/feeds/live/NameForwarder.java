@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Passes on names that are new or changed. They are not spooled, since transponders repeat them. Thread-safe. */
@@ -46,7 +47,11 @@ final class NameForwarder {
     void flush() {
         for (List<Name> names = peek(); !names.isEmpty(); names = peek()) {
             try {
-                client.post("/v1/names", JsonMapper.shared().writeValueAsBytes(Map.of("names", names)));
+                byte[] reply = client.post("/v1/names", JsonMapper.shared().writeValueAsBytes(Map.of("names", names)));
+                JsonNode refused = JsonMapper.shared().readTree(reply).path("refused");
+                if (!refused.isEmpty()) {
+                    log.warn("names refused count={} first={}", refused.size(), refused.path(0));
+                }
             } catch (RefusedException e) {
                 log.warn("names refused count={} detail=\"{}\"", names.size(), e.getMessage());
             } catch (IOException e) {

@@ -1,0 +1,99 @@
+package harborwatch.api.standards;
+
+import harborwatch.api.access.Grant;
+import harborwatch.api.access.Role;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one request may change in the table of names. The token that set a name holds it while it keeps sending it, and
+ * meanwhile only an admin can overrule it.
+ */
+final class NameChange {
+    private static final Duration HOLD = Duration.ofDays(2);
+    // An aircraft's callsign changes with each flight, and the next may be heard by another receiver.
+    private static final Duration FLIGHT_HOLD = Duration.ofHours(1);
+    private static final String FLIGHT_KEYS = NameDirectory.CALLSIGN + "icao:";
+
+    final Map<String, String> puts = new HashMap<>();
+
+    private final Map<String, String> table;
+    private final Grant caller;
+    private final Set<String> validHolders;
+    private final long nowMinute;
+
+    /** {@code valid} lists every token that has not been revoked. */
+    NameChange(Map<String, String> table, Grant caller, List<Grant> valid, long nowMs) {
+        this.table = table;
+        this.caller = caller;
+        validHolders = valid.stream().map(NameChange::holderOf).collect(Collectors.toSet());
+        nowMinute = Duration.ofMillis(nowMs).toMinutes();
+    }
+
+    /** Whether the key will have this text. Null asks for no change. */
+    boolean set(String key, @Nullable String text) {
+        if (text == null) {
+            return true;
+        }
+        StoredName old = StoredName.decode(table.get(key));
+        if (old != null && isHeld(key, old)) {
+            boolean same = old.text().equals(text);
+            boolean own = old.holder().equals(holderOf(caller));
+            if (!own && caller.role() != Role.ADMIN) {
+                return same;
+            }
+            // Every change is copied to every node, so a hold is renewed only when half of it has run.
+            if (own && same && age(old).compareTo(holdOf(key).dividedBy(2)) < 0) {
+                return true;
+            }
+        }
+        puts.put(key, new StoredName(nowMinute, holderOf(caller), text).encode());
+        return true;
+    }
+
+    /**
+     * A tenth of the table, so that the sort is seldom needed: first what nobody holds, then from the token that holds
+     * most, so that one which floods the table loses its own.
+     */
+    Set<String> keysToForget() {
+        record Row(String key, String holder, long heardMinute) {}
+        List<Row> rows = table.entrySet().stream()
+                .map(entry -> {
+                    StoredName stored = StoredName.decode(entry.getValue());
+                    String holder = stored != null && isHeld(entry.getKey(), stored) ? stored.holder() : "";
+                    return new Row(entry.getKey(), holder, stored == null ? nowMinute : stored.heardMinute());
+                })
+                .toList();
+        Map<String, Long> held = rows.stream()
+                .filter(row -> !row.holder.isEmpty())
+                .collect(Collectors.groupingBy(Row::holder, Collectors.counting()));
+        return rows.stream()
+                .sorted(Comparator.<Row>comparingLong(row -> -held.getOrDefault(row.holder, Long.MAX_VALUE))
+                        .thenComparingLong(Row::heardMinute))
+                .limit(rows.size() / 10)
+                .map(Row::key)
+                .collect(Collectors.toSet());
+    }
+
+    private boolean isHeld(String key, StoredName stored) {
+        return validHolders.contains(stored.holder()) && age(stored).compareTo(holdOf(key)) < 0;
+    }
+
+    private Duration age(StoredName stored) {
+        return Duration.ofMinutes(nowMinute - stored.heardMinute());
+    }
+
+    private static Duration holdOf(String key) {
+        return key.startsWith(FLIGHT_KEYS) ? FLIGHT_HOLD : HOLD;
+    }
+
+    private static String holderOf(Grant grant) {
+        return grant.id().substring(0, StoredName.HOLDER_LENGTH);
+    }
+}
