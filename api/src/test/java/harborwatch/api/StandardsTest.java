@@ -217,6 +217,8 @@ final class StandardsTest {
         assertThat(ids(get(origin + ITEMS + "?bbox=8,0,-9,2,60,9"))).containsExactly("1", "9");
         assertThat(ids(get(origin + ITEMS + "?datetime=2027-01-04T22:00:07Z/..")))
                 .containsExactly("7", "9");
+        assertThat(ids(get(origin + ITEMS + "?datetime=../2027-01-04T22:00:03.000000000123Z")))
+                .containsExactly("1", "3");
         assertThat(get(origin + ITEMS + "/7").at("/properties/time").asString()).isEqualTo("2027-01-04T22:00:07.000Z");
         assertThat(registry.send(request(origin + ITEMS + "/8")).statusCode()).isEqualTo(404);
         assertThat(get(origin + ITEMS + "?colour=red").path("error").asString()).contains("colour");

@@ -1,7 +1,6 @@
 package harborwatch.model;
 
 import java.io.OutputStream;
-import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.Arrays;
 import java.util.Locale;
@@ -198,18 +197,10 @@ public final class ObservationJson {
             return Math.round(number(in, Field.TIME));
         }
         try {
-            return Instant.parse(toNanoseconds(in.getString().replace(' ', 'T')))
-                    .toEpochMilli();
+            return Rfc3339.toMillis(in.getString().replace(' ', 'T'));
         } catch (DateTimeParseException | ArithmeticException e) {
             throw wrongValue(in, Field.TIME, "milliseconds since 1970, or RFC 3339 as in 2027-01-04T22:15:03.120Z");
         }
-    }
-
-    /** RFC 3339 allows any number of decimals, and the JDK nine. */
-    private static String toNanoseconds(String time) {
-        return time.length() > "2027-01-04T22:15:03.123456789Z".length()
-                ? time.replaceFirst("(\\.\\d{9})\\d+", "$1")
-                : time;
     }
 
     private static Kind kind(JsonParser in) {

@@ -1,8 +1,8 @@
 package harborwatch.api.http;
 
 import harborwatch.model.Bbox;
+import harborwatch.model.Rfc3339;
 import io.vertx.ext.web.RoutingContext;
-import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -48,9 +48,7 @@ public final class Params {
         try {
             // An offset's plus sign arrives as a space unless the caller escaped it.
             return OptionalLong.of(
-                    text.matches("\\d{1,15}")
-                            ? Long.parseLong(text)
-                            : Instant.parse(text.replace(' ', '+')).toEpochMilli());
+                    text.matches("\\d{1,15}") ? Long.parseLong(text) : Rfc3339.toMillis(text.replace(' ', '+')));
         } catch (DateTimeParseException | ArithmeticException e) {
             throw new ApiException(
                     400, name + " must be milliseconds since 1970, or RFC 3339 as in 2027-01-04T22:15:00Z");

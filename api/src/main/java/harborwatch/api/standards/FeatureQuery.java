@@ -3,8 +3,8 @@ package harborwatch.api.standards;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Params;
 import harborwatch.model.Bbox;
+import harborwatch.model.Rfc3339;
 import io.vertx.ext.web.RoutingContext;
-import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.Set;
 
@@ -33,9 +33,7 @@ record FeatureQuery(Bbox box, long fromMs, long toMs) {
 
     private static long end(String text, long open) {
         try {
-            return text.isEmpty() || text.equals("..")
-                    ? open
-                    : Instant.parse(text.replace(' ', '+')).toEpochMilli();
+            return text.isEmpty() || text.equals("..") ? open : Rfc3339.toMillis(text.replace(' ', '+'));
         } catch (DateTimeParseException | ArithmeticException e) {
             throw new ApiException(400, "datetime must be a time or an interval, as in 2027-01-04T22:15:00Z/..");
         }
