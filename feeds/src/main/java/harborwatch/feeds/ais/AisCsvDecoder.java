@@ -176,9 +176,9 @@ public final class AisCsvDecoder extends LineDecoder {
 
     private void complete(CsvColumns header, int row, int mmsi) {
         Observations batch = out.batch();
-        double course = fields.number(header.field(Column.COURSE));
+        double course = optionalNumber(header, Column.COURSE);
         batch.errM[row] = AisValues.USUAL_ERROR_M;
-        batch.speedMps[row] = AisValues.speedMps(fields.number(header.field(Column.SPEED)) * knotsPerUnit);
+        batch.speedMps[row] = AisValues.speedMps(optionalNumber(header, Column.SPEED) * knotsPerUnit);
         batch.courseDeg[row] = AisValues.courseDeg(course < 0 ? course + SIGNED_COURSE_WRAP : course);
         AisValues.setIdentity(batch, row, mmsi);
         out.commit(place);
@@ -189,6 +189,19 @@ public final class AisCsvDecoder extends LineDecoder {
                     fields.text(header.field(Column.NAME)),
                     callsign.equals("Unknown") ? "" : callsign);
         }
+    }
+
+    /** A cell with a digit, such as "12 kn", was meant as a value, so the user is told that it is left out. */
+    private double optionalNumber(CsvColumns header, Column column) {
+        int field = header.field(column);
+        double value = fields.number(field);
+        if (Double.isNaN(value)
+                && !fields.isEmpty(field)
+                && fields.text(field).chars().anyMatch(Character::isDigit)) {
+            out.assume("cells under " + header.headings().get(field)
+                    + " that are not plain numbers are left out; put any unit in the heading");
+        }
+        return value;
     }
 
     /** From the time column, from the date column, or from the two together. */

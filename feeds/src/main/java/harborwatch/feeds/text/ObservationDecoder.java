@@ -8,6 +8,8 @@ import harborwatch.model.ObservationJson;
 /** Our own observation lines. They keep their sensors and numbers. */
 public final class ObservationDecoder extends LineDecoder {
     private static final Skip INVALID = Skip.damaged("not a valid observation");
+    private static final long YEAR_2001_IN_SECONDS = 1_000_000_000L;
+    private static final long YEAR_2286_IN_SECONDS = 10_000_000_000L;
 
     public ObservationDecoder(Decoding out) {
         super(out);
@@ -20,6 +22,10 @@ public final class ObservationDecoder extends LineDecoder {
         } catch (FormatException e) {
             out.skip(INVALID, () -> "line " + lineNumber() + ": " + e.getMessage());
             return;
+        }
+        long time = out.batch().time[out.batch().size() - 1];
+        if (time >= YEAR_2001_IN_SECONDS && time < YEAR_2286_IN_SECONDS) {
+            out.assume("time is in milliseconds, which puts reports in 1970; if these are seconds, multiply by 1000");
         }
         out.commit(place);
     }

@@ -49,6 +49,14 @@ final class AisCsvDecoderTest {
     }
 
     @Test
+    void aSpeedWithAUnitIsLeftOutWithANoteAndAnUnknownOneWithout() {
+        Heard heard = Heard.in(HEADER + ROW.replace("10.0,90.0", "10 kn,n/a").repeat(2));
+
+        assertThat(heard.rows.speedMps[0]).isNaN();
+        assertThat(heard.assumptions).singleElement().asString().containsIgnoringCase("under SOG");
+    }
+
+    @Test
     void aCourseThatWasExportedAsSignedIsUnwrapped() {
         Heard heard = Heard.in(HEADER + ROW.replace("90.0", "-60.6") + ROW.replace("10.0,90.0", "102.3,-49.6"));
 
