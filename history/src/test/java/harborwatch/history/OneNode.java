@@ -6,8 +6,8 @@ import harborwatch.model.ByteWriter;
 import harborwatch.model.CellMap;
 import harborwatch.model.Lineage;
 import harborwatch.model.TrackRows;
-import harborwatch.stream.cluster.Directory;
 import harborwatch.stream.cluster.Peers;
+import harborwatch.stream.cluster.SoleNodeDirectory;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.Position;
 import harborwatch.stream.commit.ShardCounters;
@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A node that leads two shards, whose commits the test composes. */
-final class OneNode implements Peers, Directory, AutoCloseable {
+final class OneNode implements Peers, AutoCloseable {
     /** Stands for the rest of a replica, whose checkpoint is only its last sequence. */
     final class Shard implements LogMachine {
         final MemoryStore store = new MemoryStore();
@@ -108,7 +108,7 @@ final class OneNode implements Peers, Directory, AutoCloseable {
     OneNode(Retention retention) {
         history = new History(
                 this,
-                this,
+                new SoleNodeDirectory(new CellMap(9, 2), 2),
                 shard -> CompletableFuture.completedFuture(
                         (long) shards.get(shard).log.size()),
                 retention);
@@ -139,26 +139,6 @@ final class OneNode implements Peers, Directory, AutoCloseable {
 
     @Override
     public void listen(String channel, Listener listener) {}
-
-    @Override
-    public CellMap cells() {
-        return new CellMap(9, shards.size());
-    }
-
-    @Override
-    public int shardCount() {
-        return shards.size();
-    }
-
-    @Override
-    public List<Integer> replicas(int shard) {
-        return List.of(1);
-    }
-
-    @Override
-    public Leader leader(int shard) {
-        return new Leader(1, 1);
-    }
 
     @Override
     public void close() {

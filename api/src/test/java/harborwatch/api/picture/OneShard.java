@@ -11,8 +11,8 @@ import harborwatch.model.TrackRows;
 import harborwatch.picture.Picture;
 import harborwatch.picture.port.LocalShards;
 import harborwatch.picture.port.PictureContext;
-import harborwatch.stream.cluster.Directory;
 import harborwatch.stream.cluster.Peers;
+import harborwatch.stream.cluster.SoleNodeDirectory;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.Ledger;
@@ -30,14 +30,13 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A real picture of one shard on one node. Each tick updates every track, and the log keeps nothing. */
-final class OneShard implements Directory, LocalShards, Peers, AutoCloseable {
+final class OneShard implements LocalShards, Peers, AutoCloseable {
     static final String NAME = "Ἀργώ \"<b>\"";
 
     final Picture picture;
     volatile boolean hasQuorum = true;
 
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
-    private final CellMap cells = new CellMap(9, 1);
     private final int tracks;
     private volatile @Nullable Commit last;
     private volatile @Nullable Responder responder;
@@ -48,33 +47,13 @@ final class OneShard implements Directory, LocalShards, Peers, AutoCloseable {
         var context = new PictureContext(
                 this,
                 this,
-                this,
+                new SoleNodeDirectory(new CellMap(9, 1), 1),
                 _ -> CompletableFuture.completedFuture(sequence() + 1),
                 identity -> identity == Identity.mmsi(1) ? new Name("", NAME, null) : null,
                 System::nanoTime,
                 System::currentTimeMillis);
         picture = new Picture(context, thread, thread);
         var _ = thread.scheduleWithFixedDelay(this::tick, 0, 50, TimeUnit.MILLISECONDS);
-    }
-
-    @Override
-    public CellMap cells() {
-        return cells;
-    }
-
-    @Override
-    public int shardCount() {
-        return 1;
-    }
-
-    @Override
-    public List<Integer> replicas(int shard) {
-        return List.of(1);
-    }
-
-    @Override
-    public Leader leader(int shard) {
-        return new Leader(1, 1);
     }
 
     @Override

@@ -5,7 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harborwatch.model.CellMap;
 import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
-import harborwatch.stream.cluster.Directory;
+import harborwatch.stream.cluster.Directory.Leader;
+import harborwatch.stream.cluster.SoleNodeDirectory;
 import harborwatch.stream.gateway.Outcome.Refusal;
 import harborwatch.stream.message.Message.Answered;
 import harborwatch.stream.message.Message.Dropped;
@@ -15,12 +16,16 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-class RouterTest implements Directory {
+class RouterTest {
     private final List<Submit> sent = new ArrayList<>();
     private Leader leader = new Leader(1, 5);
     private long nowMs;
-    private final Router router =
-            new Router(1, this, (_, message) -> sent.add((Submit) message), () -> nowMs * 1_000_000, 0);
+    private final Router router = new Router(
+            1,
+            new SoleNodeDirectory(new CellMap(9, 1), 4, () -> leader),
+            (_, message) -> sent.add((Submit) message),
+            () -> nowMs * 1_000_000,
+            0);
     private final CompletableFuture<Outcome> outcome = router.submit(twoReports());
 
     @Test
@@ -81,25 +86,5 @@ class RouterTest implements Directory {
         batch.add("radar", 10, 0, 0, 0);
         batch.add("radar", 11, 0, 0, 0);
         return batch;
-    }
-
-    @Override
-    public CellMap cells() {
-        return new CellMap(9, 1);
-    }
-
-    @Override
-    public int shardCount() {
-        return 4;
-    }
-
-    @Override
-    public List<Integer> replicas(int shard) {
-        return List.of(1, 2, 3);
-    }
-
-    @Override
-    public Leader leader(int shard) {
-        return leader;
     }
 }

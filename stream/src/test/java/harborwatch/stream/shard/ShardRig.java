@@ -4,7 +4,7 @@ import harborwatch.model.CellMap;
 import harborwatch.model.Cells;
 import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
-import harborwatch.stream.cluster.Directory;
+import harborwatch.stream.cluster.SoleNodeDirectory;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.log.ReplicatedLog;
 import harborwatch.stream.message.Message;
@@ -20,7 +20,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** The only shard of a cluster, with a clock and a log that the test works by hand. */
-final class ShardRig implements ReplicatedLog, Directory {
+final class ShardRig implements ReplicatedLog {
     private static final CellMap CELLS = new CellMap(9, 1);
 
     final Deque<ByteBuffer> appended = new ArrayDeque<>();
@@ -38,7 +38,7 @@ final class ShardRig implements ReplicatedLog, Directory {
                 () -> nowMs * 1_000_000,
                 () -> nowMs + clockErrorMs,
                 (_, message) -> sent.add(message),
-                this,
+                new SoleNodeDirectory(CELLS, 1),
                 Tracker::new);
         replica = new ShardReplica(new ShardConfig(0, CELLS, 25), this, context, commits::add);
     }
@@ -105,25 +105,5 @@ final class ShardRig implements ReplicatedLog, Directory {
     @Override
     public void resign(long term) {
         resigned.add(term);
-    }
-
-    @Override
-    public CellMap cells() {
-        return CELLS;
-    }
-
-    @Override
-    public int shardCount() {
-        return 1;
-    }
-
-    @Override
-    public List<Integer> replicas(int shard) {
-        return List.of(1);
-    }
-
-    @Override
-    public Leader leader(int shard) {
-        return new Leader(1, 1);
     }
 }
