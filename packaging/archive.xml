@@ -11,7 +11,9 @@
       <includes>
         <include>*.md</include>
         <include>LICENSE</include>
+        <include>audit/README.md</include>
         <include>docs/**</include>
+        <include>journal/**</include>
         <include>monitoring/**</include>
         <include>packaging/*.service</include>
       </includes>
