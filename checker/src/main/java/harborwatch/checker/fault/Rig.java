@@ -106,7 +106,8 @@ final class Rig implements AutoCloseable {
         }
         var command = new ArrayList<>(network == null ? List.<String>of() : network.enter(node));
         if (oneCoreEach) {
-            int core = Math.floorMod(-node, Runtime.getRuntime().availableProcessors());
+            List<Integer> cores = Cores.allowed();
+            int core = cores.get(Math.floorMod(-node, cores.size()));
             command.addAll(List.of("taskset", "--cpu-list", Integer.toString(core)));
         }
         command.addAll(wrapper);
