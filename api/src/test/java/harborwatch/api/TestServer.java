@@ -59,7 +59,7 @@ final class TestServer implements AutoCloseable, Registry {
     TestServer(String host, Limits limits) throws IOException {
         var metrics = new PrometheusRegistry();
         var tokens = new Tokens(Tokens.hash(ADMIN), this);
-        Function<Observations, CompletableFuture<Outcome>> recorded = batch -> {
+        IngestEndpoints.Workers recorded = (_, batch) -> {
             CompletableFuture<Outcome> outcome = workers.apply(batch);
             submitted.add(batch);
             return outcome;

@@ -99,7 +99,7 @@ final class SensorClients {
         NodeProcess process = cluster.anyHost().process();
         if (process != null) {
             process.run(() -> {
-                var _ = process.router.submit(batch).whenComplete((outcome, failure) -> {
+                var _ = process.router.submit(process.node, batch).whenComplete((outcome, failure) -> {
                     if (failure == null) {
                         attempt.onAnswer(outcome);
                     }

@@ -14,21 +14,20 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.vertx.core.Future;
 import io.vertx.ext.web.RoutingContext;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /** {@code POST /v1/observations}: read and check the lines, hand them to their workers, account for each. */
 public final class IngestEndpoints implements Endpoints {
-    private final Function<Observations, CompletableFuture<Outcome>> workers;
+    private final Workers workers;
     private final SensorLedger sensors;
     private final MemoryBudget budget;
     private final IngestMetrics metrics;
 
-    /** {@code workers} is {@link harborwatch.stream.gateway.Router#submit}. */
-    public IngestEndpoints(
-            Function<Observations, CompletableFuture<Outcome>> workers,
-            SensorLedger sensors,
-            Limits limits,
-            PrometheusRegistry registry) {
+    /** See {@link harborwatch.stream.gateway.Router#submit}. */
+    public interface Workers {
+        CompletableFuture<Outcome> submit(int sender, Observations batch);
+    }
+
+    public IngestEndpoints(Workers workers, SensorLedger sensors, Limits limits, PrometheusRegistry registry) {
         this.workers = workers;
         this.sensors = sensors;
         budget = new MemoryBudget(limits.inFlightBytes());
@@ -54,7 +53,8 @@ public final class IngestEndpoints implements Endpoints {
         long start = System.nanoTime();
         screenSensors(submission, Routes.caller(request));
         return Future.fromCompletionStage(
-                        workers.apply(submission.batch()), request.vertx().getOrCreateContext())
+                        workers.submit(Senders.idOf(request), submission.batch()),
+                        request.vertx().getOrCreateContext())
                 .map(outcome -> account(submission, outcome, System.nanoTime() - start));
     }
 

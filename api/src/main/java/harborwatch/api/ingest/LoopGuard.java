@@ -1,11 +1,7 @@
 package harborwatch.api.ingest;
 
-import harborwatch.api.http.Routes;
 import io.vertx.core.Vertx;
-import io.vertx.core.http.HttpHeaders;
 import io.vertx.ext.web.RoutingContext;
-import it.unimi.dsi.fastutil.HashCommon;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
 /** Runs the current event loop's {@link Throttle}, with a timer that sleeps while no observations come. */
@@ -18,17 +14,12 @@ final class LoopGuard {
 
     private LoopGuard() {}
 
-    /** A sender is a token, a machine and a user agent. The Java client's names its own instance. */
     static boolean admits(RoutingContext request, long bytes) {
         LoopGuard guard = OF_LOOP.get();
         if (!guard.probing) {
             guard.probe(request.vertx());
         }
-        int sender = Objects.hash(
-                Routes.caller(request).hash(),
-                request.request().remoteAddress().hostAddress(),
-                request.request().getHeader(HttpHeaders.USER_AGENT));
-        return guard.throttle.admits(HashCommon.mix(sender), bytes, now());
+        return guard.throttle.admits(Senders.idOf(request), bytes, now());
     }
 
     static void onAnswer(long tookNanos, double shedFraction) {

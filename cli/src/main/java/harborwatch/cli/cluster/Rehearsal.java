@@ -68,7 +68,7 @@ final class Rehearsal implements Directory, Network {
             coast.advanceTo(
                     nowMs,
                     packet -> {
-                        var _ = router.submit(packet.rows());
+                        var _ = router.submit(1, packet.rows());
                     },
                     _ -> {});
             router.poll();

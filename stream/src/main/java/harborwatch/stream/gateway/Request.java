@@ -12,12 +12,14 @@ final class Request {
     record Result(Outcome outcome, long sequence) {}
 
     final CompletableFuture<Result> result = new CompletableFuture<>();
+    final int sender;
     final long deadlineMs;
 
     private final List<Refusal> refusals = new ArrayList<>();
     private int openParts;
 
-    Request(long deadlineMs) {
+    Request(int sender, long deadlineMs) {
+        this.sender = sender;
         this.deadlineMs = deadlineMs;
     }
 

@@ -55,8 +55,12 @@ public final class Router {
         requestIds = new AtomicLong(firstRequestId);
     }
 
-    /** Saves a batch of valid observations, which the caller must not change afterwards. */
-    public CompletableFuture<Outcome> submit(Observations batch) {
+    /**
+     * Saves a batch of valid observations, which the caller must not change afterwards.
+     *
+     * @param sender the same on every node for one sender: see {@link Submit}
+     */
+    public CompletableFuture<Outcome> submit(int sender, Observations batch) {
         if (batch.size() == 0) {
             return CompletableFuture.completedFuture(new Outcome(List.of()));
         }
@@ -67,7 +71,7 @@ public final class Router {
             rows[row] = row;
         }
         CellMap cells = directory.cells();
-        var request = new Request(nowMs() + DEADLINE_MS);
+        var request = new Request(sender, nowMs() + DEADLINE_MS);
         var whole = new Part(request, Part.NO_SHARD, batch, leaves, rows, false);
         start(request, whole.split(row -> cells.ownerOf(leaves[row])));
         return request.result.thenApply(Request.Result::outcome);
@@ -75,7 +79,7 @@ public final class Router {
 
     /** The sequence of a commit that was appended after this call, and so covers all that any client has seen. */
     public CompletableFuture<Long> barrier(int shard) {
-        var request = new Request(nowMs() + DEADLINE_MS);
+        var request = new Request(Submit.UNKNOWN_SENDER, nowMs() + DEADLINE_MS);
         start(request, List.of(new Part(request, shard, new Observations(0), new long[0], new int[0], false)));
         return request.result.thenApply(Request.Result::sequence);
     }
@@ -121,7 +125,9 @@ public final class Router {
             // It is not sent to the same worker again: a slow worker is an overloaded one.
             long id = requestIds.incrementAndGet();
             attempts.put(id, new Attempt(part, true, leader.epoch(), part.request().deadlineMs));
-            network.send(leader.node(), new Submit(part.shard(), node, id, part.observations(), part.leaves()));
+            network.send(
+                    leader.node(),
+                    new Submit(part.shard(), node, id, part.request().sender, part.observations(), part.leaves()));
         }
     }
 

@@ -18,10 +18,13 @@ public sealed interface Message {
     /**
      * Observations to admit. With none, it asks only for a fresh commit.
      *
+     * @param sender tells apart those between whom an overloaded worker shares its time
      * @param leaves each row's leaf cell, which the router has already worked out
      */
-    record Submit(int shard, int replyNode, long requestId, Observations observations, long[] leaves)
+    record Submit(int shard, int replyNode, long requestId, int sender, Observations observations, long[] leaves)
             implements ToShard {
+        public static final int UNKNOWN_SENDER = 0;
+
         /** The reply of a node that has no worker for the shard. */
         public Dropped declined() {
             return new Dropped(requestId, false);

@@ -30,6 +30,7 @@ public final class MessageCodec {
                 out.putByte('S').putVarint(m.shard()).putVarint(m.replyNode()).putLong(m.requestId());
                 ObservationCodec.write(out, m.observations());
                 out.putLongs(m.leaves(), rows);
+                out.putInt(m.sender());
             }
             case Answered m -> {
                 out.putByte('A').putLong(m.requestId()).putVarint(m.sequence()).putLong(m.logTime());
@@ -69,7 +70,9 @@ public final class MessageCodec {
         Observations observations = ObservationCodec.read(in);
         long[] leaves = new long[observations.size()];
         in.getLongs(leaves, leaves.length);
-        return new Submit(shard, replyNode, requestId, observations, leaves);
+        // During an upgrade, the older nodes neither write nor read the sender.
+        int sender = in.remaining() > 0 ? in.getInt() : Submit.UNKNOWN_SENDER;
+        return new Submit(shard, replyNode, requestId, sender, observations, leaves);
     }
 
     private static Answered readAnswered(ByteReader in) {

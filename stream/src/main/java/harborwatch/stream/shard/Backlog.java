@@ -1,17 +1,20 @@
 package harborwatch.stream.shard;
 
 import harborwatch.stream.message.Message.Submit;
+import harborwatch.stream.shard.SenderQueue.Limit;
 import harborwatch.stream.shard.Shedding.Priority;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Deque;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.stream.Stream;
 
 /**
- * The batches that wait for a worker, bounded by how long they would wait. Rows that do not fit are only marked:
- * a marked row that turns out to be a repeat is still answered as saved.
+ * The batches that wait for a worker, bounded by how long they would wait. Senders take turns, row for row, so a
+ * flood delays only itself. Rows that do not fit are only marked: a marked row that turns out to be a repeat is still
+ * answered as saved.
  */
 final class Backlog {
     private static final int MAX_STEP_ROWS = 20_000;
@@ -32,10 +35,8 @@ final class Backlog {
         }
     }
 
-    private final List<Waiting> arrivals = new ArrayList<>();
-    private final Deque<Waiting> queue = new ArrayDeque<>();
-    private final Shedding shedding = new Shedding();
-    private long queuedRows;
+    private final SequencedMap<Integer, SenderQueue> sendersInTurn = new LinkedHashMap<>();
+    private boolean behind;
     private long settledAtMs = Long.MAX_VALUE;
     private double rowsPerMs = FIRST_GUESS_ROWS_PER_MS;
 
@@ -43,29 +44,43 @@ final class Backlog {
         if (submit.observations().size() > 0) {
             settledAtMs = Math.min(settledAtMs, nowMs + SETTLING_MS);
         }
-        arrivals.add(new Waiting(submit, nowMs, new BitSet(0)));
+        sendersInTurn
+                .computeIfAbsent(submit.sender(), _ -> new SenderQueue())
+                .add(new Waiting(submit, nowMs, new BitSet(0)));
     }
 
     boolean isEmpty() {
-        return arrivals.isEmpty() && queue.isEmpty();
+        return sendersInTurn.isEmpty();
     }
 
     /** True if the last step left batches behind. */
     boolean isBehind() {
-        return !queue.isEmpty();
+        return behind;
     }
 
-    /** The batches for one step, oldest first. */
+    /** The batches for one step, each sender's oldest first. */
     List<Waiting> takeStep(long logTime, long nowMs) {
         queueArrivals(logTime, nowMs);
         long budget = Math.clamp((long) (rowsPerMs * STEP_MS), MIN_STEP_ROWS, MAX_STEP_ROWS);
         var taken = new ArrayList<Waiting>();
         long rows = 0;
-        while (!queue.isEmpty() && (rows == 0 || rows + queue.getFirst().keptRows() <= budget)) {
-            rows += queue.getFirst().keptRows();
-            taken.add(queue.removeFirst());
+        while (!sendersInTurn.isEmpty() && rows < budget) {
+            int sender = sendersInTurn.firstEntry().getKey();
+            SenderQueue queue = sendersInTurn.firstEntry().getValue();
+            if (!queue.canAffordNext()) {
+                queue.endTurn();
+                sendersInTurn.putLast(sender, queue);
+            } else if (rows > 0 && rows + queue.nextRows() > MAX_STEP_ROWS) {
+                break;
+            } else {
+                rows += queue.nextRows();
+                taken.add(queue.takeNext());
+                if (queue.isEmpty()) {
+                    sendersInTurn.remove(sender);
+                }
+            }
         }
-        queuedRows -= rows;
+        behind = !sendersInTurn.isEmpty();
         return taken;
     }
 
@@ -79,28 +94,21 @@ final class Backlog {
     }
 
     Stream<Submit> waiting() {
-        return Stream.concat(queue.stream(), arrivals.stream()).map(Waiting::submit);
+        return sendersInTurn.values().stream().flatMap(SenderQueue::waiting).map(Waiting::submit);
     }
 
     private void queueArrivals(long logTime, long nowMs) {
-        long offered = arrivals.stream().mapToLong(Waiting::keptRows).sum();
-        if (offered > roomWithin(Priority.OLD_BEYOND_SHARE.waitMs, nowMs)) {
-            shedding.mark(arrivals, logTime, rowsPerMs, priority -> roomWithin(priority.waitMs, nowMs));
+        double[] demands = sendersInTurn.values().stream()
+                .mapToDouble(SenderQueue::wantedRows)
+                .toArray();
+        var limits = new EnumMap<Priority, Limit>(Priority.class);
+        for (Priority priority : Priority.values()) {
+            long waitMs = nowMs < settledAtMs ? Math.round(priority.waitMs * SETTLING_PATIENCE) : priority.waitMs;
+            double room = Math.max(behind ? 0 : ROOM_WHEN_IDLE, rowsPerMs * waitMs);
+            limits.put(priority, new Limit(FairShare.of(demands, room), waitMs));
         }
-        for (Waiting arrival : arrivals) {
-            queuedRows += arrival.keptRows();
-            queue.add(arrival);
+        for (SenderQueue queue : sendersInTurn.values()) {
+            queue.queueArrivals(limits::get, rowsPerMs / demands.length, logTime, nowMs);
         }
-        arrivals.clear();
-    }
-
-    private long roomWithin(long usualWaitMs, long nowMs) {
-        long waitMs = nowMs < settledAtMs ? Math.round(usualWaitMs * SETTLING_PATIENCE) : usualWaitMs;
-        long byPace = (long) (rowsPerMs * waitMs);
-        if (queue.isEmpty()) {
-            return Math.max(ROOM_WHEN_IDLE, byPace);
-        }
-        // The pace is only a forecast. A queue that has already waited too long has no room, whatever it says.
-        return nowMs - queue.getFirst().arrivedAtMs() > waitMs ? 0 : byPace - queuedRows;
     }
 }

@@ -3,11 +3,10 @@ package harborwatch.stream.shard;
 import harborwatch.model.Observations;
 import harborwatch.stream.shard.Backlog.Waiting;
 import it.unimi.dsi.fastutil.objects.Object2DoubleOpenHashMap;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToLongFunction;
 
-/** Chooses what to refuse under overload: first from sensors beyond their share, and old reports before live. */
+/** Chooses which of a sender's rows to refuse: first from sensors beyond their share, and old before live. */
 final class Shedding {
     private static final long LIVE_WITHIN_MS = 3_000;
     private static final double MEMORY_MS = 1_000;
@@ -55,7 +54,7 @@ final class Shedding {
             recentRows.addTo(sensor, 1);
             recentLiveRows.addTo(sensor, isOld(batch, row, logTime) ? 0 : 1);
         });
-        recentShare = fairShare(recentRows.values().toDoubleArray(), rowsPerMs * MEMORY_MS);
+        recentShare = FairShare.of(recentRows.values().toDoubleArray(), rowsPerMs * MEMORY_MS);
     }
 
     private double markBeyond(double room, List<Waiting> arrivals, long logTime, Priority marked) {
@@ -65,7 +64,7 @@ final class Shedding {
                 offered.addTo(sensor, 1);
             }
         });
-        double share = fairShare(offered.values().toDoubleArray(), Math.max(0, room));
+        double share = FairShare.of(offered.values().toDoubleArray(), Math.max(0, room));
         if (Double.isFinite(share)) {
             var seen = new Object2DoubleOpenHashMap<String>();
             visit(arrivals, logTime, (batch, row, sensor, priority) -> {
@@ -78,19 +77,6 @@ final class Shedding {
                 .doubleStream()
                 .map(rows -> Math.min(rows, share))
                 .sum();
-    }
-
-    /** The most that any one sensor may have, such that quieter sensors keep all of theirs. */
-    private static double fairShare(double[] demands, double room) {
-        Arrays.sort(demands);
-        for (int i = 0; i < demands.length; i++) {
-            double share = room / (demands.length - i);
-            if (demands[i] > share) {
-                return share;
-            }
-            room -= demands[i];
-        }
-        return Double.POSITIVE_INFINITY;
     }
 
     private interface RowVisitor {

@@ -17,6 +17,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class RouterTest {
+    private static final int SENDER = 7;
+
     private final List<Submit> sent = new ArrayList<>();
     private Leader leader = new Leader(1, 5);
     private long nowMs;
@@ -26,12 +28,13 @@ class RouterTest {
             (_, message) -> sent.add((Submit) message),
             () -> nowMs * 1_000_000,
             0);
-    private final CompletableFuture<Outcome> outcome = router.submit(twoReports());
+    private final CompletableFuture<Outcome> outcome = router.submit(SENDER, twoReports());
 
     @Test
     void followsARedirectAndReportsRefusalsByTheCallersRows() {
         answer(new int[] {1}, Answered.redirectTo(3));
         assertThat(sent.getLast().shard()).isEqualTo(3);
+        assertThat(sent.getLast().sender()).isEqualTo(SENDER);
         assertThat(sent.getLast().observations().seq).containsExactly(11);
 
         answer(new int[] {0}, Verdict.LATE.code());

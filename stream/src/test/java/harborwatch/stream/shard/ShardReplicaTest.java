@@ -163,6 +163,43 @@ class ShardReplicaTest {
     }
 
     @Test
+    void aFloodOfManyQuietSensorsNeitherCutsNorDelaysAnotherSendersRadar() {
+        for (int sensor = 0; sensor < 300; sensor++) {
+            rig.submitFrom(1, 100 + sensor, rig.reports("camera-" + sensor, 0, 1_000, 0));
+        }
+        rig.submitFrom(2, 1, rig.reports("radar", 0, 3_000, 0));
+
+        assertThat(rig.verdicts(5, 1, 3_000)).containsOnly(SAVED);
+        assertThat(rig.appliedObservations()).isLessThan(20_000);
+        assertThat(rig.verdicts(5, 399, 1_000)).contains(OVERLOAD);
+    }
+
+    @Test
+    void oneSendersOverdueQueueShutsOutNoOther() {
+        rig.submitFrom(1, 1, rig.reports("flood", 0, 10_000, 0));
+        rig.submitFrom(1, 2, rig.reports("flood", 10_000, 10_000, 0));
+        rig.tick();
+        rig.nowMs += 2_100;
+        rig.submitFrom(1, 3, rig.reports("flood", 20_000, 10, 0));
+        rig.submitFrom(2, 4, rig.reports("radar", 0, 10, 0));
+
+        assertThat(rig.verdicts(5, 3, 10)).containsOnly(OVERLOAD);
+        assertThat(rig.verdicts(5, 4, 10)).containsOnly(SAVED);
+    }
+
+    @Test
+    void aQueuedBatchThatCanNoLongerBeInTimeIsRefused() {
+        rig.submit(1, rig.reports("radar", 0, 10_000, 0));
+        rig.submit(2, rig.reports("radar", 10_000, 10_000, 0));
+        rig.tick();
+        rig.nowMs += 2_500;
+
+        assertThat(rig.verdicts(5, 1, 10_000)).containsOnly(SAVED);
+        assertThat(rig.verdicts(5, 2, 10_000)).containsOnly(OVERLOAD);
+        assertThat(rig.appliedObservations()).isEqualTo(10_000);
+    }
+
+    @Test
     void refusesACheckpointOfAnotherFormat() {
         byte[] checkpoint = rig.replica.checkpoint();
         checkpoint[0] = 9;

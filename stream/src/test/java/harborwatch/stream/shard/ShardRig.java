@@ -58,10 +58,14 @@ final class ShardRig implements ReplicatedLog {
     }
 
     void submit(long requestId, Observations batch) {
+        submitFrom(Submit.UNKNOWN_SENDER, requestId, batch);
+    }
+
+    void submitFrom(int sender, long requestId, Observations batch) {
         long[] leaves = IntStream.range(0, batch.size())
                 .mapToLong(row -> Cells.leafAt(batch.latE7[row], batch.lonE7[row]))
                 .toArray();
-        replica.receive(new Submit(0, 1, requestId, batch, leaves));
+        replica.receive(new Submit(0, 1, requestId, sender, batch, leaves));
     }
 
     void tick() {

@@ -1,0 +1,25 @@
+package harborwatch.stream.message;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.model.Observations;
+import harborwatch.stream.message.Message.Submit;
+import java.nio.ByteBuffer;
+import org.junit.jupiter.api.Test;
+
+class MessageCodecTest {
+    private final ByteBuffer bytes = MessageCodec.encode(new Submit(3, 1, 9, -42, new Observations(), new long[0]));
+
+    @Test
+    void aSubmitNamesItsSender() {
+        assertThat(((Submit) MessageCodec.decode(bytes)).sender()).isEqualTo(-42);
+    }
+
+    @Test
+    void aSubmitFromAnOlderNodeHasNone() {
+        var submit = (Submit) MessageCodec.decode(bytes.limit(bytes.limit() - Integer.BYTES));
+
+        assertThat(submit.requestId()).isEqualTo(9);
+        assertThat(submit.sender()).isEqualTo(Submit.UNKNOWN_SENDER);
+    }
+}
