@@ -1,16 +1,18 @@
 package harborwatch.api.ingest;
 
+import java.util.Arrays;
+
 /**
  * Refuses requests before they are read, which costs far less than a worker's refusal. It closes when one event loop
- * stays behind, or when workers are both shedding and slow. It then holds every sender to one rate of bytes, so only
- * the loudest notice, and lets that rate grow back, until it opens after 5 s with no cut. For that loop's thread only.
+ * stays behind, or when workers are both shedding and slow. It then holds the loud senders to one rate of bytes, and
+ * lets that rate grow back, until it opens after 5 s with no cut. For that loop's thread only.
  */
 final class Throttle {
     private static final long BEHIND_MS = 200;
     private static final long BETWEEN_LAG_CUTS_MS = 400;
-    private static final long SLOW_ANSWER_MS = 1_500;
+    private static final long SLOW_ANSWER_MS = 1_200;
     /** Soon after a cut, this is slow enough for another: the aim is to stay short of the workers' own shedding. */
-    private static final long SLOW_AGAIN_MS = 800;
+    private static final long SLOW_AGAIN_MS = 500;
 
     private static final long SOON_MS = 5_000;
     /** Code that is not compiled yet is slow, and more work is what cures it. */
@@ -20,15 +22,18 @@ final class Throttle {
     private static final double DEEPEST_CUT = 0.2;
     private static final double MILDEST_CUT = 0.7;
     private static final double DOUBLING_MS = 2_000;
-    private static final double MEMORY_MS = 500;
+    private static final double ADMITTED_MEMORY_MS = 500;
+    private static final double OFFERED_MEMORY_MS = 2_000;
     /** About 2,000 binary observations a second. */
     private static final double LEAST_ALLOWANCE = 64 << 10;
+    /** The quietest senders, who together offer this share of all, are not the cause and are left to the workers. */
+    private static final double SPARED_SHARE = 0.2;
     /** Senders are hashed into this many, which bounds the memory. */
     private static final int SLOTS = 1_024;
 
-    // The bytes admitted of late, fading over MEMORY_MS.
-    private final double[] recentBytes = new double[SLOTS];
-    private final long[] countedAt = new long[SLOTS];
+    private final RecentBytes admitted = new RecentBytes(SLOTS, ADMITTED_MEMORY_MS);
+    private final RecentBytes offered = new RecentBytes(SLOTS, OFFERED_MEMORY_MS);
+    private double sparedBelow;
     private double allowanceAtCut;
     private long cutAt;
     private final long warmAt;
@@ -41,12 +46,12 @@ final class Throttle {
 
     boolean admits(int senderHash, long bytes, long now) {
         int slot = Math.floorMod(senderHash, SLOTS);
-        double recent = recent(slot, now);
-        if (recent > allowance(now)) {
+        boolean spared = offered.of(slot, now) < sparedBelow;
+        offered.add(slot, bytes, now);
+        if (!spared && admitted.of(slot, now) > allowance(now)) {
             return false;
         }
-        recentBytes[slot] = recent + (double) bytes;
-        countedAt[slot] = now;
+        admitted.add(slot, bytes, now);
         return true;
     }
 
@@ -68,23 +73,29 @@ final class Throttle {
                 ? tookMs > SLOW_AGAIN_MS
                 : tookMs > SLOW_ANSWER_MS && shedFraction >= HEAVY_SHEDDING;
         if (slow && now - tookMs >= cutAt) {
-            cut(Math.clamp(1 - shedFraction, DEEPEST_CUT, MILDEST_CUT), now);
+            // The rate grows back while the next answer is awaited, so the slower the answers, the deeper the cut.
+            double bearable = Math.min(1 - shedFraction, (double) SLOW_AGAIN_MS / tookMs);
+            cut(Math.clamp(bearable, DEEPEST_CUT, MILDEST_CUT), now);
         }
     }
 
     private void cut(double factor, long now) {
-        double loudest = 0;
-        for (int slot = 0; slot < SLOTS; slot++) {
-            loudest = Math.max(loudest, recent(slot, now));
-        }
+        double loudest = Arrays.stream(admitted.all(now)).max().orElseThrow();
         if (now >= warmAt && loudest > LEAST_ALLOWANCE) {
             allowanceAtCut = Math.max(LEAST_ALLOWANCE, Math.min(allowance(now), loudest) * factor);
+            sparedBelow = quietestOfTheLoud(offered.all(now)) / 2;
             cutAt = now;
         }
     }
 
-    private double recent(int slot, long now) {
-        return recentBytes[slot] == 0 ? 0 : recentBytes[slot] * Math.exp((countedAt[slot] - now) / MEMORY_MS);
+    private static double quietestOfTheLoud(double[] offers) {
+        Arrays.sort(offers);
+        double spare = SPARED_SHARE * Arrays.stream(offers).sum();
+        int sender = 0;
+        while (offers[sender] < spare) {
+            spare -= offers[sender++];
+        }
+        return offers[sender];
     }
 
     private double allowance(long now) {

@@ -55,6 +55,25 @@ class ThrottleTest {
         assertThat(modestAdmitted).isEqualTo(2);
     }
 
+    @Test
+    void aFloodThatIsCutBelowAModestSendersRateDoesNotTakeItAlong() {
+        for (int second = 0; second < 10; second++) {
+            runOneSecond();
+            runOneSecond();
+            throttle.onAnswer(1_600, 0.9, now);
+        }
+        runOneSecond();
+        assertThat(floodAdmitted).isLessThan(5);
+        assertThat(modestAdmitted).isEqualTo(2);
+    }
+
+    @Test
+    void equallyLoudSendersAreAllCut() {
+        IntStream.range(0, 100).forEach(sender -> throttle.admits(sender, 1_000_000, now));
+        throttle.onAnswer(2_000, 0.9, now);
+        assertThat(IntStream.range(0, 100)).noneMatch(sender -> throttle.admits(sender, 1_000_000, now));
+    }
+
     private void runOneSecond() {
         floodAdmitted = 0;
         modestAdmitted = 0;
