@@ -5,6 +5,7 @@ import static harborwatch.api.TestServer.line;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.api.http.Limits;
+import harborwatch.api.http.Replies;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Identity;
 import harborwatch.model.ObservationCodec;
@@ -22,9 +23,11 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import tools.jackson.databind.JsonNode;
 
 @Timeout(60)
 class IngestTest {
@@ -55,6 +58,21 @@ class IngestTest {
                 {"line":6,"reason":"future","detail":"5.1 s ahead; the limit is 5 s"}]}""");
         Observations batch = server.submitted.remove();
         assertThat(Arrays.copyOf(batch.seq, batch.size())).containsExactly(1, 4, 5, 6);
+    }
+
+    @Test
+    void rowsThatAreShedTogetherKeepTheirOwnLines() {
+        server.workers = batch -> CompletableFuture.completedFuture(new Outcome(IntStream.of(0, 1, 2, 3, 5)
+                .mapToObj(row -> new Outcome.Refusal(row, Verdict.OVERLOAD, TIME))
+                .toList()));
+        String body = line("a", 1) + line("a", 2) + "\n" + line("a", 3) + line("b", 4) + line("b", 5) + line("b", 6);
+
+        JsonNode reply = Replies.JSON.readTree(post(body).body());
+        assertThat(reply.path("saved").asInt()).isEqualTo(1);
+        assertThat(reply.path("refused")
+                        .valueStream()
+                        .map(one -> one.path("line").asInt()))
+                .containsExactly(1, 2, 4, 5, 7);
     }
 
     @Test

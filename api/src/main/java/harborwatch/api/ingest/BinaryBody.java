@@ -36,7 +36,7 @@ final class BinaryBody implements Body {
             try {
                 ObservationRules.enforce(batch, row);
             } catch (FormatException e) {
-                submission.refuse(row, Verdict.INVALID, String.valueOf(e.getMessage()));
+                submission.refuse(row, row + 1, Verdict.INVALID, String.valueOf(e.getMessage()));
             }
         }
         submission.dropRefused();

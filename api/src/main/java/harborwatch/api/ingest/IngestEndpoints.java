@@ -13,6 +13,7 @@ import harborwatch.stream.gateway.Outcome;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.vertx.core.Future;
 import io.vertx.ext.web.RoutingContext;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** {@code POST /v1/observations}: read and check the lines, hand them to their workers, account for each. */
@@ -60,18 +61,24 @@ public final class IngestEndpoints implements Endpoints {
 
     private Submission account(Submission submission, Outcome outcome, long tookNanos) {
         long[] times = submission.batch().time;
-        for (Outcome.Refusal refusal : outcome.refusals()) {
-            String detail = Refusal.explain(refusal.verdict(), times[refusal.row()], refusal.logTime());
-            submission.refuse(refusal.row(), refusal.verdict(), detail);
+        List<Outcome.Refusal> refusals = outcome.refusals();
+        int shed = 0;
+        int end = 0;
+        for (int start = 0; start < refusals.size(); start = end) {
+            Outcome.Refusal first = refusals.get(start);
+            do {
+                end++;
+            } while (end < refusals.size() && areShedTogether(refusals.get(end - 1), refusals.get(end)));
+            String detail = Refusal.explain(first.verdict(), times[first.row()], first.logTime());
+            submission.refuse(first.row(), first.row() + end - start, first.verdict(), detail);
+            shed += first.verdict() == Verdict.OVERLOAD ? end - start : 0;
         }
-        long shed = outcome.refusals().stream()
-                .filter(refusal -> refusal.verdict() == Verdict.OVERLOAD)
-                .count();
         LoopGuard.onAnswer(
                 tookNanos, (double) shed / Math.max(1, submission.batch().size()));
         submission
                 .refusals()
-                .forEach(refusal -> sensors.onRefused(refusal.sensor(), refusal.reason(), refusal.detail()));
+                .forEach(refusal ->
+                        sensors.onRefused(refusal.sensor(), refusal.lines(), refusal.reason(), refusal.detail()));
         metrics.onAnswered(submission, tookNanos);
         return submission;
     }
@@ -85,22 +92,16 @@ public final class IngestEndpoints implements Endpoints {
                 end++;
             }
             if (!caller.mayWriteAs(sensor)) {
-                refuseAll(submission, start, end, Verdict.FORBIDDEN, "this token may not write as " + sensor);
+                submission.refuse(start, end, Verdict.FORBIDDEN, "this token may not write as " + sensor);
             } else if (!sensors.hear(batch, start, end)) {
-                refuseAll(
-                        submission,
-                        start,
-                        end,
-                        Verdict.OVERLOAD,
-                        "this node knows its limit of " + sensors.limit() + " sensors");
+                submission.refuse(
+                        start, end, Verdict.OVERLOAD, "this node knows its limit of " + sensors.limit() + " sensors");
             }
         }
         submission.dropRefused();
     }
 
-    private static void refuseAll(Submission submission, int from, int to, Verdict reason, String detail) {
-        for (int row = from; row < to; row++) {
-            submission.refuse(row, reason, detail);
-        }
+    private static boolean areShedTogether(Outcome.Refusal one, Outcome.Refusal next) {
+        return one.verdict() == Verdict.OVERLOAD && next.verdict() == Verdict.OVERLOAD && next.row() == one.row() + 1;
     }
 }

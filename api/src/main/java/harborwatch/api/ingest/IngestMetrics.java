@@ -47,7 +47,7 @@ final class IngestMetrics {
         byVerdict.get(Verdict.SAVED.ordinal()).inc(submission.saved());
         submission
                 .refusals()
-                .forEach(refusal -> byVerdict.get(refusal.reason().ordinal()).inc());
+                .forEach(refusal -> byVerdict.get(refusal.reason().ordinal()).inc(refusal.lines()));
         saveSeconds.observe(saveNanos / 1e9);
     }
 

@@ -42,7 +42,7 @@ final class JsonBody implements Body, ObservationLines.Listener {
 
     @Override
     public void onInvalid(long line, String detail) {
-        invalid.add(new Refusal((int) line, lines.sensorOfInvalidLine(), Verdict.INVALID, detail));
+        invalid.add(new Refusal((int) line, 1, lines.sensorOfInvalidLine(), Verdict.INVALID, detail));
         Body.checkCount(count());
     }
 

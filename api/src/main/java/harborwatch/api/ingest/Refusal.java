@@ -2,8 +2,11 @@ package harborwatch.api.ingest;
 
 import harborwatch.model.Verdict;
 
-/** A line that was not saved. {@code sensor} is empty if the line names none. */
-record Refusal(int line, String sensor, Verdict reason, String detail) {
+/**
+ * Consecutive lines that were not saved, all for one cause. Overload refuses them by the thousand, just when there
+ * is no time to treat each apart. {@code sensor} is empty if the lines name none.
+ */
+record Refusal(int firstLine, int lines, String sensor, Verdict reason, String detail) {
     /** A time below this, in 1973, was most likely meant as seconds. */
     private static final long LEAST_PLAUSIBLE_TIME = 100_000_000_000L;
 

@@ -14,7 +14,8 @@ import java.util.List;
 final class Submission {
     private static final byte[] SAVED = JsonBytes.literal("{\"saved\":");
     private static final byte[] REFUSED = JsonBytes.literal(",\"refused\":[");
-    private static final byte[] LINE = JsonBytes.literal("{\"line\":");
+    private static final byte[] FIRST_LINE = JsonBytes.literal("{\"line\":");
+    private static final byte[] NEXT_LINE = JsonBytes.literal(",{\"line\":");
     private static final byte[] REASON = JsonBytes.literal(",\"reason\":");
     private static final byte[] DETAIL = JsonBytes.literal(",\"detail\":");
 
@@ -42,9 +43,16 @@ final class Submission {
         return batch.size() - refusedRows.cardinality();
     }
 
-    void refuse(int row, Verdict reason, String detail) {
-        refusedRows.set(row);
-        refusals.add(new Refusal(lineOfRow.getInt(row), batch.sensor[row], reason, detail));
+    /** Refuses the rows {@code [from, to)}. */
+    void refuse(int from, int to, Verdict reason, String detail) {
+        refusedRows.set(from, to);
+        int end = from;
+        for (int start = from; start < to; start = end) {
+            do {
+                end++;
+            } while (end < to && followsOn(end));
+            refusals.add(new Refusal(lineOfRow.getInt(start), end - start, batch.sensor[start], reason, detail));
+        }
     }
 
     void dropRefused() {
@@ -63,14 +71,24 @@ final class Submission {
     }
 
     byte[] toReply() {
-        refusals.sort(Comparator.comparingInt(Refusal::line));
+        refusals.sort(Comparator.comparingInt(Refusal::firstLine));
         JsonBytes out = new JsonBytes().put(SAVED).putNumber(saved()).put(REFUSED);
-        for (int i = 0; i < refusals.size(); i++) {
-            Refusal refusal = refusals.get(i);
-            (i == 0 ? out : out.put(',')).put(LINE).putNumber(refusal.line());
-            out.put(REASON).putString(refusal.reason().label());
-            out.put(DETAIL).putString(refusal.detail()).put('}');
+        var scratch = new JsonBytes();
+        byte[] opening = FIRST_LINE;
+        for (Refusal refusal : refusals) {
+            scratch.put(REASON).putString(refusal.reason().label());
+            byte[] cause =
+                    scratch.put(DETAIL).putString(refusal.detail()).put('}').take();
+            for (int i = 0; i < refusal.lines(); i++) {
+                out.put(opening).putNumber(refusal.firstLine() + i).put(cause);
+                opening = NEXT_LINE;
+            }
         }
         return out.put(']').put('}').take();
+    }
+
+    private boolean followsOn(int row) {
+        return lineOfRow.getInt(row) == lineOfRow.getInt(row - 1) + 1
+                && batch.sensor[row].equals(batch.sensor[row - 1]);
     }
 }

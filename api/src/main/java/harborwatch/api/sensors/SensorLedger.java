@@ -45,7 +45,7 @@ public final class SensorLedger {
         return true;
     }
 
-    public void onRefused(String sensor, Verdict reason, String detail) {
+    public void onRefused(String sensor, int reports, Verdict reason, String detail) {
         if (sensor.isEmpty() || sensor.length() > ObservationRules.MAX_TEXT_LENGTH) {
             return;
         }
@@ -53,7 +53,7 @@ public final class SensorLedger {
         // Any token can put any name on a refused line, so those names must not crowd real sensors out.
         SensorTally tally = tally(sensor, limit / 10, now);
         if (tally != null) {
-            tally.onRefused(reason, detail, now);
+            tally.onRefused(reports, reason, detail, now);
         }
     }
 

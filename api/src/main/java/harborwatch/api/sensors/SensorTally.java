@@ -27,8 +27,8 @@ final class SensorTally {
         recentLatenessMs += summedLatenessMs;
     }
 
-    synchronized void onRefused(Verdict reason, String detail, long now) {
-        refused[reason.ordinal()]++;
+    synchronized void onRefused(int reports, Verdict reason, String detail, long now) {
+        refused[reason.ordinal()] += reports;
         lastRefusal = detail;
         lastRefusedAt = now;
     }

@@ -22,8 +22,8 @@ class SensorTallyTest {
             first.onReports(30, 30 * 100, now);
             second.onReports(10, 10 * 500, now);
         }
-        second.onRefused(Verdict.LATE, "newer", now);
-        first.onRefused(Verdict.LATE, "older", now - 1);
+        second.onRefused(1, Verdict.LATE, "newer", now);
+        first.onRefused(1, Verdict.LATE, "older", now - 1);
 
         var sum = new SensorTally();
         for (SensorTally tally : List.of(second, first)) {
