@@ -27,6 +27,9 @@ final class Backlog {
     // A new worker meets what piled up during the takeover, or runs code that is not compiled yet. Both pass.
     private static final long SETTLING_MS = 10_000;
     private static final double SETTLING_PATIENCE = 1.7;
+    // Where the forecast was wrong, a batch is refused once its wait leaves no time to commit, forward and publish.
+    private static final long HOPELESS_AFTER_MS = 2_200;
+    private static final int COMMITS_TO_PUBLISH = 5;
 
     /** A batch, and which of its rows there is no room for. */
     record Waiting(Submit submit, long arrivedAtMs, BitSet shed) {
@@ -37,6 +40,7 @@ final class Backlog {
 
     private final SequencedMap<Integer, SenderQueue> sendersInTurn = new LinkedHashMap<>();
     private boolean behind;
+    private long longestWaitMs = HOPELESS_AFTER_MS;
     private long settledAtMs = Long.MAX_VALUE;
     private double rowsPerMs = FIRST_GUESS_ROWS_PER_MS;
 
@@ -88,9 +92,13 @@ final class Backlog {
     void notePace(int rows, double elapsedMs) {
         if (rows >= MIN_STEP_ROWS / 2 && elapsedMs > 0) {
             // One long pause, such as a collection, must not make the worker refuse what it could do.
-            double weight = Math.min(0.2, elapsedMs / PACE_MEMORY_MS);
+            double weight = Math.min(0.4, elapsedMs / PACE_MEMORY_MS);
             rowsPerMs += weight * (rows / elapsedMs - rowsPerMs);
         }
+    }
+
+    void noteCommitTime(double usualMs) {
+        longestWaitMs = HOPELESS_AFTER_MS - Math.round(COMMITS_TO_PUBLISH * usualMs);
     }
 
     Stream<Submit> waiting() {
@@ -109,6 +117,7 @@ final class Backlog {
         }
         for (SenderQueue queue : sendersInTurn.values()) {
             queue.queueArrivals(limits::get, rowsPerMs / demands.length, logTime, nowMs);
+            queue.giveUpOnOlderThan(nowMs - longestWaitMs);
         }
     }
 }

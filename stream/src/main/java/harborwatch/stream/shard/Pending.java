@@ -17,6 +17,7 @@ final class Pending {
     final List<Letter> letters = new ArrayList<>();
     final List<Reply> replies = new ArrayList<>();
     final List<ToShard> notices = new ArrayList<>();
+    long appendedAtMs;
 
     Pending(long sequence) {
         this.sequence = sequence;

@@ -12,8 +12,6 @@ import java.util.stream.Stream;
 /** One sender's batches, in the order in which they came. */
 final class SenderQueue {
     private static final int ROWS_PER_TURN = 500;
-    // The wait that was forecast proved wrong, and there is no time left to commit and publish.
-    private static final long HOPELESS_AFTER_MS = 2_200;
 
     /** The longest queue that a sender may have, in rows and in time. */
     record Limit(double rows, long waitMs) {}
@@ -47,13 +45,22 @@ final class SenderQueue {
         if (arrivedRows > room(limits.apply(Priority.OLD_BEYOND_SHARE), nowMs)) {
             shedding.mark(arrivals, logTime, rowsPerMs, priority -> room(limits.apply(priority), nowMs));
         }
-        giveUpOnHopeless(nowMs);
         for (Waiting arrival : arrivals) {
             queuedRows += arrival.keptRows();
             queue.add(arrival);
         }
         arrivals.clear();
         arrivedRows = 0;
+    }
+
+    void giveUpOnOlderThan(long arrivedAtMs) {
+        for (Waiting batch : queue) {
+            if (batch.arrivedAtMs() >= arrivedAtMs) {
+                return;
+            }
+            queuedRows -= batch.keptRows();
+            batch.shed().set(0, batch.submit().observations().size());
+        }
     }
 
     int nextRows() {
@@ -79,15 +86,5 @@ final class SenderQueue {
         // The rows are only a forecast. A queue that has already waited too long has no room, whatever it says.
         boolean overdue = !queue.isEmpty() && nowMs - queue.getFirst().arrivedAtMs() > limit.waitMs();
         return overdue ? 0 : (long) Math.max(0, limit.rows() - queuedRows);
-    }
-
-    private void giveUpOnHopeless(long nowMs) {
-        for (Waiting batch : queue) {
-            if (nowMs - batch.arrivedAtMs() <= HOPELESS_AFTER_MS) {
-                return;
-            }
-            queuedRows -= batch.keptRows();
-            batch.shed().set(0, batch.submit().observations().size());
-        }
     }
 }

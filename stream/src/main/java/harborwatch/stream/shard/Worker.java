@@ -25,6 +25,8 @@ import java.util.List;
 final class Worker {
     private static final long IDLE_TICK_MS = 250;
     private static final int MAX_PENDING_RECORDS = 3;
+    private static final double COMMIT_TIME_WEIGHT = 0.1;
+    private static final double COMMITS_PER_TICK = 1.5;
     // The log hands over sooner when it can see the cause. This catches an append that was lost in silence.
     private static final long STALL_LIMIT_MS = 5_000;
     // A cell's tracks travel in one record, so a fuller cell must be moved in parts.
@@ -45,6 +47,7 @@ final class Worker {
     private long lastRecordAtMs;
     private long lastStepEndNanos;
     private long progressAtMs;
+    private double commitMs;
 
     Worker(long epoch, ShardConfig config, ShardState state, ReplicatedLog log, ShardContext context) {
         this.epoch = epoch;
@@ -96,6 +99,8 @@ final class Worker {
             throw new IllegalStateException("record " + record.sequence + " came back as " + commit.position());
         }
         progressAtMs = context.monotonicMs();
+        commitMs += COMMIT_TIME_WEIGHT * (Math.min(progressAtMs - record.appendedAtMs, IDLE_TICK_MS) - commitMs);
+        backlog.noteCommitTime(commitMs);
         for (Pending.Reply reply : record.replies) {
             meter.noteLag(progressAtMs - reply.arrivedAtMs());
             context.network().send(reply.node(), reply.answer());
@@ -145,7 +150,12 @@ final class Worker {
             return lastRecordAtMs;
         }
         boolean hasWork = !backlog.isEmpty() || inbox.hasWork() || composer.wantsRecord();
-        return lastRecordAtMs + (hasWork ? config.tickMs() : IDLE_TICK_MS);
+        return lastRecordAtMs + (hasWork ? busyTickMs() : IDLE_TICK_MS);
+    }
+
+    /** A log's cost is per record, so on nodes that are short of CPU, fewer records are what makes it quick again. */
+    private long busyTickMs() {
+        return Math.max(config.tickMs(), Math.min(IDLE_TICK_MS, Math.round(COMMITS_PER_TICK * commitMs)));
     }
 
     private void appendRecord(long majorityTime) {
@@ -161,6 +171,7 @@ final class Worker {
         if (pending.isEmpty()) {
             progressAtMs = context.monotonicMs();
         }
+        record.appendedAtMs = context.monotonicMs();
         pending.add(record);
         log.append(epoch, entry);
 

@@ -12,6 +12,7 @@ import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.message.Message.Dropped;
+import java.util.ArrayDeque;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -197,6 +198,26 @@ class ShardReplicaTest {
         assertThat(rig.verdicts(5, 1, 10_000)).containsOnly(SAVED);
         assertThat(rig.verdicts(5, 2, 10_000)).containsOnly(OVERLOAD);
         assertThat(rig.appliedObservations()).isEqualTo(10_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 40, 40", "4, 5, 8"})
+    void aSlowLogIsGivenFewerRecords(int ticksToCommit, int fewest, int most) {
+        var committedAtTick = new ArrayDeque<Integer>();
+        int lastSecondsRecords = 0;
+        for (int tick = 0; tick < 400; tick++) {
+            rig.submit(tick, rig.reports("radar", tick, 1, 0));
+            rig.tick();
+            if (rig.appended.size() > committedAtTick.size()) {
+                committedAtTick.add(tick + ticksToCommit - 1);
+                lastSecondsRecords += tick >= 360 ? 1 : 0;
+            }
+            while (!committedAtTick.isEmpty() && committedAtTick.element() <= tick) {
+                committedAtTick.remove();
+                rig.replica.onCommitted(rig.commits.size(), 5, rig.appended.remove());
+            }
+        }
+        assertThat(lastSecondsRecords).isBetween(fewest, most);
     }
 
     @Test
