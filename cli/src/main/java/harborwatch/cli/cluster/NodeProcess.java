@@ -3,6 +3,9 @@ package harborwatch.cli.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import harborwatch.cli.Main;
+import harborwatch.node.config.NodeConfig;
+import harborwatch.node.config.NodeFile;
+import harborwatch.node.link.Address;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -11,12 +14,27 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 
-/** How to run a node in a JVM of its own, just as the launcher would. */
+/** How to run a node in a JVM of its own, with the options that the launcher would give it. */
 public final class NodeProcess {
+    private static final String QUICK_COMPILER_ONLY = "-XX:TieredStopAtLevel=1";
+
     private NodeProcess() {}
 
     public static List<String> command(Path nodeFile) throws IOException {
-        return commandLine(List.of("node", nodeFile.toString()));
+        List<String> command = commandLine(List.of("node", nodeFile.toString()));
+        if (isCrowded(NodeFile.read(nodeFile), Runtime.getRuntime().availableProcessors())) {
+            command.add(1, QUICK_COMPILER_ONLY);
+        }
+        return command;
+    }
+
+    /** With half a core each or less, the optimising compiler would starve the nodes for minutes. */
+    static boolean isCrowded(NodeConfig node, int cores) {
+        String host = Address.parse(node.self().peers()).host();
+        long nodesHere = node.nodes().stream()
+                .filter(member -> Address.parse(member.peers()).host().equals(host))
+                .count();
+        return nodesHere >= 2L * cores;
     }
 
     static List<String> commandLine(List<String> arguments) throws IOException {
