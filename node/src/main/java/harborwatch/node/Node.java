@@ -22,6 +22,7 @@ import harborwatch.picture.Picture;
 import harborwatch.storage.Credentials;
 import harborwatch.storage.LogServer;
 import harborwatch.storage.Retention;
+import harborwatch.stream.cluster.Directory;
 import harborwatch.stream.gateway.Router;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.Closeable;
@@ -34,6 +35,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -131,7 +133,8 @@ public final class Node implements Closeable {
         mayServe.join();
         http.open();
         log.info("serving node={} url={}", config.id(), config.self().url());
-        warmUp.run(rehearsal);
+        var drill = new Drill(this::commitOnEachShardHere, Timers::monotonicMs);
+        Thread.ofPlatform().name("warm-up").daemon().start(() -> warmUp.run(rehearsal, drill));
         removed.join();
         log.warn("removed node={}", config.id());
     }
@@ -207,6 +210,14 @@ public final class Node implements Closeable {
             mayServe.complete(null);
             removed.complete(null);
         }
+    }
+
+    private CompletableFuture<?> commitOnEachShardHere() {
+        Directory directory = gossip.directory();
+        return CompletableFuture.allOf(IntStream.range(0, directory.shardCount())
+                .filter(shard -> directory.replicas(shard).contains(config.id()))
+                .mapToObj(data.router()::barrier)
+                .toArray(CompletableFuture[]::new));
     }
 
     private int controllerLeader() {

@@ -10,12 +10,15 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Decides whether a node that has just started should get the workers' code compiled first, and for how long. */
+/** Decides whether a node that has just started should get its code compiled first, and for how long. */
 final class WarmUp {
     private static final Logger log = LoggerFactory.getLogger(WarmUp.class);
     private static final int LOAD_FOR_A_COLD_WORKER = 10_000;
-    private static final int CORES_TO_SPARE = 4;
-    private static final long IDLE_LIMIT_MS = 5000;
+    private static final long IDLE_REHEARSAL_MS = 5_000;
+    // The compiler has no core of its own there.
+    private static final long IDLE_REHEARSAL_ON_ONE_CORE_MS = 15_000;
+    // A node that never gets prompt is still better than none.
+    private static final long LONGEST_DRILL_MS = 30_000;
 
     private final Supplier<Health> health;
     private final LongSupplier monotonicMs;
@@ -31,17 +34,19 @@ final class WarmUp {
 
     /**
      * In a busy cluster the whole rehearsal is run, while the others carry the load. In an idle one it is run briefly,
-     * and only until real work comes.
+     * beside a drill that goes on until it is passed, and both end when real work comes.
      *
      * @param rehearsal runs until it ends or its argument turns true
      */
-    void run(Consumer<BooleanSupplier> rehearsal) {
+    void run(Consumer<BooleanSupplier> rehearsal, Drill drill) {
         long startedMs = monotonicMs.getAsLong();
         busy = highestLoad() > LOAD_FOR_A_COLD_WORKER;
-        if (busy || (cores >= CORES_TO_SPARE && highestLoad() == 0)) {
-            rehearsal.accept(() -> !busy && (highestLoad() > 0 || monotonicMs.getAsLong() - startedMs > IDLE_LIMIT_MS));
-            log.info("warmed-up took_ms={}", monotonicMs.getAsLong() - startedMs);
+        if (busy) {
+            rehearsal.accept(() -> false);
+        } else if (highestLoad() == 0) {
+            runWhileIdle(rehearsal, drill);
         }
+        log.info("warmed-up took_ms={}", monotonicMs.getAsLong() - startedMs);
         done = true;
     }
 
@@ -52,6 +57,21 @@ final class WarmUp {
     /** A node in a busy cluster can pass observations on meanwhile. */
     Optional<String> whyNotReady() {
         return done || busy ? Optional.empty() : Optional.of("this node is warming up");
+    }
+
+    private void runWhileIdle(Consumer<BooleanSupplier> rehearsal, Drill drill) {
+        long rehearsedAtMs = monotonicMs.getAsLong() + (cores == 1 ? IDLE_REHEARSAL_ON_ONE_CORE_MS : IDLE_REHEARSAL_MS);
+        rehearsal.accept(() -> {
+            drill.keepUp();
+            return !isIdleBefore(rehearsedAtMs);
+        });
+        while (!drill.isPassed() && isIdleBefore(rehearsedAtMs + LONGEST_DRILL_MS)) {
+            drill.finishRound();
+        }
+    }
+
+    private boolean isIdleBefore(long deadlineMs) {
+        return highestLoad() == 0 && monotonicMs.getAsLong() <= deadlineMs;
     }
 
     private int highestLoad() {

@@ -6,6 +6,8 @@ import harborwatch.control.plan.GroupReport;
 import harborwatch.control.plan.Health;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -13,27 +15,58 @@ final class WarmUpTest {
     private static final long WHOLE_REHEARSAL_MS = 20_000;
 
     private long nowMs;
+    private long rehearsedMs;
 
     @ParameterizedTest(name = "{0}")
     @CsvSource(textBlock = """
             a busy cluster,            2, 50000, 50000, 20000
-            an idle cluster,           8,     0,     0,  6000
+            an idle cluster,           8,     0,     0,  5000
             load comes after a second, 8,     0,   100,  1000
             a light load,              8,   100,   100,     0
-            no cores to spare,         2,     0,     0,     0
+            an idle node on one core,  1,     0,     0, 15000
             """)
     void aNodeRehearsesOnlyWhileThatCostsNoRealWork(
             String situation, int cores, int firstLoad, int laterLoad, long expectedMs) {
-        var warmUp = new WarmUp(() -> healthAt(nowMs == 0 ? firstLoad : laterLoad), () -> nowMs, cores);
+        var warmUp = new WarmUp(() -> healthAt(rehearsedMs == 0 ? firstLoad : laterLoad), () -> nowMs, cores);
 
-        warmUp.run(cutShort -> {
-            while (nowMs < WHOLE_REHEARSAL_MS && !cutShort.getAsBoolean()) {
-                nowMs += 1000;
-            }
-        });
+        warmUp.run(this::rehearse, drillThatIsSlowUntil(0));
 
-        assertThat(nowMs).as(situation).isEqualTo(expectedMs);
+        assertThat(rehearsedMs).as(situation).isEqualTo(expectedMs);
         assertThat(warmUp.whyNotReady()).isEmpty();
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(textBlock = """
+            commits are prompt,        0,       999999,  5000,  6000
+            they are slow for a while, 20000,   999999, 20000, 21000
+            they stay slow,            999999,  999999, 35000, 36000
+            real work comes,           999999,   12000, 12000, 13000
+            """)
+    void anIdleNodeIsNotReadyWhileItsCommitsAreSlow(
+            String situation, long slowUntilMs, long loadFromMs, long earliestMs, long latestMs) {
+        var warmUp = new WarmUp(() -> healthAt(nowMs < loadFromMs ? 0 : 100), () -> nowMs, 8);
+        assertThat(warmUp.whyNotReady()).isPresent();
+
+        warmUp.run(this::rehearse, drillThatIsSlowUntil(slowUntilMs));
+
+        assertThat(nowMs).as(situation).isBetween(earliestMs, latestMs);
+        assertThat(warmUp.whyNotReady()).isEmpty();
+    }
+
+    private void rehearse(BooleanSupplier cutShort) {
+        while (rehearsedMs < WHOLE_REHEARSAL_MS && !cutShort.getAsBoolean()) {
+            nowMs += 1000;
+            rehearsedMs += 1000;
+        }
+    }
+
+    private Drill drillThatIsSlowUntil(long promptFromMs) {
+        return new Drill(
+                () -> {
+                    nowMs += nowMs < promptFromMs ? 400 : 1;
+                    return CompletableFuture.allOf();
+                },
+                () -> nowMs);
     }
 
     private static Health healthAt(int load) {

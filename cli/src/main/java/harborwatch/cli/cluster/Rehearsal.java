@@ -1,10 +1,13 @@
 package harborwatch.cli.cluster;
 
+import harborwatch.history.ShardHistory;
 import harborwatch.model.CellMap;
+import harborwatch.model.Observations;
 import harborwatch.simulator.Simulation;
 import harborwatch.simulator.scenario.Scenarios;
 import harborwatch.stream.cluster.Directory;
 import harborwatch.stream.gateway.Router;
+import harborwatch.stream.log.KeyValueStore;
 import harborwatch.stream.log.ReplicatedLog;
 import harborwatch.stream.message.Message;
 import harborwatch.stream.message.MessageCodec;
@@ -19,14 +22,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 
 /**
- * Runs the workers' code on a simulated coast, in memory and on a clock of its own, so that the JVM has compiled it
- * before real load comes. Standbys never run that code, and cold it cannot keep up.
+ * Runs an observation's whole way, short of sockets and disks, on a simulated coast, in memory and on a clock of its own, so that the JVM has compiled it
+ * before real load comes. Standbys never run the workers' code, and cold it cannot keep up.
  */
 final class Rehearsal implements Directory, Network {
     private static final int NODE = 1;
+    private static final int SENDER = 1;
+    private static final int JSON_EVERY = 4;
     private static final int SHARDS = 3;
     private static final int CELL_LEVEL = 10;
     private static final int OBJECTS = 4000;
@@ -41,6 +47,8 @@ final class Rehearsal implements Directory, Network {
     private final List<ShardReplica> replicas = new ArrayList<>();
     private final Queue<Runnable> events = new ArrayDeque<>();
     private final Router router = new Router(NODE, this, this, this::nanoTime, 0);
+    private final RehearsedWires wires = new RehearsedWires();
+    private long packets;
     private long nowMs = START_MS;
     private long epoch;
     private long lastIndex;
@@ -49,7 +57,11 @@ final class Rehearsal implements Directory, Network {
         var context = new ShardContext(this::nanoTime, () -> nowMs, this, this, Tracker::new);
         for (int shard = 0; shard < SHARDS; shard++) {
             var config = new ShardConfig(shard, cells, ShardConfig.DEFAULT_TICK_MS);
-            replicas.add(new ShardReplica(config, new InstantLog(shard), context, _ -> {}));
+            var history = new ShardHistory(shard, new ForgetfulStore(), _ -> 0);
+            replicas.add(new ShardReplica(config, new InstantLog(shard), context, commit -> {
+                history.onCommit(commit);
+                wires.publish(commit);
+            }));
         }
     }
 
@@ -65,12 +77,7 @@ final class Rehearsal implements Directory, Network {
                 epoch++;
                 replicas.forEach(replica -> replica.onLeader(epoch));
             }
-            coast.advanceTo(
-                    nowMs,
-                    packet -> {
-                        var _ = router.submit(1, packet.rows());
-                    },
-                    _ -> {});
+            coast.advanceTo(nowMs, packet -> submit(packet.rows()), _ -> {});
             router.poll();
             do {
                 for (Runnable event; (event = events.poll()) != null; ) {
@@ -114,8 +121,28 @@ final class Rehearsal implements Directory, Network {
         return new Leader(NODE, epoch);
     }
 
+    private void submit(Observations rows) {
+        var _ = router.submit(SENDER, packets++ % JSON_EVERY == 0 ? wires.throughJson(rows) : rows);
+    }
+
     private long nanoTime() {
         return TimeUnit.MILLISECONDS.toNanos(nowMs - START_MS);
+    }
+
+    private static final class ForgetfulStore implements KeyValueStore {
+        @Override
+        public void put(byte[] key, byte[] value) {}
+
+        @Override
+        public void deleteRange(byte[] from, byte[] to) {}
+
+        @Override
+        public void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {}
+
+        @Override
+        public long bytesOnDisk() {
+            return 0;
+        }
     }
 
     private final class InstantLog implements ReplicatedLog {
