@@ -106,6 +106,8 @@ final class Backlog {
     }
 
     private void queueArrivals(long logTime, long nowMs) {
+        // Only what an earlier step had no room for. A worker that was merely paused is not overloaded.
+        sendersInTurn.values().forEach(queue -> queue.giveUpOnOlderThan(nowMs - longestWaitMs));
         double[] demands = sendersInTurn.values().stream()
                 .mapToDouble(SenderQueue::wantedRows)
                 .toArray();
@@ -117,7 +119,6 @@ final class Backlog {
         }
         for (SenderQueue queue : sendersInTurn.values()) {
             queue.queueArrivals(limits::get, rowsPerMs / demands.length, logTime, nowMs);
-            queue.giveUpOnOlderThan(nowMs - longestWaitMs);
         }
     }
 }

@@ -189,6 +189,14 @@ class ShardReplicaTest {
     }
 
     @Test
+    void aPauseAloneRefusesNothing() {
+        rig.submit(1, rig.reports("radar", 0, 10, 0));
+        rig.nowMs += 2_500;
+
+        assertThat(rig.verdicts(5, 1, 10)).containsOnly(SAVED);
+    }
+
+    @Test
     void aQueuedBatchThatCanNoLongerBeInTimeIsRefused() {
         rig.submit(1, rig.reports("radar", 0, 10_000, 0));
         rig.submit(2, rig.reports("radar", 10_000, 10_000, 0));
