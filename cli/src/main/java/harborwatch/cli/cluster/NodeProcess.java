@@ -16,19 +16,20 @@ import java.util.Objects;
 
 /** How to run a node in a JVM of its own, with the options that the launcher would give it. */
 public final class NodeProcess {
-    private static final String QUICK_COMPILER_ONLY = "-XX:TieredStopAtLevel=1";
+    // The optimising compiler would starve such nodes for minutes, and they must not count on each other's cores.
+    private static final List<String> WHEN_CROWDED = List.of("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=1");
 
     private NodeProcess() {}
 
     public static List<String> command(Path nodeFile) throws IOException {
         List<String> command = commandLine(List.of("node", nodeFile.toString()));
         if (isCrowded(NodeFile.read(nodeFile), Runtime.getRuntime().availableProcessors())) {
-            command.add(1, QUICK_COMPILER_ONLY);
+            command.addAll(1, WHEN_CROWDED);
         }
         return command;
     }
 
-    /** With half a core each or less, the optimising compiler would starve the nodes for minutes. */
+    /** Whether the nodes on this host have half a core each, or less. */
     static boolean isCrowded(NodeConfig node, int cores) {
         String host = Address.parse(node.self().peers()).host();
         long nodesHere = node.nodes().stream()
