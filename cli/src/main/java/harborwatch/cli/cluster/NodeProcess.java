@@ -29,13 +29,13 @@ public final class NodeProcess {
         return command;
     }
 
-    /** Whether the nodes on this host have half a core each, or less. */
+    /** Whether the nodes on this host have under half a core each. */
     static boolean isCrowded(NodeConfig node, int cores) {
         String host = Address.parse(node.self().peers()).host();
         long nodesHere = node.nodes().stream()
                 .filter(member -> Address.parse(member.peers()).host().equals(host))
                 .count();
-        return nodesHere >= 2L * cores;
+        return nodesHere > 2L * cores;
     }
 
     static List<String> commandLine(List<String> arguments) throws IOException {

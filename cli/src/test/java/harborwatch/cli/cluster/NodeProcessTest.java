@@ -15,12 +15,12 @@ import org.junit.jupiter.api.io.TempDir;
 final class NodeProcessTest {
     @Test
     void onlyNodesOfTheSameHostCrowdEachOther(@TempDir Path path) throws IOException {
-        var hosts = List.of(Host.LOCAL, Host.LOCAL, new Host("127.0.0.2", Host.DEFAULT_ZONE));
+        var hosts = List.of(Host.LOCAL, Host.LOCAL, Host.LOCAL, new Host("127.0.0.2", Host.DEFAULT_ZONE));
         var folder = ClusterFolder.create(path, hosts, 8400, Map.of());
         NodeConfig sharing = folder.config(1);
 
         assertThat(NodeProcess.isCrowded(sharing, 1)).isTrue();
         assertThat(NodeProcess.isCrowded(sharing, 2)).isFalse();
-        assertThat(NodeProcess.isCrowded(folder.config(3), 1)).isFalse();
+        assertThat(NodeProcess.isCrowded(folder.config(4), 1)).isFalse();
     }
 }
