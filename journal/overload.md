@@ -36,8 +36,26 @@ The next cold start refused nothing, though the machine was also less busy.
 any live one, a flood's included. Putting a modest sensor's old reports ahead of a loud one's live reports brought the loss
 to 2.9%, at a p99 of 1.9 s, in one run. A run just before the change, with other settings, had 3.1%, so the gain is not shown.
 
-**Still missed.** Accepted reports are published within 3 s, memory stays near 2 GiB and there is no election, but the case
-fails: ordinary sensors should lose under 1%. Counting refusals by rule, in a run whose cores were shared with other work,
-showed two causes. An ordinary radar sends more than an equal share of a starved worker, so it is cut like the flood's. And
-once the queue's head has waited too long, nobody gets in, whatever their share. In that run the flood was 9 times capacity,
-and answers took up to 16 s.
+**Sharing by sensor was the wrong unit.** The case still failed, with 14 and 33% of the ordinary reports unsaved on a slower
+day. Much of that was lost before the flood began, to [a cold start](cold-start.md) on one core. For the rest, a flood is many
+sensors, most of them quieter than one ordinary radar, so even a max-min share among sensors cuts the radar. And with one queue,
+once its head had waited too long nobody got in. Workers now keep a queue for each *sender*, served in turn by rows, and share
+among sensors only within it. The sender travels at the end of the message, where an older node does not look.
+
+Logging each step, pause and refusal then showed four more causes. Each row adds to the last; p99 is of the whole run.
+
+| change | p99, s | ordinary reports unsaved, % |
+| --- | --- | --- |
+| A queue for each sender, and cheaper compiling | 2.9 | 3.7 |
+| A longer rehearsal. The gateway spares the quietest senders: its one rate for all had fallen below theirs | 3.1, 2.2, 3.7, 2.8 | 0.6, 0, 0.5, 2.3 |
+| What is queued is refused sooner while commits are slow: the pace had been a guess, several times too high | 2.8, 5.0 | 0.8, 2.2 |
+| The gateway cuts again at 0.5 s, and shed lines are answered a run at a time | 1.8, 2.3 | 0.1, 0.4 |
+| **The gateway cuts deeper the slower the answers: a fixed cut had grown back by the next one** | 1.8, 2.4 | 0, 0.3 |
+
+**Refusing was itself the overload.** Just after each mass refusal the event loop stood still for over a second, accounting for
+each line in code that had never run. Clients took the node for dead and sent again, which put their rows in doubt.
+
+**A pause is not overload.** The first deadline on queued rows also refused those that had merely sat through a pause. The
+simulation found it in two of 200 seeds. It now applies only to rows that an earlier step had no room for.
+
+[Testing](../docs/testing.md#overload) has the results on fresh seeds, with the run that failed.

@@ -16,7 +16,7 @@ at 48 nodes as at 6. The shards' own threads took 0.55, and replication 0.4.
    code on a simulated coast first, which brought that figure to 0.24 s. After these runs it was also made to rehearse in an idle
    cluster, before it reports ready. Given 150,000 a second at once, three nodes on 8 heavily shared cores then refused 10 and 16% of the
    first 22 s, against 31 and 21% without (two pairs, run side by side). So it helps, and is no cure: the log, TLS and HTTP code stay cold.
-   The JDK's ahead-of-time cache with method profiles is the next thing to try.
+   [Cold starts](cold-start.md) carries on from here.
 2. *The slowest node.* At 7,450,000 a second the mean node used 2.6 of its 4 cores, and the cluster still fell behind. Every request
    touches many shards, and an update waits in the stream for the foreign commits that it depends on, so the slowest of 96 workers sets
    everyone's tail. The balancer evens out observations a second, not time, so it does not see a slow machine as such. This is
