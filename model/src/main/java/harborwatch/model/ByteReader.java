@@ -87,6 +87,11 @@ public final class ByteReader {
         return value;
     }
 
+    /** Empty if the message has ended. */
+    public byte[] getLastBlob() {
+        return buffer.hasRemaining() ? getBlob() : new byte[0];
+    }
+
     public void getBytes(byte[] into, int count) {
         need(count).get(into, 0, count);
     }

@@ -63,6 +63,11 @@ public final class ByteWriter {
         return putVarint(value.length).putBytes(value, value.length);
     }
 
+    /** A blob that ends a message, and is left out if it is empty. A reader that knows nothing of it stops before it. */
+    public ByteWriter putLastBlob(byte[] value) {
+        return value.length == 0 ? this : putBlob(value);
+    }
+
     public ByteWriter putBytes(byte[] values, int count) {
         room(count).put(values, 0, count);
         return this;

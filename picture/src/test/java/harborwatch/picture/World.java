@@ -183,7 +183,7 @@ final class World {
 
     private static Commit.Draft draft(
             Shard shard, long sequence, long logTime, TrackRows changes, LongArrayList released, Lineage lineage) {
-        var ledger = new Ledger(0, new IdSet(), List.of(), ShardCounters.ZERO, ShardCounters.ZERO, null);
+        var ledger = new Ledger(0, new IdSet(), List.of(), ShardCounters.ZERO, ShardCounters.ZERO, null, new byte[0]);
         return new Commit.Draft(
                 1, sequence, logTime, shard.dependencies, changes, released.toLongArray(), lineage, ledger);
     }

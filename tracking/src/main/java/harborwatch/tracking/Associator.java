@@ -11,17 +11,23 @@ import org.jspecify.annotations.Nullable;
  * report with an identity is decided alone, with the identity as strong evidence.
  */
 final class Associator {
-    private static final double GATE_SQUARED = 30;
-    private static final double NEW_TRACK_COST = 13.5;
+    private static final double GATE_SQUARED = 22;
+    private static final double NEW_TRACK_COST = 12.5;
     private static final double CLUTTER_MARGIN = 0.7;
     private static final double OVERTAKEN_COST = 20;
     private static final int MOST_EDGES = 8;
     /** A plot this close to a track shows that the sensor covers the track. */
     private static final double COVER_MARGIN = 2.5;
 
-    private static final int LONGEST_CHAIN = 3;
-    private static final double SPARED_MISS_SHARE = 0.85;
-    private static final double LEAST_CERTAINTY = 0.2;
+    /** One still neighbour does not make an anchorage. */
+    private static final double OPEN_WATER_RIVALS = 0.55;
+    /** A track that moves through an anchorage is most likely taking its ships' plots in turn. */
+    private static final double WEAVING_COST = 1;
+
+    private static final double WEAVING_EVIDENCE = 0.6;
+    private static final int LONGEST_CHAIN = 5;
+    private static final double SPARED_MISS_SHARE = 0.7;
+    private static final double LEAST_CERTAINTY = 0.33;
     private static final double IDENTITY_GATE_SQUARED = 60;
     private static final double SAME_IDENTITY_BONUS = 8;
     private static final double OTHER_IDENTITY_COST = 10;
@@ -29,8 +35,10 @@ final class Associator {
     private final Tracks tracks;
     private final Edges edges;
     private final Updater updater;
+    private final Births births;
     private final AwakeClock clock;
     private final Gate gate;
+    private final Contest contest = new Contest();
     private final Assignment assignment = new Assignment();
     private final List<Report> plots = new ArrayList<>();
     private final List<Track> columns = new ArrayList<>();
@@ -39,16 +47,16 @@ final class Associator {
     private final IntArrayList contested = new IntArrayList();
     private double[] worth = new double[0];
 
-    Associator(Tracks tracks, Edges edges, Updater updater, AwakeClock clock) {
+    Associator(Tracks tracks, Edges edges, Updater updater, Births births, AwakeClock clock) {
         this.tracks = tracks;
         this.edges = edges;
         this.updater = updater;
+        this.births = births;
         this.clock = clock;
         gate = new Gate(tracks);
     }
 
     void associate(List<Report> look) {
-
         plots.clear();
         for (int i = 0; i < look.size(); i++) {
             Report report = look.get(i);
@@ -58,9 +66,9 @@ final class Associator {
             }
             Track track = bestForIdentity(report);
             if (track == null) {
-                updater.start(report);
+                births.start(report, contest.unopposed(0));
             } else {
-                updater.apply(track, report, 1, Score.IDENTITY_EVIDENCE);
+                updater.apply(track, report, contest.unopposed(Score.IDENTITY_EVIDENCE));
             }
         }
         if (!plots.isEmpty()) {
@@ -77,8 +85,9 @@ final class Associator {
         assignment.solve(columns.size());
         weighTracks();
         for (int row = 0; row < plots.size(); row++) {
+            countRivals(row);
             if (assignment.chosenEdge(row) == Assignment.NONE) {
-                updater.start(plots.get(row));
+                births.start(plots.get(row), contest);
             } else {
                 applyChoice(row);
             }
@@ -98,7 +107,7 @@ final class Associator {
             if (track == null) {
                 continue;
             }
-            double cost = gate.cost(track, plot, GATE_SQUARED) + Score.doubt(track);
+            double cost = gate.cost(track, plot, GATE_SQUARED) + Score.doubt(track) + WEAVING_COST * track.weaving();
             if (cost < newTrackCost && edges.mayTake(track, plot) && !tracks.looks.isTaken(track, plot)) {
                 count = keepIfAmongNearest(count, track, cost);
             }
@@ -169,6 +178,22 @@ final class Associator {
         }
     }
 
+    private void countRivals(int row) {
+        int rivals = 0;
+        int shown = 0;
+        double still = 0;
+        for (int edge = assignment.firstEdge(row); edge < assignment.firstEdge(row + 1); edge++) {
+            if (edge != assignment.chosenEdge(row)) {
+                Track rival = columns.get(assignment.column(edge));
+                rivals++;
+                shown += rival.isLive() ? 1 : 0;
+                still += rival.isLive() ? tracks.filters.stillness(rival) : 0;
+            }
+        }
+        contest.crowding = rivals / (rivals + 1.0);
+        contest.anchorage = still / (shown + OPEN_WATER_RIVALS);
+    }
+
     private void applyChoice(int row) {
         Report plot = plots.get(row);
         int chosen = assignment.chosenEdge(row);
@@ -184,8 +209,12 @@ final class Associator {
                 tracks.looks.recordCover(columns.get(assignment.column(edge)), plot);
             }
         }
-        double evidence = worth[assignment.column(chosen)] + Score.doubt(track);
-        updater.apply(track, plot, Math.max(1 / odds, LEAST_CERTAINTY), evidence);
+        contest.evidence = worth[assignment.column(chosen)] + Score.doubt(track) - WEAVING_EVIDENCE * track.weaving();
+        contest.certainty = Math.max(1 / odds, LEAST_CERTAINTY);
+        if (edges.wasForwarded(plot)) {
+            contest.allowForForwarding();
+        }
+        updater.apply(track, plot, contest);
     }
 
     private @Nullable Track bestForIdentity(Report report) {
@@ -197,6 +226,10 @@ final class Associator {
             if (edges.mayTake(holder, report)) {
                 if (Identities.isEcho(holder, report) && holder.isLive()) {
                     return holder;
+                }
+                if (!report.statesError && holder.nextWithIdentity == null) {
+                    gate.compare(holder, report);
+                    report.sensor.fixScatter.learn(gate.distanceSquared);
                 }
                 double cost = gate.cost(holder, report, IDENTITY_GATE_SQUARED) + Score.doubt(holder);
                 if (cost == Gate.NO_FIT && gate.couldHaveSailedTo(holder, report)) {

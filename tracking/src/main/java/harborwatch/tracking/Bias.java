@@ -1,5 +1,8 @@
 package harborwatch.tracking;
 
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+
 /** One systematic error of a sensor: an unknown number that shifts each report by a known vector times itself. */
 final class Bias {
     private final double priorVariance;
@@ -50,5 +53,14 @@ final class Bias {
 
     void age(double seconds) {
         variance = Math.min(variance + driftPerSecond * seconds, priorVariance);
+    }
+
+    void write(ByteWriter out) {
+        out.putFloat((float) value).putFloat((float) variance);
+    }
+
+    void read(ByteReader in) {
+        value = in.getFloat();
+        variance = in.getFloat();
     }
 }

@@ -12,6 +12,7 @@ import java.util.function.LongSupplier;
 /** One step's rows and lineage. A track gets its row and its next version when it first changes in the step. */
 final class Changes {
     private static final long STALE_MS = 3_000;
+    private static final double SHARP_FIX_REACH_M = 100;
 
     final TrackRows rows = new TrackRows();
     final Lineage lineage = new Lineage();
@@ -55,6 +56,24 @@ final class Changes {
     void apply(Track track, Report report) {
         touch(track);
         lineage.add(track.row, report.sensor.name, observations.seq[report.row]);
+    }
+
+    /** Takes in what a report says of its object, besides where it is. */
+    void describe(Track track, Report report) {
+        track.lastSensorKey = report.sensor.key;
+        if (report.kind != Kind.UNKNOWN && (track.kind == Kind.UNKNOWN || report.hasIdentity())) {
+            track.kind = report.kind;
+        }
+        if (!Float.isNaN(report.altM)) {
+            track.altM = report.altM;
+        }
+        if (report.hasIdentity()) {
+            track.fixReachM = (float) report.reachM();
+            Track loser = tracks.identities.hear(track, report);
+            if (loser != null) {
+                touch(loser);
+            }
+        }
     }
 
     /** Writes the track's row now, if it has changed, since the track is about to leave. */
@@ -103,7 +122,8 @@ final class Changes {
         if (Math.abs(track.timeMs - other.timeMs) > STALE_MS) {
             return track.timeMs > other.timeMs;
         }
-        return track.hasIdentity() != other.hasIdentity()
+        boolean fixesAreSharp = Math.max(track.fixReachM, other.fixReachM) < SHARP_FIX_REACH_M;
+        return (track.hasIdentity() != other.hasIdentity() && fixesAreSharp)
                 ? track.hasIdentity()
                 : track.score + Math.min(track.hits, 15) > other.score + Math.min(other.hits, 15);
     }

@@ -2,7 +2,6 @@ package harborwatch.tracking;
 
 import static harborwatch.tracking.Numbers.square;
 
-import harborwatch.model.Kind;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -12,23 +11,24 @@ import org.jspecify.annotations.Nullable;
  * object's plots, or if one fell silent where the other took over.
  */
 final class Duplicates {
-    private static final double MARGIN_M = 7;
+    private static final double MARGIN_M = 6;
     private static final double MARGIN_MPS = 2.3;
-    private static final double MARGIN_S = 0.7;
+    private static final double MARGIN_S = 0.6;
     private static final double CLOSE_SQUARED = 9;
     /** Tracks this near can split an object's plots by sensor, each plot being off in its own sensor's way. */
     private static final double NEAR_SQUARED = 90;
     /** Closer than this, sensors seldom tell two objects apart, and a spare track can live on its neighbours' plots. */
-    private static final double TOUCHING_M = 28;
+    private static final double TOUCHING_M = 26;
 
     private static final int YOUNG_HITS = 12;
     private static final double YOUNG_NEAR_M = 220;
+    private static final double NAMESAKE_NEAR_M = 500;
     private static final double CONVOY_MPS = 13;
-    private static final double LANE_STILL_SHARE = 0.2;
+    private static final double LANE_STILL_SHARE = 0.16;
     private static final double SURE_OF_COURSE_MPS = 3;
     private static final double WAY_M = 20;
     private static final double WAY_LENGTH_M = 75;
-    private static final int WINDOW_MS = 4_500;
+    private static final int WINDOW_MS = 5_500;
     private static final int LEAST_LOOKS = 3;
     private static final int LOOKS_TO_MERGE = 4;
     private static final int LOOKS_TO_MERGE_NEAR = 6;
@@ -37,7 +37,6 @@ final class Duplicates {
     private static final int LOOKS_TO_PROVE = 2;
     private static final double PROOF_SHARE = 0.6;
     private static final double TOUCHING_PROOF_SHARE = 0.65;
-    private static final double DOUBT_SHARE = 0.5;
     private static final int PATIENCE_REVIEWS = 2;
     private static final int PROBATION_MS = 25_000;
     /** A track this far behind is being fed from a backlog, if at all. */
@@ -45,10 +44,6 @@ final class Duplicates {
 
     private static final long OVERLAP_MS = 1_500;
     private static final double LOST_SEARCH_M = 400;
-
-    private static final double STARVED_NEAR_M = 100;
-    private static final int MISSES_TO_STARVE = 2;
-    private static final long QUIET_TO_STARVE_MS = 6_500;
 
     private final Tracks tracks;
     private final Sensors sensors;
@@ -124,43 +119,16 @@ final class Duplicates {
                 merge(track, other);
                 return true;
             }
-            mayStay &= !isInDoubt(track, other) && !isStarvedBy(track, other);
             mayStay &= !(junior && track.spanMs() < PROBATION_MS && isUntested(track, other));
         }
         track.reviewsDoubled = waiting ? track.reviewsDoubled + 1 : 0;
         return mayStay;
     }
 
-    /** Of two close tracks that looks see together too seldom, one is hidden until the looks prove or merge them. */
-    private boolean isInDoubt(Track track, Track other) {
-        boolean preferred = track.hasIdentity() == other.hasIdentity() ? track.outranks(other) : track.hasIdentity();
-        if (preferred) {
-            return false;
-        }
-        compare(track, other, Math.max(track.timeMs, other.timeMs));
-        if (!isClose()) {
-            return false;
-        }
-        Looks.Overlap looks = tracks.looks.overlap(track, other, sensors, WINDOW_MS, LEAST_LOOKS);
-        return looks.either() >= LOOKS_TO_MERGE && looks.both() <= DOUBT_SHARE * looks.either();
-    }
-
-    /** A track that looks keep missing while they feed its neighbour may have lost its object to that neighbour. */
-    private boolean isStarvedBy(Track track, Track fed) {
-        if (track.missesInARow < MISSES_TO_STARVE
-                || clock.awakeMs() - track.heardAwakeMs <= QUIET_TO_STARVE_MS
-                || fed.timeMs - track.timeMs < OVERLAP_MS
-                || reportsItself(track, fed.timeMs)) {
-            return false;
-        }
-        compare(track, fed, fed.timeMs);
-        return Math.hypot(gap.east, gap.north) < STARVED_NEAR_M;
-    }
-
     /** A young track may have been shown while a failover hid its neighbour, and so never been tested against it. */
     private boolean isUntested(Track track, Track other) {
         compare(track, other, Math.max(track.timeMs, other.timeMs));
-        if (!isNear(track) || (!isClose() && eitherReportsItself(track, other))) {
+        if (!isNear(track, other) || (!isClose() && eitherReportsItself(track, other))) {
             return false;
         }
         Looks.Overlap looks = tracks.looks.overlap(track, other, sensors, PROBATION_MS, LEAST_LOOKS);
@@ -191,18 +159,21 @@ final class Duplicates {
             return false;
         }
         // In an anchorage it is more likely the moving track that is wrong.
-        if (!other.hasIdentity() && (track.firstPatch == null || track.firstPatch.stillShare > LANE_STILL_SHARE)) {
+        if (!other.hasIdentity() && (track.patch == null || track.patch.stillShare > LANE_STILL_SHARE)) {
             return false;
         }
         compare(track, other, track.timeMs);
         return Math.abs(gap.east * other.northMps - gap.north * other.eastMps) < WAY_M * speedMps
-                && Math.hypot(gap.east, gap.north) < WAY_LENGTH_M;
+                && gap.length() < WAY_LENGTH_M;
     }
 
     private IntArrayList neighbours(Track track, double extraM) {
         double variance = square(MARGIN_M) + square(track.errM) + square(MARGIN_S) * track.speedSquared();
-        double radius =
-                Math.max(Math.sqrt(variance * NEAR_SQUARED), track.hits < YOUNG_HITS ? YOUNG_NEAR_M : 0) + extraM;
+        boolean mayBeSplit = track.hasIdentity()
+                && (!tracks.looks.hasSeenSince(track, track.timeMs - WINDOW_MS)
+                        || tracks.identities.namesake(track) != null);
+        double leastM = mayBeSplit ? NAMESAKE_NEAR_M : track.hits < YOUNG_HITS ? YOUNG_NEAR_M : 0;
+        double radius = Math.max(Math.sqrt(variance * NEAR_SQUARED), leastM) + extraM;
         gap.spread(radius * radius, 0, radius * radius);
         return tracks.index.near(centre.set(track.latE7, track.lonE7), track.timeMs, gap, 1);
     }
@@ -212,14 +183,33 @@ final class Duplicates {
     }
 
     private static boolean areKnownApart(Track track, Track other) {
-        return (track.hasIdentity() && other.hasIdentity() && track.identity != other.identity)
-                || (track.kind != other.kind && track.kind != Kind.UNKNOWN && other.kind != Kind.UNKNOWN)
-                || Math.abs(track.altM - other.altM) > 500;
+        return goByDifferentNames(track, other)
+                || track.differsInNatureFrom(other)
+                || overflies(track, other)
+                || overflies(other, track);
+    }
+
+    /** Tracks swap ships now and then. Once one is put right, the other's name says nothing until its next fix. */
+    private static boolean goByDifferentNames(Track track, Track other) {
+        return track.hasIdentity()
+                && other.hasIdentity()
+                && track.identity != other.identity
+                && track.identityTimeMs >= other.correctedMs
+                && other.identityTimeMs >= track.correctedMs;
+    }
+
+    private static boolean overflies(Track aircraft, Track ship) {
+        return aircraft.speedMps() > Motion.FASTEST_VESSEL_MPS + 3 * aircraft.errMps
+                && ship.hits >= YOUNG_HITS
+                && aircraft.speedSquared() > 9 * ship.speedSquared();
     }
 
     private boolean isProvenApart(Track track, Track other) {
         compare(track, other, Math.max(track.timeMs, other.timeMs));
-        if (!isNear(track)) {
+        if (mayBeFixesOf(track, other) || mayBeFixesOf(other, track)) {
+            return false;
+        }
+        if (!isNear(track, other)) {
             return true;
         }
         Looks.Overlap looks = tracks.looks.overlap(track, other, sensors, WINDOW_MS, LEAST_LOOKS);
@@ -234,10 +224,14 @@ final class Duplicates {
 
     private boolean shareOneObject(Track track, Track other) {
         compare(track, other, Math.max(track.timeMs, other.timeMs));
-        if (!isNear(track)) {
+        boolean splitBySensor = mayBeFixesOf(track, other) || mayBeFixesOf(other, track);
+        if (!splitBySensor && !isNear(track, other)) {
             return false;
         }
         Looks.Overlap looks = tracks.looks.overlap(track, other, sensors, WINDOW_MS, LEAST_LOOKS);
+        if (splitBySensor) {
+            return looks.either() >= LEAST_LOOKS;
+        }
         if (track.hasIdentity() && track.identity == other.identity) {
             return looks.both() <= TOUCHING_MERGE_SHARE * looks.either();
         }
@@ -252,9 +246,20 @@ final class Duplicates {
     }
 
     /** A young track can also live on the plots of one sensor whose bias and scatter are not yet known. */
-    private boolean isNear(Track track) {
-        return gap.distanceSquared() < NEAR_SQUARED
-                || (track.hits < YOUNG_HITS && square(gap.east) + square(gap.north) < square(YOUNG_NEAR_M));
+    private boolean isNear(Track track, Track other) {
+        double nearM = track.hasIdentity() && track.identity == other.identity
+                ? NAMESAKE_NEAR_M
+                : track.hits < YOUNG_HITS ? YOUNG_NEAR_M : 0;
+        return gap.distanceSquared() < NEAR_SQUARED || square(gap.east) + square(gap.north) < square(nearM);
+    }
+
+    /** Sensors that see a nameless track would also see a ship beside it, so unseen fixes there are its own. */
+    private boolean mayBeFixesOf(Track fixes, Track plots) {
+        return fixes.hasIdentity()
+                && !plots.hasIdentity()
+                && square(gap.east) + square(gap.north) < square(fixes.fixReachM + 2 * plots.errM)
+                && !tracks.looks.hasSeenSince(fixes, plots.timeMs - WINDOW_MS)
+                && tracks.looks.hasAny(plots);
     }
 
     /** True if a track that is being fed was where a silent one was last seen, and no look has seen the two. */
@@ -315,7 +320,7 @@ final class Duplicates {
         double seconds = silentMs * 1e-3;
         double speedMps = Math.max(lost.speedMps(), Math.min(track.speedMps(), lost.speedMps() + seconds));
         double reach = 3 * (track.errM + lost.errM + MARGIN_M) + Motion.swerveM(speedMps, seconds);
-        return Math.hypot(gap.east, gap.north) / reach;
+        return gap.length() / reach;
     }
 
     /** Brings two tracks to one time, and sets the gap between them. */

@@ -40,6 +40,7 @@ final class Edges {
 
     private final Territory territory;
     private final Tracks tracks;
+    private final Sensors sensors;
     private final Inbox inbox;
     private final Changes changes;
     private final AwakeClock clock;
@@ -58,11 +59,13 @@ final class Edges {
         final ByteWriter notes = new ByteWriter();
         final Observations observations = new Observations(0);
         final ByteWriter hops = new ByteWriter(0);
+        byte[] lessons = Lessons.NONE;
     }
 
-    Edges(Territory territory, Tracks tracks, Inbox inbox, Changes changes, AwakeClock clock) {
+    Edges(Territory territory, Tracks tracks, Sensors sensors, Inbox inbox, Changes changes, AwakeClock clock) {
         this.territory = territory;
         this.tracks = tracks;
+        this.sensors = sensors;
         this.inbox = inbox;
         this.changes = changes;
         this.clock = clock;
@@ -76,6 +79,10 @@ final class Edges {
                 || (inbox.hops(report) < MOST_HOPS
                         && forwarded < MOST_FORWARDED_PER_STEP
                         && territory.isReachable(track.ghostOf));
+    }
+
+    boolean wasForwarded(Report report) {
+        return inbox.hops(report) > 0;
     }
 
     void forward(Report report, int neighbour) {
@@ -155,6 +162,7 @@ final class Edges {
     }
 
     void releaseCell(long cell, int neighbour) {
+        shipment(parcels, neighbour).lessons = Lessons.write(sensors, clock.awakeMs());
         tracks.forEach(track -> {
             if (!track.isGhost() && !track.isGuess() && Cells.contains(cell, Cells.leafAt(track.latE7, track.lonE7))) {
                 release(track, neighbour, 0);
@@ -168,6 +176,7 @@ final class Edges {
         for (int row = 0; row < parcel.tracks().size(); row++) {
             Track track = codec.read(parcel.tracks(), row, clock);
             track.ghostOf = Track.NONE;
+            track.countedAwakeMs = clock.awakeMs();
             track.stayAwakeMs = clock.awakeMs() + SHORTEST_STAY_MS;
             track.heardAwakeMs -= in.getVarint();
             Track twin = tracks.withId(in.getVarint());
@@ -179,6 +188,7 @@ final class Edges {
                 changes.merge(track, twin);
             }
         }
+        Lessons.read(in.getLastBlob(), sensors, clock.awakeMs());
     }
 
     void acceptGhosts(int neighbour, byte[] message) {
@@ -211,6 +221,7 @@ final class Edges {
             var out = new ByteWriter().putByte(FORMAT);
             ObservationCodec.write(out, parcel.observations);
             out.putBlob(parcel.hops.toBytes()).putBytes(parcel.notes.toBytes(), parcel.notes.size());
+            out.putLastBlob(parcel.lessons);
             taken.put(neighbour, new Parcel(parcel.rows, out.toBytes()));
         });
         parcels.clear();

@@ -21,17 +21,19 @@ final class Filters {
     private static final int STILL = AGILE + Gaussian.FLOATS;
     private static final int STRIDE = 64;
 
-    private static final double MEAN_STEADY_S = 40;
+    private static final double MEAN_STEADY_S = 30;
     private static final double MEAN_AGILE_S = 50;
     private static final double MEAN_STILL_S = 800;
     private static final double MEAN_STOPPING_S = 100;
     static final double USUAL_AGILITY = MEAN_AGILE_S / (MEAN_STEADY_S + MEAN_AGILE_S);
-    private static final double STOPPING_MPS = 0.9;
+    private static final double ANCHORING_S = 20;
+    private static final double STOPPING_MPS = 1.05;
     private static final double STILL_DRIFT_M2_PER_S = 0.06;
+    private static final double SEEKING_M2_PER_S = 1.2;
     private static final double STILL_MPS = 0.1;
     static final double LOOSE_M = 10;
     static final double LOOSE_MPS = 4;
-    private static final double LOOSE_STILLNESS = 0.3;
+    private static final double LOOSE_STILLNESS = 0.45;
     private static final double UNKNOWN_MPS = 4;
     private static final double LEAST_WEIGHT = 1e-3;
     private static final double LEAST_STILLNESS = 1e-5;
@@ -140,7 +142,7 @@ final class Filters {
         double movingWeight = steadyWeight + agility;
         agility = Numbers.clamp(agility / movingWeight, LEAST_WEIGHT, 1 - LEAST_WEIGHT);
         if (stillness > 0) {
-            weigh(still.halt(square(STILL_MPS), STILL_DRIFT_M2_PER_S * ahead), 0, 0, 0, place, velocity);
+            weigh(still.halt(square(STILL_MPS), stillDrift(track) * ahead), 0, 0, 0, place, velocity);
             double stillWeight = stillness * still.likelihoodOver(agile);
             stillness = stillWeight / (stillWeight + (1 - stillness) * movingWeight);
         }
@@ -152,6 +154,14 @@ final class Filters {
             moveTrack(track, place.east, place.north);
             start(track, first.start(place, 0, 0, LOST_VELOCITY_VARIANCE), USUAL_AGILITY, 0);
         }
+    }
+
+    /**
+     * In an anchorage a track can settle between two ships, on plots of both. The lower its score, the freer it is to
+     * move, so it wanders until it lands on a ship that has no track, or on one that has and is merged.
+     */
+    private static double stillDrift(Track track) {
+        return STILL_DRIFT_M2_PER_S + SEEKING_M2_PER_S * Score.shortOfTop(track);
     }
 
     /** Loads the models, each mixed with what may have turned into it, and their prior probabilities. */
@@ -169,7 +179,8 @@ final class Filters {
         double wasStill = stillness(track);
         double vagueness = square(STOPPING_MPS) + square(track.errMps);
         double swiftness = track.speedSquared() / (2 * vagueness);
-        if (wasStill == 0 && swiftness > 4) {
+        double anchorage = square(track.anchorage);
+        if (wasStill == 0 && swiftness > 4 && anchorage < 0.1) {
             stillness = 0;
             return;
         }
@@ -177,6 +188,8 @@ final class Filters {
                 * chanceOfChange(seconds, MEAN_STOPPING_S)
                 * square(STOPPING_MPS)
                 / (vagueness * square(1 + swiftness));
+        // Among ships at anchor, a track that seems to move is likely to be at anchor too.
+        stops += (1 - wasStill - stops) * square(anchorage) * chanceOfChange(seconds, ANCHORING_S);
         double starts = wasStill * chanceOfChange(seconds, MEAN_STILL_S);
         stillness = wasStill - starts + stops;
         if (stillness > 0) {

@@ -11,11 +11,15 @@ final class Gate {
     /** Beyond this squared distance the cost grows slowly, since manoeuvres and bad plots give errors a long tail. */
     private static final double TAIL_START = 14;
 
-    private static final double TAIL_SLOPE = 0.5;
+    private static final double TAIL_SLOPE = 0.4;
     private static final double MANOEUVRE_SQUARED = 80;
     private static final int SURELY_STILL_HITS = 15;
     private static final double MANOEUVRE_COST = 1.1;
     private static final double BLIND_FLIGHT_MS = 4_000;
+    private static final double BLIND_DRIFT_MS = 3_000;
+    private static final double DRIFT_GAPS = 1.5;
+    private static final double FOUND_AGAIN_M = 80;
+    private static final double FOUND_SIGMAS = 2.5;
     private static final double POOR_FIX_M = 200;
     static final double LONG_SILENCE_S = 15;
     private static final double WRONG_KIND_COST = 6;
@@ -68,6 +72,9 @@ final class Gate {
             return NO_FIT;
         }
         compare(track, report);
+        if (isDriftedOutOfReach(track, report)) {
+            return NO_FIT;
+        }
         double cost = costWithin(report, widestSquared);
         if (!onTrail
                 && distanceSquared > TAIL_START
@@ -83,7 +90,7 @@ final class Gate {
     /** True if an object could have got from its track to a report that bears its identity, by any manoeuvre. */
     boolean couldHaveSailedTo(Track track, Report report) {
         double seconds = (report.timeMs - track.timeMs) * 1e-3;
-        double speedMps = Math.max(track.speedMps(), Math.hypot(report.velocity.east, report.velocity.north));
+        double speedMps = Math.max(track.speedMps(), report.velocity.length());
         double distanceM = compare(track, report).length();
         if (seconds > LONG_SILENCE_S || seconds * 1000 < -Trails.PAST_MS) {
             return distanceM < (1.5 * speedMps + 1) * Math.abs(seconds);
@@ -91,15 +98,23 @@ final class Gate {
         if (track.hits == 1 && !report.hasVelocity() && report.kind != Kind.VESSEL) {
             return distanceM < Motion.FASTEST_AIRCRAFT_MPS * seconds + POOR_FIX_M;
         }
-        return Math.hypot(residual.east, residual.north) < POOR_FIX_M + Motion.swerveM(speedMps, seconds);
+        return residual.length() < POOR_FIX_M + Motion.swerveM(speedMps, seconds);
     }
 
     /** After a long silence an aircraft's gate is full of ships and clutter. It is found afresh, and then merged. */
     private static boolean isFlownOutOfReach(Track track, Report report) {
         return !report.hasIdentity()
-                && track.speedMps() > Motion.FASTEST_VESSEL_MPS
+                && track.isFlying()
                 && track.wasEverLive
                 && report.timeMs - track.timeMs > BLIND_FLIGHT_MS + 2 * track.usualGapMs;
+    }
+
+    /** A ship that has coasted must not leap to clutter either. If it has gone that far, it too is found afresh. */
+    private boolean isDriftedOutOfReach(Track track, Report report) {
+        return track.wasEverLive
+                && !report.hasIdentity()
+                && report.timeMs - track.timeMs > BLIND_DRIFT_MS + DRIFT_GAPS * track.usualGapMs
+                && residual.length() > FOUND_AGAIN_M + FOUND_SIGMAS * Math.sqrt(report.error.ee + report.error.nn);
     }
 
     private double costWithin(Report report, double widestSquared) {

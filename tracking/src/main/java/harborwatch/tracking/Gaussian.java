@@ -184,6 +184,11 @@ final class Gaussian {
         return this;
     }
 
+    /** The root mean square of the position's error. */
+    double spreadM() {
+        return Math.sqrt(xx + yy);
+    }
+
     /** How much better this belief foresaw the last measurements than another did. */
     double likelihoodOver(Gaussian other) {
         return Math.sqrt(other.determinant / determinant)

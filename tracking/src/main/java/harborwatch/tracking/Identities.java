@@ -29,6 +29,10 @@ final class Identities {
         return track.hasIdentity() && timeMs - track.identityTimeMs < 2_500 * intervalS + 2_000;
     }
 
+    static boolean hadAFixLast(Track track) {
+        return (track.hasIdentity() && track.identityTimeMs >= track.timeMs) || track.claimTimeMs >= track.timeMs;
+    }
+
     /** True if the track is known to be some other object than the report's. */
     static boolean excludes(Track track, Report report) {
         return track.identity != report.identity

@@ -11,11 +11,18 @@ final class Lifecycle {
     /** Radars that look at almost the same moment cannot tell a slow object from a fast one. */
     private static final int SLOW_REPEATS = 1;
 
+    private static final int HITS_TO_SHOW_NAMESAKE = 5;
+
     private static final int FAST_REPEATS = 2;
     private static final long SPAN_WITHOUT_REPEATS_MS = 4_500;
     private static final long NAMESAKE_ANSWER_MS = 400;
     private static final long LONE_FIX_CHANCE_MS = 3_000;
 
+    private static final int ROUTINE_REVIEWS = 5;
+    private static final double SURE_OF_ITS_PLOTS = 0.95;
+    private static final long PAST_FINDING_MS = 2_000;
+    private static final double LOST_SHIP_M = 80;
+    private static final double LOST_FLIGHT_M = 120;
     private static final int SETTLED_HITS = 8;
     private static final int MISSES_TO_HIDE = 4;
     private static final long QUIET_TO_HIDE_MS = 5_000;
@@ -30,6 +37,7 @@ final class Lifecycle {
 
     private static final double ANCHORED_MPS = 1.5;
     private static final double PLOTS_DUE_TO_END = 6;
+    private static final long RESTORED_STRAY_MS = 5_000;
     private static final long GUESS_LIFE_MS = 25_000;
     private static final int CROWDED_TRACKS = 200_000;
     private static final long CROWDED_QUIET_TO_END_MS = 3_000;
@@ -39,7 +47,9 @@ final class Lifecycle {
     private final Changes changes;
     private final Edges edges;
     private final Duplicates duplicates;
+    private final Suspicion suspicion;
     private final AwakeClock clock;
+    private final Gaussian belief = new Gaussian();
     private final List<Track> ready = new ArrayList<>();
 
     Lifecycle(Tracks tracks, Sensors sensors, Changes changes, Edges edges, AwakeClock clock) {
@@ -48,6 +58,7 @@ final class Lifecycle {
         this.changes = changes;
         this.edges = edges;
         this.clock = clock;
+        suspicion = new Suspicion(tracks, sensors, clock);
         duplicates = new Duplicates(tracks, sensors, changes, edges, clock);
     }
 
@@ -79,7 +90,8 @@ final class Lifecycle {
                     && !track.isLive()
                     && isProven(track)
                     && !edges.awaitsGhostsNear(track)
-                    && duplicates.admit(track)) {
+                    && duplicates.admit(track)
+                    && suspicion.admits(track)) {
                 track.wasEverLive = true;
                 track.score = (float) Math.max(track.score, Score.TO_SHOW);
                 setStatus(track, Status.LIVE);
@@ -91,7 +103,7 @@ final class Lifecycle {
     /** The upkeep of one of our own tracks, once a second. */
     void review(Track track) {
         if (edges.hearsReportsOf(track)) {
-            track.score -= (float) tracks.looks.chargeMisses(track, sensors, clock.nowMs());
+            Score.charge(track, tracks.looks.chargeMisses(track, sensors, clock.nowMs()));
         }
         long quietMs = clock.awakeMs() - track.heardAwakeMs;
         boolean vouchedFor = isVouchedFor(track, quietMs);
@@ -103,8 +115,8 @@ final class Lifecycle {
                 tracks.remove(track);
             }
         } else if (isOver(track, quietMs)) {
-            if (!track.wasEverLive && track.firstPatch != null) {
-                track.firstPatch.countStray(clock.awakeMs());
+            if (!track.wasEverLive && track.patch != null) {
+                track.patch.countStray(clock.awakeMs());
             }
             changes.finish(track, Status.ENDED, 0);
         } else if (track.isLive()) {
@@ -119,17 +131,41 @@ final class Lifecycle {
             return;
         }
         flag(track, quietMs);
-        boolean overdue = clock.nowMs() - track.timeMs > track.overdueMs();
-        boolean beyondSuspicion =
-                Score.isHigh(track) && track.hits > 2 * SETTLED_HITS && !overdue && track.neighbours.length == 0;
         if (quietMs > longestShownQuietMs(track)
                 || (!vouchedFor && hasLostItsObject(track, quietMs))
+                || isPastFinding(track, quietMs)
                 || (isLoneFix(track) && !isProven(track))) {
             track.score = (float) Math.min(track.score, Score.TO_SHOW / 2);
             setStatus(track, Status.TENTATIVE);
-        } else if ((!beyondSuspicion || (track.reviews + track.slot) % 3 == 0) && !duplicates.review(track)) {
-            setStatus(track, Status.TENTATIVE);
+        } else if (!isAboveSuspicion(track) || (track.reviews + track.slot) % ROUTINE_REVIEWS == 0) {
+            boolean mayStay = duplicates.review(track);
+            // A merge may have ended it, or sent it away.
+            if (tracks.holds(track) && !track.isGhost() && track.isLive() && (!mayStay || suspicion.hides(track))) {
+                setStatus(track, Status.TENTATIVE);
+            }
         }
+    }
+
+    private boolean isAboveSuspicion(Track track) {
+        return Score.isHigh(track)
+                && track.hits > 2 * SETTLED_HITS
+                && track.suspicion < Suspicion.SLIGHT
+                && track.certainty > SURE_OF_ITS_PLOTS
+                && clock.nowMs() - track.timeMs <= track.overdueMs()
+                && tracks.looks.hasAny(track);
+    }
+
+    /** Radars have stopped reporting it, and it is known too vaguely to stand beside a track that they may start. */
+    private boolean isPastFinding(Track track, long quietMs) {
+        if (quietMs <= track.overdueMs() + PAST_FINDING_MS) {
+            return false;
+        }
+        boolean missed = track.isFlying()
+                ? track.identityTimeMs < track.timeMs || tracks.looks.hasAny(track)
+                : track.missesInARow > 0;
+        return missed
+                && tracks.filters.predict(track, clock.nowMs(), belief).spreadM()
+                        > (track.isFlying() ? LOST_FLIGHT_M : LOST_SHIP_M);
     }
 
     private boolean isProven(Track track) {
@@ -141,8 +177,17 @@ final class Lifecycle {
                 && track.identityTimeMs >= track.timeMs) {
             return true;
         }
-        int repeatsNeeded = track.speedMps() > Motion.FASTEST_VESSEL_MPS ? FAST_REPEATS : SLOW_REPEATS;
-        return Score.isEnoughToShow(track)
+        // Two wild fixes can lie as if one object had made them.
+        boolean mayBeWild = !track.wasEverLive && track.hasIdentity() && tracks.identities.namesake(track) != null;
+        if (mayBeWild && (track.lastFixWasFarOff || (track.repeats == 0 && track.hits < HITS_TO_SHOW_NAMESAKE))) {
+            return false;
+        }
+        // One may land on a track of clutter, too.
+        if (!track.wasEverLive && track.identityIntervalS == 0 && Identities.hadAFixLast(track)) {
+            return false;
+        }
+        int repeatsNeeded = track.isFlying() ? FAST_REPEATS : SLOW_REPEATS;
+        return Score.isEnoughToShow(track, clock.awakeMs())
                 && track.hits >= HITS_TO_SHOW
                 && (track.repeats >= repeatsNeeded
                         || track.spanMs() >= SPAN_WITHOUT_REPEATS_MS
@@ -170,18 +215,25 @@ final class Lifecycle {
     }
 
     /** A young track that falls silent was probably never real, so it is not carried through a silence. */
-    private static boolean hasLostItsObject(Track track, long quietMs) {
+    private boolean hasLostItsObject(Track track, long quietMs) {
         boolean stillborn = track.hits < SETTLED_HITS && quietMs > track.overdueMs() + track.usualGapMs / 2;
-        return track.score <= Score.TO_HIDE
-                || (quietMs > QUIET_TO_HIDE_MS && (stillborn || track.missesInARow >= MISSES_TO_HIDE));
+        return track.score <= (track.isFlying() ? Score.TO_HIDE_FLYING : Score.TO_HIDE)
+                || (quietMs > QUIET_TO_HIDE_MS && (stillborn || track.missesInARow >= MISSES_TO_HIDE))
+                || (Pace.isStarved(track, clock.awakeMs()) && edges.hearsReportsOf(track));
     }
 
     private boolean isOver(Track track, long quietMs) {
         if (Score.isHopeless(track)) {
             return !(track.wasEverLive && Identities.isFresh(track, track.timeMs + quietMs));
         }
-        if (!track.wasEverLive && track.firstPatch != null && track.missesInARow > 0) {
-            return quietMs * 1e-3 * track.firstPatch.plotsPerSecond > PLOTS_DUE_TO_END || quietMs > QUIET_TO_END_MS;
+        if (!track.wasEverLive && !track.hasIdentity()) {
+            // A stray from before a failover has no looks left to miss it.
+            boolean outlived = tracks.looks.hasAny(track)
+                    ? track.missesInARow > 0 && Pace.missedPlots(track) > PLOTS_DUE_TO_END
+                    : quietMs > track.overdueMs() + RESTORED_STRAY_MS;
+            if (outlived) {
+                return true;
+            }
         }
         if (track.hits == 1
                 && tracks.size() > CROWDED_TRACKS

@@ -22,9 +22,12 @@ final class Looks {
     private static final int STRIDE = SENSORS_PER_TRACK * ENTRY;
     private static final int MISS_MASK = 0xff;
     private static final double USUAL_PERIOD_MS = 2_500;
+    private static final double LOOK_SLACK = 0.1;
     private static final int EMPTY = 0;
     /** After this many misses of a track that others still see, the track has left the sensor's cover. */
     private static final int MISSES_TO_LEAVE = 2;
+    /** A radar's cover does not move, so its looks count for longer, and also after it has been silent. */
+    private static final int MISSES_TO_LEAVE_RADAR = 4;
 
     private int[] entries = new int[16 * STRIDE];
 
@@ -52,6 +55,17 @@ final class Looks {
         return entries[track.slot * STRIDE + SENSOR] != EMPTY;
     }
 
+    /** True if a look has seen the track since a time. */
+    boolean hasSeenSince(Track track, long timeMs) {
+        int start = track.slot * STRIDE;
+        for (int at = start; at < start + STRIDE && entries[at + SENSOR] != EMPTY; at += ENTRY) {
+            if ((entries[at + SEEN] & 1) != 0 && entries[at + TIME] - (int) timeMs > 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** True if the track already has a plot from the look that this report belongs to. */
     boolean isTaken(Track track, Report report) {
         Sensor sensor = report.sensor;
@@ -70,6 +84,17 @@ final class Looks {
         return report.scan == Observations.NO_SCAN
                 ? Math.abs(age) <= sensor.rhythm.sameLookMs()
                 : (entries[at + SCAN_AND_MISSES] & ~MISS_MASK) == scanBits(report);
+    }
+
+    /** The weight of the looks by which a radar that now meets a track for the first time has just missed it. */
+    double missesUnaccounted(Track track, Report plot) {
+        Sensor sensor = plot.sensor;
+        int looks = (int) ((plot.timeMs - track.timeMs) * sensor.rhythm.looksPerMs() - LOOK_SLACK);
+        if (looks < 1 || sensor.radar == null || find(track, sensor.key) >= 0) {
+            return 0;
+        }
+        int missed = looks - sensor.looksLostSince((int) track.timeMs);
+        return Math.clamp(missed, 0, MISSES_TO_LEAVE_RADAR) * sensor.rhythm.missWeight();
     }
 
     /** Records a plot, and returns the time since the sensor's last plot of the track, or zero if that is unknown. */
@@ -115,12 +140,15 @@ final class Looks {
             }
             int charged = entries[at + SCAN_AND_MISSES] & MISS_MASK;
             int due = Math.min(sensor.looksArrivedSince(entries[at + TIME], nowMs), MISS_MASK);
+            int lastInCover = sensor.radar == null
+                    ? MISSES_TO_LEAVE
+                    : sensor.looksLostSince(entries[at + TIME]) + MISSES_TO_LEAVE_RADAR;
             for (int look = Math.max(charged, due - 2) + 1; look <= due; look++) {
                 int lookTime = entries[at + TIME] + (int) (look * sensor.rhythm.periodMs());
                 boolean seenSince = (int) track.timeMs - lookTime > 0;
                 boolean lastToSee =
                         (int) track.timeMs - entries[at + TIME] < (MISSES_TO_LEAVE + 1) * sensor.rhythm.periodMs();
-                if (sensor.wasFlowingAt(lookTime) && (look <= MISSES_TO_LEAVE || (lastToSee && !seenSince))) {
+                if (sensor.wasFlowingAt(lookTime) && (look <= lastInCover || (lastToSee && !seenSince))) {
                     charge += sensor.rhythm.missWeight();
                     track.missesInARow += seenSince ? 0 : 1;
                 }
@@ -160,19 +188,6 @@ final class Looks {
             }
         }
         return new Overlap(hits - both, both, shared > 0 || seers > 2);
-    }
-
-    /** The pace of the sensors that have seen the track lately. */
-    double plotsPerSecond(Track track, Sensors sensors) {
-        double perMs = 0;
-        int start = track.slot * STRIDE;
-        for (int at = start; at < start + STRIDE && entries[at + SENSOR] != EMPTY; at += ENTRY) {
-            Sensor sensor = sensors.withKey(entries[at + SENSOR]);
-            if (sensor != null && sensor.rhythm.looksIn((int) track.timeMs - entries[at + TIME]) <= 1) {
-                perMs += sensor.rhythm.looksPerMs() * Integer.bitCount(entries[at + SEEN] & 0b111) / 3;
-            }
-        }
-        return perMs * 1000;
     }
 
     void write(Track track, ByteWriter out) {

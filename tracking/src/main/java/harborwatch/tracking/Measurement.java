@@ -29,6 +29,10 @@ final class Measurement {
                 nn + factor * northward * northward);
     }
 
+    double length() {
+        return Math.sqrt(east * east + north * north);
+    }
+
     double determinant() {
         return ee * nn - en * en;
     }

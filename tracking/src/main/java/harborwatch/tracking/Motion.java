@@ -12,7 +12,7 @@ final class Motion {
     private static final double STEADY_NOISE = 0.002;
     private static final double STEADY_TURN_RATE = 0.003;
     private static final double AGILE_NOISE = 0.15;
-    private static final double AGILE_TURN_RATE = 0.21;
+    private static final double AGILE_TURN_RATE = 0.28;
     private static final double DRONE_AGILE_NOISE = 6;
     private static final double MOST_AGILE_NOISE = 400;
     private static final double SURFACE_BIRTH_MPS = 5;

@@ -1,5 +1,8 @@
 package harborwatch.tracking;
 
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+
 /**
  * How one sensor behaves over one tile of its cover: its bias, its errors and its clutter. Range and bearing bias are
  * nearly constant over a tile, so nobody needs to know where the sensor stands.
@@ -11,14 +14,14 @@ final class Patch implements ErrorModel {
     private static final double BIAS_PRIOR_WEIGHT = 15;
     private static final double BIAS_MEMORY = 300;
     private static final double BIAS_SHRINKAGE = 0.1;
-    static final double UNSTATED_ERROR_M = 25;
+    private static final double UNSTATED_ERROR_M = 25;
     private static final double LEAST_ERROR_M2 = 4;
     private static final double ERROR_PRIOR_WEIGHT = 10;
     private static final double ERROR_MEMORY = 200;
     /** In a crowd a plot goes to the nearest track, so residuals look smaller than the errors are. */
     private static final double ERROR_STRETCH = 1.05;
 
-    private static final double USUAL_STILL_SHARE = 0.4;
+    private static final double USUAL_STILL_SHARE = 0.45;
     private static final double CLUTTER_MEMORY_MS = 20_000;
     private static final double LEAST_CLUTTER_PER_M2 = 5e-8;
     private static final double MOST_CLUTTER_PER_M2 = 2e-5;
@@ -30,19 +33,23 @@ final class Patch implements ErrorModel {
     private final Measurement error =
             new Measurement().spread(UNSTATED_ERROR_M * UNSTATED_ERROR_M, 0, UNSTATED_ERROR_M * UNSTATED_ERROR_M);
 
-    /** How many plots a second, from all sensors, the settled tracks here get. */
-    double plotsPerSecond;
+    /** The {@link Pace} of the settled tracks here, and when one last had a plot. */
+    double plots;
+
+    long plotAwakeMs;
 
     /** The share of the settled tracks here that lie still: nearly all in an anchorage, and none in a lane. */
     double stillShare = USUAL_STILL_SHARE;
 
     private double samples;
+    private double scatters;
     long usedAwakeMs;
     private double strays;
     private long straysAwakeMs;
 
-    Patch(double plotsPerSecond) {
-        this.plotsPerSecond = plotsPerSecond;
+    Patch(Sensor sensor, long awakeMs) {
+        plots = sensor.plots;
+        plotAwakeMs = awakeMs;
     }
 
     @Override
@@ -53,7 +60,9 @@ final class Patch implements ErrorModel {
         if (plot.statesError) {
             stated.spread(stated.ee + doubt, stated.en, stated.nn + doubt);
         } else {
-            stated.spread(error.ee, error.en, error.nn);
+            double known = scatters / (scatters + ERROR_PRIOR_WEIGHT);
+            double usual = (1 - known) * Numbers.square(plot.sensor.plotScatter.metres());
+            stated.spread(known * error.ee + usual, known * error.en, known * error.nn + usual);
         }
     }
 
@@ -64,13 +73,15 @@ final class Patch implements ErrorModel {
         biasEast += gain * (residual.east - BIAS_SHRINKAGE * biasEast);
         biasNorth += gain * (residual.north - BIAS_SHRINKAGE * biasNorth);
         if (!plot.statesError) {
-            learnError(residual, plot.error);
+            learnScatter(plot, residual);
         }
     }
 
     /** A step of expectation-maximisation, which keeps the covariance positive whatever the track's share is. */
-    private void learnError(Measurement residual, Measurement assumed) {
-        double gain = 1 / Math.min(samples / 2 + ERROR_PRIOR_WEIGHT, ERROR_MEMORY);
+    void learnScatter(Report plot, Measurement residual) {
+        Measurement assumed = plot.error;
+        plot.sensor.plotScatter.learn(residual.distanceSquared());
+        double gain = 1 / Math.min(++scatters / 2 + 1, ERROR_MEMORY);
         double east = ERROR_STRETCH * residual.weigh(assumed.ee, assumed.en, residual.east, residual.north);
         double north = ERROR_STRETCH * residual.weigh(assumed.en, assumed.nn, residual.east, residual.north);
         double ee = assumed.ee + east * east - residual.weigh(assumed.ee, assumed.en, assumed.ee, assumed.en);
@@ -96,5 +107,28 @@ final class Patch implements ErrorModel {
 
     private double recentStrays(long awakeMs) {
         return strays * CLUTTER_MEMORY_MS / (CLUTTER_MEMORY_MS + awakeMs - straysAwakeMs);
+    }
+
+    /** Leaves out the pace, since tracks start their counts afresh too. */
+    void write(ByteWriter out, long awakeMs) {
+        double[] values = {
+            biasEast, biasNorth, error.ee, error.en, error.nn, samples, scatters, stillShare, recentStrays(awakeMs)
+        };
+        for (double value : values) {
+            out.putFloat((float) value);
+        }
+    }
+
+    Patch read(ByteReader in, long awakeMs) {
+        biasEast = in.getFloat();
+        biasNorth = in.getFloat();
+        error.spread(in.getFloat(), in.getFloat(), in.getFloat());
+        samples = in.getFloat();
+        scatters = in.getFloat();
+        stillShare = in.getFloat();
+        strays = in.getFloat();
+        straysAwakeMs = awakeMs;
+        usedAwakeMs = awakeMs;
+        return this;
     }
 }

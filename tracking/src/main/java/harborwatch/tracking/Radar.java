@@ -2,6 +2,9 @@ package harborwatch.tracking;
 
 import static harborwatch.tracking.Numbers.square;
 
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+
 /**
  * The errors of a sensor whose site has been found: a bias and a scatter in range, and the same in bearing. These four
  * numbers are learnt in open water and hold in a crowd, where the nearest track is too often the wrong one to learn from.
@@ -88,5 +91,24 @@ final class Radar implements ErrorModel {
     private static double excess(double variance, Measurement residual, double east, double north) {
         double seen = square(SCATTER_STRETCH * residual.weigh(east, north, residual.east, residual.north));
         return variance * (seen - residual.weigh(east, north, east, north));
+    }
+
+    void write(ByteWriter out) {
+        out.putInt(site.latE7).putInt(site.lonE7);
+        rangeM.write(out);
+        bearingRad.write(out);
+        out.putFloat((float) rangeScatterM2)
+                .putFloat((float) bearingScatterRad2)
+                .putFloat((float) samples);
+    }
+
+    Radar read(ByteReader in) {
+        site.set(in.getInt(), in.getInt());
+        rangeM.read(in);
+        bearingRad.read(in);
+        rangeScatterM2 = in.getFloat();
+        bearingScatterRad2 = in.getFloat();
+        samples = in.getFloat();
+        return this;
     }
 }

@@ -12,9 +12,11 @@ import org.jspecify.annotations.Nullable;
 final class Report {
     private static final double LEAST_ERROR_M = 1.5;
     private static final double LARGEST_ERROR_M = 20_000;
+    private static final double REACH_SIGMAS = 4;
+    private static final double GUESSED_REACH_M = 400;
 
     private static final double SPEED_ERROR_MPS = 0.4;
-    private static final double COURSE_ERROR_RADIANS = 0.04;
+    private static final double COURSE_ERROR_RADIANS = 0.05;
     private static final double FASTEST_MPS = 1_500;
     /** Many feeds cut their times to whole seconds. */
     private static final double WHOLE_SECOND_VARIANCE = 0.12;
@@ -95,6 +97,16 @@ final class Report {
         return !hasIdentity() && sensor.progressMs() - sensorTimeMs > OVERTAKEN_MS;
     }
 
+    /** True for a fix whose error is neither stated nor learnt. */
+    boolean isErrorGuessed() {
+        return !statesError && !sensor.fixScatter.isLearnt();
+    }
+
+    /** How far from its object a fix may lie. */
+    double reachM() {
+        return Math.max(REACH_SIGMAS * Math.sqrt(error.ee), isErrorGuessed() ? GUESSED_REACH_M : 0);
+    }
+
     boolean hasVelocity() {
         return velocity.ee > 0;
     }
@@ -109,7 +121,7 @@ final class Report {
 
         double major = statesError
                 ? Numbers.clamp(batch.errM[row], LEAST_ERROR_M, LARGEST_ERROR_M)
-                : hasIdentity() ? sensor.fixErrorM : Patch.UNSTATED_ERROR_M;
+                : hasIdentity() ? sensor.fixScatter.metres() : sensor.plotScatter.metres();
         float axisDeg = batch.errAxisDeg[row];
         if (Float.isNaN(axisDeg) || Float.isNaN(batch.errMinorM[row]) || !bearingsHold) {
             error.spread(major * major, 0, major * major);

@@ -1,5 +1,8 @@
 package harborwatch.tracking;
 
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+
 /**
  * A sensor's period: the commonest time between two of its plots on one track. It is the peak of a histogram, so
  * neither missed looks nor the one long interval that a silence gives every track can move it.
@@ -97,5 +100,27 @@ final class Rhythm {
 
     private static double around(float[] bins, int bin) {
         return (double) bins[bin - 1] + bins[bin] + bins[bin + 1];
+    }
+
+    void write(ByteWriter out) {
+        out.putVarint(intervals);
+        for (int bin = 1; bin < BINS; bin++) {
+            if (counts[bin] > 0) {
+                out.putByte(bin).putFloat(counts[bin]).putFloat(sums[bin]);
+            }
+        }
+        out.putByte(0);
+    }
+
+    void read(ByteReader in) {
+        intervals = in.getVarintAsInt();
+        intervalsAtUpkeep = intervals;
+        for (int bin = in.getByte(); bin != 0; bin = in.getByte()) {
+            counts[bin] = in.getFloat();
+            sums[bin] = in.getFloat();
+        }
+        if (intervals > 0) {
+            findPeak();
+        }
     }
 }

@@ -3,7 +3,8 @@ package harborwatch.tracking;
 /** A track's score: the log odds that its object exists. Reports raise it, and looks that miss it lower it. */
 final class Score {
     static final double TO_SHOW = 10;
-    static final double TO_HIDE = 4;
+    static final double TO_HIDE = 3.5;
+    static final double TO_HIDE_FLYING = 8;
     /** The least score of a track that its own transponder vouches for. */
     static final double VOUCHED = 6;
 
@@ -11,14 +12,16 @@ final class Score {
 
     private static final double TOP = 16;
     private static final double TO_END = -13;
-    private static final double TO_END_UNPROVEN = -2.5;
-    private static final double MOST_EVIDENCE = 6;
-    private static final double LEAST_EVIDENCE = -1.5;
+    private static final double TO_END_UNPROVEN = -4;
+    private static final double MOST_EVIDENCE = 7;
+    private static final double LEAST_EVIDENCE = -3;
     private static final double LATE_EVIDENCE_SHARE = 0.2;
+    private static final double MISS_SCALE = 1.15;
+    private static final double MERGED_PLOTS = 0.35;
     private static final double BEYOND_DOUBT = 12;
-    private static final double DOUBT_PER_POINT = 0.2;
-    private static final double SHORTFALL_WEIGHT = 0.9;
-    private static final long PACE_MEMORY_MS = 8_000;
+    private static final double DOUBT_PER_POINT = 0.16;
+    private static final double SHORTFALL_WEIGHT = 2;
+    private static final double CROWD_MARGIN = 2.5;
 
     private Score() {}
 
@@ -29,9 +32,19 @@ final class Score {
         track.score = (float) Math.min(track.score + gain, TOP);
     }
 
+    /** In an anchorage two hulls often give one plot, so a miss says less there. */
+    static void charge(Track track, double misses) {
+        double excused = MERGED_PLOTS * track.anchorage * (1 - track.weaving());
+        track.score -= (float) (MISS_SCALE * misses * (1 - excused));
+    }
+
     /** What a track that may not be real pays extra for a report. */
     static double doubt(Track track) {
         return track.score < BEYOND_DOUBT ? (BEYOND_DOUBT - track.score) * DOUBT_PER_POINT : 0;
+    }
+
+    static double shortOfTop(Track track) {
+        return Numbers.clamp(TOP - track.score, 0, TOP - TO_HIDE);
     }
 
     static boolean isHigh(Track track) {
@@ -42,10 +55,9 @@ final class Score {
         return track.score < (track.wasEverLive ? TO_END : TO_END_UNPROVEN);
     }
 
-    /** Sensors that have never met a new track charge it no misses, so it is held to the pace of those around it. */
-    static boolean isEnoughToShow(Track track) {
-        double pace = track.wasEverLive || track.firstPatch == null ? 0 : track.firstPatch.plotsPerSecond;
-        double shortfall = Math.min(track.spanMs(), PACE_MEMORY_MS) * 1e-3 * pace - (track.hits - 1);
-        return track.score - SHORTFALL_WEIGHT * Math.max(0, shortfall) >= TO_SHOW;
+    /** In a crowd, any track finds plots. */
+    static boolean isEnoughToShow(Track track, long awakeMs) {
+        return track.score - SHORTFALL_WEIGHT * Pace.shortfall(track, awakeMs)
+                >= TO_SHOW + CROWD_MARGIN * track.crowding;
     }
 }

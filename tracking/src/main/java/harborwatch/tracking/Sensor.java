@@ -1,5 +1,7 @@
 package harborwatch.tracking;
 
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,8 @@ final class Sensor {
     private static final double LATE_MS = 4_000;
     private static final double SETTLING_MS = 1_500;
     private static final double DELAY_MEMORY_MS = 60_000;
+    private static final long PATCH_WRITTEN_MS = 90_000;
+    private static final int MOST_PATCHES_WRITTEN = 500;
 
     final String name;
     /** The same at every tracker, and never zero. */
@@ -28,12 +32,15 @@ final class Sensor {
     final Bias clockS = new Bias(CLOCK_PRIOR_S2, CLOCK_DRIFT_S2);
 
     final Long2ObjectOpenHashMap<Patch> patches = new Long2ObjectOpenHashMap<>(4);
-    double fixErrorM = 12;
+    final Scatter fixScatter = new Scatter(5, 20, 60);
+    /** Over all its cover, for tiles in which too few plots have fallen to tell. */
+    final Scatter plotScatter = new Scatter(10, 40, 180);
+
     long heardAwakeMs;
     /** How many reports its clock and bias have been learnt from. */
     long residuals;
-    /** How many plots a second, from all sensors, the settled tracks in its cover get. */
-    double plotsPerSecond;
+    /** The {@link Pace} in the patch that it last fed, which a new patch starts from. */
+    double plots;
     /** Its place among the sensors of the batch being sorted. */
     int rank = Track.NONE;
 
@@ -84,11 +91,6 @@ final class Sensor {
         return (int) (((int) completeMs - timeMs) * rhythm.looksPerMs() - (rhythm.isRegular() ? 0 : 1));
     }
 
-    /** Brings the error that is assumed for a transponder's fixes, if it states none, towards what they show. */
-    void learnFixError(double distanceSquared) {
-        fixErrorM = Numbers.clamp(fixErrorM * (1 + (Math.min(distanceSquared, 12) - 2) / 80), 5, 100);
-    }
-
     double clockVariance() {
         return clockS.variance() + CLOCK_JITTER_S2;
     }
@@ -125,7 +127,43 @@ final class Sensor {
                 radar == null ? Float.NaN : (float) Math.toDegrees(radar.bearingRad.value()));
     }
 
+    /** How many later looks at a place fell in the sensor's last silence, or before it. */
+    int looksLostSince(int timeMs) {
+        return wasFlowingAt(timeMs) ? 0 : (int) (((int) flowingSinceMs - timeMs) * rhythm.looksPerMs());
+    }
+
     boolean wasFlowingAt(int timeMs) {
         return progressMs - flowingSinceMs > 3_600_000 || timeMs - (int) flowingSinceMs >= 0;
+    }
+
+    /** Its progress is left out: it is as of now, and the reader will see for itself. */
+    void write(ByteWriter out, long awakeMs) {
+        out.putVarint(residuals).putByte(radar == null ? 0 : 1);
+        if (radar != null) {
+            radar.write(out);
+        }
+        rhythm.write(out);
+        clockS.write(out);
+        fixScatter.write(out);
+        plotScatter.write(out);
+        var written = patches.long2ObjectEntrySet().stream()
+                .filter(entry -> awakeMs - entry.getValue().usedAwakeMs < PATCH_WRITTEN_MS)
+                .limit(MOST_PATCHES_WRITTEN)
+                .toList();
+        out.putVarint(written.size());
+        written.forEach(entry -> entry.getValue().write(out.putLong(entry.getLongKey()), awakeMs));
+    }
+
+    void read(ByteReader in, long awakeMs) {
+        heardAwakeMs = awakeMs;
+        residuals = in.getVarint();
+        radar = in.getByte() == 0 ? null : new Radar().read(in);
+        rhythm.read(in);
+        clockS.read(in);
+        fixScatter.read(in);
+        plotScatter.read(in);
+        for (int left = in.getCount(); left > 0; left--) {
+            patches.put(in.getLong(), new Patch(this, awakeMs).read(in, awakeMs));
+        }
     }
 }

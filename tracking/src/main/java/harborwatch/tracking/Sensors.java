@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class Sensors {
     private static final long MEMORY_MS = 600_000;
     private static final double ANCHORING = 0.5;
+    private static final int BETTER_KNOWN = 4;
     private static final int MOST_SENSORS = 20_000;
     private static final int MOST_PATCHES = 200_000;
 
@@ -44,11 +48,30 @@ final class Sensors {
         return byKey.get(key);
     }
 
+    Collection<Sensor> all() {
+        return byName.values();
+    }
+
+    /** Keeps the better known of two accounts of one sensor, with the patches of both. */
+    void adopt(Sensor ours, Sensor theirs) {
+        Sensor kept = theirs.residuals > BETTER_KNOWN * ours.residuals ? theirs : ours;
+        (kept == ours ? theirs : ours).patches.forEach(kept.patches::putIfAbsent);
+        byName.put(kept.name, kept);
+        byKey.put(kept.key, kept);
+    }
+
+    /** By tile, the patch of one of the radars that watch it. */
+    Long2ObjectMap<Patch> radarPatches() {
+        var watched = new Long2ObjectOpenHashMap<Patch>();
+        byName.values().stream().filter(sensor -> sensor.radar != null).forEach(radar -> watched.putAll(radar.patches));
+        return watched;
+    }
+
     Patch patchAt(Sensor sensor, int latE7, int lonE7) {
         long tile = Patch.TILING.tileAt(latE7, lonE7);
         Patch patch = sensor.patches.get(tile);
         if (patch == null) {
-            patch = new Patch(sensor.plotsPerSecond);
+            patch = new Patch(sensor, clock.awakeMs());
             if (patches < MOST_PATCHES) {
                 sensor.patches.put(tile, patch);
                 patches++;

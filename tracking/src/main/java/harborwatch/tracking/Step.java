@@ -13,6 +13,11 @@ import java.util.SortedMap;
  * @param lineage every observation that was applied, once. An observation is here or in a parcel, never both.
  * @param parcels by neighbour
  * @param ghosts by neighbour: soft state, which may be lost, delayed or repeated on the way
+ * @param lessons what it has learnt about its sensors, every few seconds, for {@link Tracking#restore}; else empty
  */
 public record Step(
-        TrackRows changes, Lineage lineage, SortedMap<Integer, Parcel> parcels, SortedMap<Integer, byte[]> ghosts) {}
+        TrackRows changes,
+        Lineage lineage,
+        SortedMap<Integer, Parcel> parcels,
+        SortedMap<Integer, byte[]> ghosts,
+        byte[] lessons) {}

@@ -44,9 +44,15 @@ final class Track {
 
     int waypointMs;
 
-    /** Where its first plot fell, so that the plot can be counted as clutter if the track comes to nothing. */
+    /** Where its last plot fell. */
     @Nullable
-    Patch firstPatch;
+    Patch patch;
+
+    /** The fading count of its plots, as of the last, and since when they have been counted; see {@link Pace}. */
+    float plots;
+
+    long plotAwakeMs;
+    long countedAwakeMs;
 
     /** The log odds that the object exists. */
     float score;
@@ -54,10 +60,32 @@ final class Track {
     /** The recent mean of its plots' squared distances, which is 2 if the filter is right. */
     float misfit = 2;
 
+    /** The last residual, in standard deviations, and how well those of different sensors have agreed. */
+    float pullEast;
+
+    float pullNorth;
+    float pullAgreement;
+
+    // Running means over its plots; see Contest.
+    int contests;
+    float evidence = 5;
+    float certainty = 1;
+    float crowding;
+    float anchorage;
+
+    /** The running mean of its odds of being a double. */
+    float suspicion;
+    /** The gap to its nearest neighbour, or that of a recent closer pass. */
+    float nearestM = Float.MAX_VALUE;
+
+    /** When it was last hidden on suspicion. */
+    long hiddenAwakeMs = Long.MIN_VALUE;
+
     int hits;
     /** How often a sensor has seen it again, which a wrong idea of its speed does not survive. */
     int repeats;
 
+    int repeatedMs;
     int missesInARow;
     boolean mayLieInConvoy = true;
     boolean wasEverLive;
@@ -97,6 +125,10 @@ final class Track {
 
     int fixBefore;
     boolean lastFixWasFarOff;
+    /** How far from its object the last fix may have been. */
+    float fixReachM;
+    /** When its fixes last moved it off another object, and perhaps onto one that has a track. */
+    long correctedMs;
 
     /** This step's row, and this scan's column in the assignment. */
     int row = NONE;
@@ -123,8 +155,22 @@ final class Track {
         return identity != Identity.NONE;
     }
 
+    boolean isFlying() {
+        return speedSquared() > Motion.FASTEST_VESSEL_MPS * Motion.FASTEST_VESSEL_MPS;
+    }
+
+    boolean differsInNatureFrom(Track other) {
+        return (kind != other.kind && kind != Kind.UNKNOWN && other.kind != Kind.UNKNOWN)
+                || Math.abs(altM - other.altM) > 500;
+    }
+
     double speedSquared() {
         return eastMps * eastMps + northMps * northMps;
+    }
+
+    /** From 0 to 1: how much it moves, among tracks that lie still. */
+    double weaving() {
+        return anchorage * anchorage * Math.min(speedSquared() / 4, 1);
     }
 
     double speedMps() {

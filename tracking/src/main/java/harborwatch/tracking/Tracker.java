@@ -2,6 +2,7 @@ package harborwatch.tracking;
 
 import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -16,6 +17,7 @@ public final class Tracker implements Tracking {
     private static final long DORMANT_MS = 20_000;
 
     private static final int DORMANT_REVIEWS = 8;
+    private static final long LESSONS_MS = 5_000;
 
     private final AwakeClock clock = new AwakeClock();
     private final Tracks tracks = new Tracks(clock);
@@ -26,19 +28,26 @@ public final class Tracker implements Tracking {
     private final Lifecycle lifecycle;
     private final Associator associator;
     private long reviewedUntilMs;
+    private long lessonsAwakeMs;
 
     /** {@code newTrackIds} gives ids that no tracker has used, and never zero. */
     public Tracker(Territory territory, LongSupplier newTrackIds) {
         changes = new Changes(tracks, inbox.observations, newTrackIds);
-        edges = new Edges(territory, tracks, inbox, changes, clock);
+        edges = new Edges(territory, tracks, sensors, inbox, changes, clock);
         lifecycle = new Lifecycle(tracks, sensors, changes, edges, clock);
-        var updater = new Updater(tracks, sensors, changes, edges, lifecycle, clock);
-        associator = new Associator(tracks, edges, updater, clock);
+        var calibration = new Calibration(tracks);
+        var fastStarter = new FastStarter();
+        var updater = new Updater(tracks, changes, edges, lifecycle, calibration, fastStarter, clock);
+        var births = new Births(tracks, changes, lifecycle, calibration, fastStarter, clock);
+        associator = new Associator(tracks, edges, updater, births, clock);
     }
 
     @Override
-    public void restore(TrackRows rows, long nowMs) {
+    public void restore(TrackRows rows, byte[] lessons, long nowMs) {
         enter(nowMs);
+        Lessons.read(lessons, sensors, clock.awakeMs());
+        lessonsAwakeMs = clock.awakeMs();
+        Long2ObjectMap<Patch> watched = sensors.radarPatches();
         edges.awaitGhosts();
         var codec = new RowCodec(tracks);
         long stoppedMs = Math.min(
@@ -47,6 +56,9 @@ public final class Tracker implements Tracking {
         for (int row = 0; row < rows.size(); row++) {
             Track track = codec.read(rows, row, clock);
             track.watchedSinceMs = (int) nowMs;
+            track.patch = watched.get(Patch.TILING.tileAt(track.latE7, track.lonE7));
+            track.plotAwakeMs = clock.awakeMs();
+            track.countedAwakeMs = Integer.MIN_VALUE;
             // A track's silence counts up to the outage, but not through it.
             track.heardAwakeMs -= Math.max(0, stoppedMs - track.timeMs);
         }
@@ -84,12 +96,20 @@ public final class Tracker implements Tracking {
         inbox.drain(associator::associate);
         lifecycle.showProven();
         changes.seal();
-        return new Step(changes.rows, changes.lineage, edges.takeParcels(), edges.takeGhosts());
+        return new Step(changes.rows, changes.lineage, edges.takeParcels(), edges.takeGhosts(), lessonsIfDue());
     }
 
     @Override
     public List<SensorEstimate> sensorEstimates() {
         return sensors.estimates();
+    }
+
+    private byte[] lessonsIfDue() {
+        if (clock.awakeMs() - lessonsAwakeMs < LESSONS_MS) {
+            return Lessons.NONE;
+        }
+        lessonsAwakeMs = clock.awakeMs();
+        return Lessons.write(sensors, clock.awakeMs());
     }
 
     private void reviewWhatIsDue() {

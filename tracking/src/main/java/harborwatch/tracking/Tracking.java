@@ -9,8 +9,11 @@ import java.util.List;
  * from the caller and never goes back. No observation that passed validation may make a call throw.
  */
 public interface Tracking {
-    /** Carries on from the newest row of each track that an earlier tracker owned. Called first, if at all. */
-    void restore(TrackRows tracks, long nowMs);
+    /**
+     * Carries on from the newest row of each track that an earlier tracker owned, and from its newest lessons, which
+     * may be empty. Called first, if at all.
+     */
+    void restore(TrackRows tracks, byte[] lessons, long nowMs);
 
     /** Applies or forwards each observation by the end of the step. The batch is not kept. */
     void observe(Observations batch, long nowMs);

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
@@ -33,10 +34,12 @@ final class Desk {
     private final Set<Long> unapplied = new HashSet<>();
     private final Map<Long, Long> versions = new HashMap<>();
     private final Map<Long, Integer> holders = new HashMap<>();
+    private final Map<Integer, byte[]> lessons = new HashMap<>();
     private List<Runnable> inTransit = new ArrayList<>();
     private long nextSeq;
     private long lastId;
     boolean ghostsArrive = true;
+    Consumer<Step> onlooker = _ -> {};
 
     interface Owners {
         int at(int latE7, int lonE7);
@@ -103,7 +106,7 @@ final class Desk {
                 }
             }
             trackers.set(number, newTracker(number));
-            trackers.get(number).restore(own, nowMs);
+            trackers.get(number).restore(own, lessons.getOrDefault(number, Lessons.NONE), nowMs);
         }
     }
 
@@ -132,6 +135,10 @@ final class Desk {
     }
 
     private void publish(int number, Step step) {
+        onlooker.accept(step);
+        if (step.lessons().length > 0) {
+            lessons.put(number, step.lessons());
+        }
         TrackRows rows = step.changes();
         for (int row = 0; row < rows.size(); row++) {
             check(number, rows, row);

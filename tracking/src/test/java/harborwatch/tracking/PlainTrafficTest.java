@@ -173,6 +173,36 @@ class PlainTrafficTest {
     }
 
     @Test
+    void aTugAndItsTowAreBothShownThoughTheyGiveOnePlot() {
+        desk.play(0, 120, second -> {
+            desk.report("radar", 3 * second + noise(8), 7 + noise(8));
+            if (second % 10 == 0) {
+                desk.fix("ais", "mmsi:240000123", 3 * second + noise(2), noise(2), 3, 90);
+                desk.fix("ais", "mmsi:240000124", 3 * second + noise(2), 15 + noise(2), 3, 90);
+            }
+        });
+
+        assertThat(desk.liveRows()).hasSize(2);
+        assertThat(desk.everLive).hasSize(2);
+        assertThat(desk.hides).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void learnsThatASensorIsFarNoisierThanUsual(boolean givesIdentities) {
+        desk.play(0, 90, second -> {
+            for (int object = 0; object < 10; object++) {
+                desk.report("sharp", 5 * second + noise(5), 1_500 * object + noise(5));
+                Observations batch = desk.report("noisy", 5 * second + noise(100), 1_500 * object + noise(100));
+                if (givesIdentities) {
+                    batch.setIdentity(batch.size() - 1, "mmsi:24000012" + object);
+                }
+            }
+            assertThat(second < 20 || desk.liveRows().size() == 10).isTrue();
+        });
+    }
+
+    @Test
     void oneTransmissionHeardThriceIsOneFilterUpdate() {
         var heardOnce = new Desk();
         heardOnce.play(0, 10, second -> heardOnce.fix("a", "mmsi:240000123", 5 * second, 0, 5, 90));

@@ -119,7 +119,7 @@ final class OneShard implements LocalShards, Peers, AutoCloseable {
             rows.setPosition(row, now, 390_000_000, id * 10_000, 5, Float.NaN);
             rows.setIdentity(row, Identity.mmsi(id), null);
         }
-        var ledger = new Ledger(0, new IdSet(), List.of(), ShardCounters.ZERO, ShardCounters.ZERO, null);
+        var ledger = new Ledger(0, new IdSet(), List.of(), ShardCounters.ZERO, ShardCounters.ZERO, null, new byte[0]);
         ByteBuffer entry = new Commit.Draft(1, sequence, now, ShardCounters.ZERO, rows, new long[0], lineage, ledger)
                 .toEntry(new ByteWriter());
         Commit commit = Objects.requireNonNull(Commit.accept(0, new Position(0, sequence - 1), sequence, 1, entry));

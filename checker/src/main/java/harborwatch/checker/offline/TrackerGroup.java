@@ -56,7 +56,7 @@ public final class TrackerGroup {
     public void restartAll(long nowMs) {
         for (Member member : members) {
             member.tracker = member.newTracker();
-            member.tracker.restore(member.committed.rows(), nowMs);
+            member.tracker.restore(member.committed.rows(), member.lessons, nowMs);
         }
     }
 
@@ -84,6 +84,7 @@ public final class TrackerGroup {
         final Observations admitted = new Observations();
         final TrackTable committed = new TrackTable();
         Tracker tracker;
+        byte[] lessons = {};
 
         Member(int number) {
             this.number = number;
@@ -101,6 +102,7 @@ public final class TrackerGroup {
             trackerNanos += System.nanoTime() - began;
             admitted.clear();
             commit(step.changes());
+            lessons = step.lessons().length > 0 ? step.lessons() : lessons;
             step.parcels().forEach((to, parcel) -> {
                 IntStream.range(0, parcel.tracks().size())
                         .forEach(row -> committed.remove(parcel.tracks().id(row)));

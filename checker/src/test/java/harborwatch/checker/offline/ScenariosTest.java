@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Quick forms of the scenarios, through four trackers in cells 2 km wide. The quality command runs the full ones. */
 class ScenariosTest {
     private static final long SEED = 21;
+    private static final long HARBOR = Cells.leafAt(Degrees.toE7(39.1), Degrees.toE7(23.2));
     private static final Partitioning SMALL_CELLS = new Partitioning(4, 12);
 
     @ParameterizedTest(name = "{0}")
@@ -61,7 +62,7 @@ class ScenariosTest {
     void failoversAndCellMovesCostLittle() {
         Scenario scenario = scenario("tessaly", 1_000);
         var run = new OfflineRun(scenario, SMALL_CELLS).play(35);
-        long harbor = Cells.parent(Cells.leafAt(Degrees.toE7(39.1), Degrees.toE7(23.2)), SMALL_CELLS.cellLevel());
+        long harbor = Cells.parent(HARBOR, SMALL_CELLS.cellLevel());
 
         for (int round = 0; round < 4; round++) {
             run.trackers().moveCell(harbor, round, run.nowMs());
@@ -74,6 +75,34 @@ class ScenariosTest {
         assertThat(score.completeness()).isGreaterThan(0.99);
         assertThat(score.switchesPerHour()).isLessThan(2);
         assertThat(score.blinksPerHour()).isLessThan(2);
+    }
+
+    @Test
+    void aNewWorkerKnowsEachRadarsBiasAtOnce() {
+        var run = new OfflineRun(scenario("biased-radars", 1_000), Partitioning.ONE_TRACKER).play(41);
+        List<SensorEstimate> before = radarEstimates(run);
+
+        run.trackers().restartAll(run.nowMs());
+
+        assertThat(radarEstimates(run))
+                .hasSize(5)
+                .allSatisfy(radar -> assertThat(before)
+                        .anyMatch(earlier -> earlier.sensor().equals(radar.sensor())
+                                && Math.abs(earlier.bearingBiasDeg() - radar.bearingBiasDeg()) < 0.01));
+        assertThat(run.play(20).score().ownTrack()).isGreaterThan(0.97);
+    }
+
+    @Test
+    void aMovedCellTakesItsRadarsBiasesAlong() {
+        var wholeCoastInOneCell = new Partitioning(2, 3);
+        var run = new OfflineRun(scenario("biased-radars", 1_000), wholeCoastInOneCell).play(40);
+        int idle = run.trackers().sensorEstimates(0).isEmpty() ? 0 : 1;
+        assertThat(run.trackers().sensorEstimates(idle)).isEmpty();
+
+        run.trackers().moveCell(Cells.parent(HARBOR, 3), idle, run.nowMs());
+
+        assertThat(run.play(1).trackers().sensorEstimates(idle))
+                .anyMatch(radar -> Math.abs(radar.bearingBiasDeg()) > 0.1);
     }
 
     @Test
@@ -94,10 +123,13 @@ class ScenariosTest {
     }
 
     private static List<SensorEstimate> radarEstimates(Scenario scenario) {
-        return new OfflineRun(scenario, Partitioning.ONE_TRACKER)
-                .play(40).trackers().sensorEstimates(0).stream()
-                        .filter(estimate -> estimate.sensor().startsWith("radar"))
-                        .toList();
+        return radarEstimates(new OfflineRun(scenario, Partitioning.ONE_TRACKER).play(40));
+    }
+
+    private static List<SensorEstimate> radarEstimates(OfflineRun run) {
+        return run.trackers().sensorEstimates(0).stream()
+                .filter(estimate -> estimate.sensor().startsWith("radar"))
+                .toList();
     }
 
     private static long digest() {

@@ -63,7 +63,7 @@ final class CellTask {
         repeats = new Repeats(context.getStateStore(TrackingApp.IDS));
         store = new TrackStore(context.getStateStore(TrackingApp.TRACKS));
         tracker = new Tracker(new Share(cells, partition), () -> store.nextTrackNumber() << PARTITION_BITS | partition);
-        tracker.restore(store.tracks().copy(), store.lastStepMs());
+        tracker.restore(store.tracks().copy(), new byte[0], store.lastStepMs());
     }
 
     void take(byte[] input) {

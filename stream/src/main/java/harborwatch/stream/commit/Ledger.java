@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param received by sender, the last letter that this shard has consumed
  * @param delivered by receiver, the last letter known to be committed there
  * @param ownership the shard's cell map, if this record changes it
+ * @param lessons what the tracker has learnt about its sensors, or nothing if this record leaves that as it was
  */
 public record Ledger(
         long tracksBorn,
@@ -23,7 +24,8 @@ public record Ledger(
         List<Letter> letters,
         ShardCounters received,
         ShardCounters delivered,
-        @Nullable CellMap ownership) {
+        @Nullable CellMap ownership,
+        byte[] lessons) {
 
     public void write(ByteWriter out) {
         out.putVarint(tracksBorn);
@@ -36,6 +38,7 @@ public record Ledger(
         if (ownership != null) {
             ownership.write(out);
         }
+        out.putLastBlob(lessons);
     }
 
     public static Ledger read(ByteReader in) {
@@ -48,6 +51,6 @@ public record Ledger(
         ShardCounters received = ShardCounters.read(in);
         ShardCounters delivered = ShardCounters.read(in);
         CellMap ownership = in.getByte() == 0 ? null : CellMap.read(in);
-        return new Ledger(tracksBorn, savedIds, letters, received, delivered, ownership);
+        return new Ledger(tracksBorn, savedIds, letters, received, delivered, ownership, in.getLastBlob());
     }
 }

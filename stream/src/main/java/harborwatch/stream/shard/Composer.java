@@ -62,7 +62,7 @@ final class Composer {
         territory = new ShardTerritory(shard, state.ownership, dispatcher::isReachable);
         territory.useHint(context.directory().cells());
         tracker = context.trackers().apply(territory, () -> ++tracksBorn << ShardConfig.SHARD_BITS | shard);
-        tracker.restore(state.tracks.rows(), logTime);
+        tracker.restore(state.tracks.rows(), state.lessons, logTime);
     }
 
     /**
@@ -88,7 +88,13 @@ final class Composer {
         published = step.changes().size() > 0;
         CellMap ownership = territory.ownership().equals(ownershipBefore) ? null : territory.ownership();
         var ledger = new Ledger(
-                tracksBorn, record.savedIds, record.letters, inbox.consumed(), dispatcher.delivered(), ownership);
+                tracksBorn,
+                record.savedIds,
+                record.letters,
+                inbox.consumed(),
+                dispatcher.delivered(),
+                ownership,
+                step.lessons());
         return new Commit.Draft(
                         epoch, record.sequence, logTime, dependencies, step.changes(), released, step.lineage(), ledger)
                 .toEntry(scratch);

@@ -31,6 +31,7 @@ final class ShardState {
     ShardCounters dependencies = ShardCounters.ZERO;
     ShardCounters received = ShardCounters.ZERO;
     CellMap ownership;
+    byte[] lessons = {};
 
     ShardState(CellMap foundingCells) {
         ownership = foundingCells;
@@ -79,7 +80,7 @@ final class ShardState {
                 .putLong(logTime);
         dependencies.write(out);
         tracks.rows().write(out);
-        new Ledger(tracksBorn, savedIds, outbox.letters(), received, outbox.delivered(), ownership).write(out);
+        new Ledger(tracksBorn, savedIds, outbox.letters(), received, outbox.delivered(), ownership, lessons).write(out);
         return out.toBytes();
     }
 
@@ -112,5 +113,6 @@ final class ShardState {
         ledger.letters().forEach(outbox::add);
         received = ledger.received();
         ownership = Objects.requireNonNullElse(ledger.ownership(), ownership);
+        lessons = ledger.lessons().length > 0 ? ledger.lessons() : lessons;
     }
 }

@@ -1,0 +1,84 @@
+package harborwatch.tracking;
+
+import static harborwatch.tracking.Numbers.square;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+
+/** Learns a sensor's clock, bias and scatter, and the traffic under it, from how its reports lie against tracks. */
+final class Calibration {
+    private static final int SETTLED_HITS = 6;
+    private static final double WILD_SQUARED = 25;
+    private static final double SURE = 0.9;
+    private static final double SAME_SIDE = 0.9;
+    private static final double STRAY_REACH_M = 400;
+
+    private final Tracks tracks;
+    private final Gate strayGate;
+    private final Measurement reach = new Measurement().spread(square(STRAY_REACH_M), 0, square(STRAY_REACH_M));
+
+    Calibration(Tracks tracks) {
+        this.tracks = tracks;
+        strayGate = new Gate(tracks);
+    }
+
+    /** The gate has just compared the two. */
+    void learn(Track track, Report report, Contest contest, Gate gate) {
+        if (track.isLive() && track.hits >= SETTLED_HITS && gate.distanceSquared < WILD_SQUARED) {
+            learnFromSettled(track, report, gate.residual);
+        } else if (hasUnknownScatter(report)
+                && track.hits > 1
+                && contest.certainty > SURE
+                && !lags(track, gate.residual)) {
+            report.patch.learnScatter(report, gate.residual);
+        }
+    }
+
+    /** A sensor that is far noisier than was assumed shows it by strays, beside tracks that its look has missed. */
+    void learnFromStray(Report plot) {
+        if (!hasUnknownScatter(plot)) {
+            return;
+        }
+        Track nearest = null;
+        double nearestM = STRAY_REACH_M;
+        IntArrayList slots = tracks.index.near(plot.position, plot.timeMs, reach, 1);
+        for (int i = 0; i < slots.size(); i++) {
+            Track track = tracks.at(slots.getInt(i));
+            if (track != null && track.hits > 1 && !track.isFlying()) {
+                strayGate.compare(track, plot);
+                if (strayGate.residual.length() < nearestM) {
+                    nearestM = strayGate.residual.length();
+                    nearest = track;
+                }
+            }
+        }
+        if (nearest != null && nearest.column == Track.NONE && !tracks.looks.isTaken(nearest, plot)) {
+            strayGate.compare(nearest, plot);
+            if (!lags(nearest, strayGate.residual)) {
+                plot.patch.learnScatter(plot, strayGate.residual);
+            }
+        }
+    }
+
+    /** Plots that fall on one side of a young track, time after time, show a fast object and not a noisy sensor. */
+    private static boolean lags(Track track, Measurement residual) {
+        double along = residual.east * track.pullEast + residual.north * track.pullNorth;
+        return along > SAME_SIDE * residual.length() * Math.hypot(track.pullEast, track.pullNorth);
+    }
+
+    private static boolean hasUnknownScatter(Report report) {
+        return !report.statesError && !report.hasIdentity() && report.sensor.radar == null;
+    }
+
+    private void learnFromSettled(Track track, Report report, Measurement residual) {
+        Sensor sensor = report.sensor;
+        sensor.residuals++;
+        if (track.speedSquared() > 4 && track.lastSensorKey != sensor.key) {
+            sensor.clockS.learn(residual, -track.eastMps, -track.northMps);
+        }
+        if (report.hasIdentity() || track.isFlying()) {
+            return;
+        }
+        report.errorModel().learn(report, residual, track.lastSensorKey != sensor.key);
+        report.patch.stillShare += (tracks.filters.stillness(track) - report.patch.stillShare) / 20;
+    }
+}

@@ -1,0 +1,46 @@
+package harborwatch.tracking;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * What a tracker has learnt about its sensors, for the one that takes over its tracks. Without it, a biased radar's
+ * plots would miss those tracks until the bias was found again, and would start a second track on each ship.
+ */
+final class Lessons {
+    static final byte[] NONE = {};
+
+    private static final int FORMAT = 1;
+    private static final int MOST_BYTES = 256 << 10;
+
+    private Lessons() {}
+
+    /** If not all fit, the sensors that have reported most come first. */
+    static byte[] write(Sensors sensors, long awakeMs) {
+        List<Sensor> known = sensors.all().stream()
+                .filter(sensor -> sensor.residuals > 0)
+                .sorted(Comparator.comparingLong(sensor -> -sensor.residuals))
+                .toList();
+        var out = new ByteWriter().putByte(FORMAT);
+        for (int i = 0; i < known.size() && out.size() < MOST_BYTES; i++) {
+            known.get(i).write(out.putString(known.get(i).name), awakeMs);
+        }
+        return known.isEmpty() ? NONE : out.toBytes();
+    }
+
+    /** Takes in each sensor of which the writer knew more than we do. */
+    static void read(byte[] lessons, Sensors sensors, long awakeMs) {
+        if (lessons.length == 0) {
+            return;
+        }
+        var in = new ByteReader(lessons).expectVersion("what was learnt about sensors", FORMAT);
+        while (in.remaining() > 0) {
+            Sensor ours = sensors.named(in.getString());
+            var theirs = new Sensor(ours.name, ours.key);
+            theirs.read(in, awakeMs);
+            sensors.adopt(ours, theirs);
+        }
+    }
+}

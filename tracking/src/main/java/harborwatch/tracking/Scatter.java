@@ -1,0 +1,47 @@
+package harborwatch.tracking;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+
+/** The error that is assumed for reports that state none. It follows what their residuals show, fast at first. */
+final class Scatter {
+    private static final double FIRST_GUESS_M = 32;
+    private static final double LARGEST_M = 300;
+    private static final double LARGEST_SQUARED = 12;
+
+    private final double leastM;
+    private final int priorWeight;
+    private final int memory;
+    private double metres = FIRST_GUESS_M;
+    private int samples;
+
+    Scatter(double leastM, int priorWeight, int memory) {
+        this.leastM = leastM;
+        this.priorWeight = priorWeight;
+        this.memory = memory;
+    }
+
+    double metres() {
+        return metres;
+    }
+
+    boolean isLearnt() {
+        return samples == memory;
+    }
+
+    /** A residual's squared distance is 2 on average, if the error is right. */
+    void learn(double distanceSquared) {
+        samples = Math.min(samples + 1, memory);
+        double excess = (Numbers.clamp(distanceSquared, 0, LARGEST_SQUARED) - 2) / (priorWeight + samples);
+        metres = Numbers.clamp(metres * (1 + excess), leastM, LARGEST_M);
+    }
+
+    void write(ByteWriter out) {
+        out.putFloat((float) metres).putVarint(samples);
+    }
+
+    void read(ByteReader in) {
+        metres = in.getFloat();
+        samples = Math.min(in.getVarintAsInt(), memory);
+    }
+}
