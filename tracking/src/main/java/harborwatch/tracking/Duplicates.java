@@ -22,6 +22,8 @@ final class Duplicates {
 
     private static final int YOUNG_HITS = 12;
     private static final double YOUNG_NEAR_M = 220;
+    private static final double NEAR_ERRORS = 18;
+    private static final double WIDEST_NEAR_M = 350;
     private static final double NAMESAKE_NEAR_M = 500;
     private static final double CONVOY_MPS = 13;
     private static final double LANE_STILL_SHARE = 0.16;
@@ -172,7 +174,7 @@ final class Duplicates {
         boolean mayBeSplit = track.hasIdentity()
                 && (!tracks.looks.hasSeenSince(track, track.timeMs - WINDOW_MS)
                         || tracks.identities.namesake(track) != null);
-        double leastM = mayBeSplit ? NAMESAKE_NEAR_M : track.hits < YOUNG_HITS ? YOUNG_NEAR_M : 0;
+        double leastM = mayBeSplit ? NAMESAKE_NEAR_M : nearM(track);
         double radius = Math.max(Math.sqrt(variance * NEAR_SQUARED), leastM) + extraM;
         gap.spread(radius * radius, 0, radius * radius);
         return tracks.index.near(centre.set(track.latE7, track.lonE7), track.timeMs, gap, 1);
@@ -245,11 +247,13 @@ final class Duplicates {
                 && looks.both() <= (isTouching() ? TOUCHING_MERGE_SHARE : MERGE_SHARE) * looks.either();
     }
 
-    /** A young track can also live on the plots of one sensor whose bias and scatter are not yet known. */
+    /** A young or vague track can live on the plots of a sensor whose bias and scatter are not yet known. */
+    private static double nearM(Track track) {
+        return Math.max(track.hits < YOUNG_HITS ? YOUNG_NEAR_M : 0, Math.min(NEAR_ERRORS * track.errM, WIDEST_NEAR_M));
+    }
+
     private boolean isNear(Track track, Track other) {
-        double nearM = track.hasIdentity() && track.identity == other.identity
-                ? NAMESAKE_NEAR_M
-                : track.hits < YOUNG_HITS ? YOUNG_NEAR_M : 0;
+        double nearM = track.hasIdentity() && track.identity == other.identity ? NAMESAKE_NEAR_M : nearM(track);
         return gap.distanceSquared() < NEAR_SQUARED || square(gap.east) + square(gap.north) < square(nearM);
     }
 

@@ -12,7 +12,7 @@ import harborwatch.model.TrackRows;
  * memo 0  factor xx, yx, yy, ux
  *      1  factor uy, uu, vx, vy
  *      2  factor vu, vv; birth time (32 bits)
- *      3  bytes: format and stillness, agility, score, hits and usual gap, misses and two flags, identity interval; identity age (16)
+ *      3  bytes: format and stillness, agility, score, hits and usual gap, misses and three flags, identity interval; identity age (16)
  * </pre>
  */
 final class RowCodec {
@@ -22,6 +22,9 @@ final class RowCodec {
     private static final double SCORE_UNITS = 4;
     private static final int IDENTITY_AGE_UNIT_MS = 100;
     private static final double SHORTEST_GAP_MS = 500;
+    /** A kind that was only read off the speed must not come back as one that a sensor stated. */
+    private static final int KIND_GUESSED = 0x20;
+
     private static final int IN_COMPANY = 0x40;
     private static final int EVER_LIVE = 0x80;
     /** No vessel is this fast, whatever its track's velocity error. */
@@ -66,7 +69,8 @@ final class RowCodec {
                         | octet(track.score * SCORE_UNITS + 128) << 16
                         | octet(Math.min(track.hits, 15)) << 24
                         | nibble(track.usualGapMs) << 28
-                        | octet(Math.min(track.missesInARow, IN_COMPANY - 1)
+                        | octet(Math.min(track.missesInARow, KIND_GUESSED - 1)
+                                        | (flies ? KIND_GUESSED : 0)
                                         | (track.isProvenInCompany ? IN_COMPANY : 0)
                                         | (track.wasEverLive ? EVER_LIVE : 0))
                                 << 32
@@ -87,7 +91,7 @@ final class RowCodec {
         }
         track.version = rows.version(row);
         track.status = rows.status(row);
-        track.kind = rows.kind(row);
+        track.kind = (octet(rows.memo(row, 3), 4) & KIND_GUESSED) != 0 ? Kind.UNKNOWN : rows.kind(row);
         track.flags = rows.flags(row);
         track.timeMs = rows.time(row);
         track.latE7 = rows.latE7(row);
@@ -101,7 +105,7 @@ final class RowCodec {
         track.score = (float) ((octet(counts, 2) - 128) / SCORE_UNITS);
         track.hits = octet(counts, 3) & 0xf;
         track.usualGapMs = (float) (SHORTEST_GAP_MS * Math.pow(2, (octet(counts, 3) >> 4) / 2.0));
-        track.missesInARow = octet(counts, 4) & (IN_COMPANY - 1);
+        track.missesInARow = octet(counts, 4) & (KIND_GUESSED - 1);
         track.isProvenInCompany = (octet(counts, 4) & IN_COMPANY) != 0;
         // The track of a lone fix lies exactly on it.
         track.fixBefore = Report.fingerprint(track.latE7, track.lonE7);

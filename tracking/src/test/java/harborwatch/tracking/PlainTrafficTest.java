@@ -2,6 +2,7 @@ package harborwatch.tracking;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
 import java.util.Random;
@@ -200,6 +201,18 @@ class PlainTrafficTest {
             }
             assertThat(second < 20 || desk.liveRows().size() == 10).isTrue();
         });
+    }
+
+    @Test
+    void aKindThatWasReadOffTheSpeedDoesNotOutliveIt() {
+        desk.play(0, 30, second -> desk.report("radar", 70 * second + noise(3), noise(3)));
+        assertThat(desk.picture.rows().kind(desk.liveRows().getFirst())).isEqualTo(Kind.AIRCRAFT);
+
+        desk.failOver(0);
+        desk.play(0, 40, second -> desk.report("radar", 2_100 + 70 * second - 0.75 * second * second, noise(3)));
+
+        assertThat(desk.everLive).hasSize(1);
+        assertThat(desk.picture.rows().kind(desk.liveRows().getFirst())).isEqualTo(Kind.UNKNOWN);
     }
 
     @Test
