@@ -172,19 +172,13 @@ final class Lifecycle {
         if (isLoneFix(track)) {
             return tracks.identities.namesake(track) == null && !shouldHaveBeenSeen(track);
         }
+        if (!track.wasEverLive && mayRestOnWildFixes(track)) {
+            return false;
+        }
         if (track.identityIntervalS > 0
                 && tracks.identities.namesake(track) == null
                 && track.identityTimeMs >= track.timeMs) {
             return true;
-        }
-        // Two wild fixes can lie as if one object had made them.
-        boolean mayBeWild = !track.wasEverLive && track.hasIdentity() && tracks.identities.namesake(track) != null;
-        if (mayBeWild && (track.lastFixWasFarOff || (track.repeats == 0 && track.hits < HITS_TO_SHOW_NAMESAKE))) {
-            return false;
-        }
-        // One may land on a track of clutter, too.
-        if (!track.wasEverLive && track.identityIntervalS == 0 && Identities.hadAFixLast(track)) {
-            return false;
         }
         int repeatsNeeded = track.isFlying() ? FAST_REPEATS : SLOW_REPEATS;
         return Score.isEnoughToShow(track, clock.awakeMs())
@@ -192,6 +186,17 @@ final class Lifecycle {
                 && (track.repeats >= repeatsNeeded
                         || track.spanMs() >= SPAN_WITHOUT_REPEATS_MS
                         || track.identityIntervalS > 0);
+    }
+
+    /** A wild fix can land on a track of clutter, and two can lie as if one object had made them. */
+    private boolean mayRestOnWildFixes(Track track) {
+        if (track.identityIntervalS == 0 && Identities.hadAFixLast(track)) {
+            return true;
+        }
+        if (track.hasIdentity() && tracks.identities.namesake(track) != null) {
+            return track.lastFixWasFarOff || (track.repeats == 0 && track.hits < HITS_TO_SHOW_NAMESAKE);
+        }
+        return track.lastFixWasFarOff && !tracks.looks.hasAny(track) && shouldHaveBeenSeen(track);
     }
 
     private static boolean isLoneFix(Track track) {

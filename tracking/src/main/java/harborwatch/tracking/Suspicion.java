@@ -181,6 +181,7 @@ final class Suspicion {
             return true;
         }
         return Identities.isFresh(track, clock.nowMs())
+                && tracks.identities.namesake(track) == null
                 && !track.lastFixWasFarOff
                 && (clock.nowMs() - track.identityTimeMs < FIX_HOLDS_MS || tracks.filters.stillness(track) > 0.9);
     }

@@ -216,6 +216,18 @@ class PlainTrafficTest {
     }
 
     @Test
+    void twoFixesThatDisagreeAndThatNoRadarConfirmsShowNothing() {
+        desk.play(0, 60, second -> {
+            desk.report("radar", 10 * second + noise(5), noise(5));
+            if (second == 20 || second == 44) {
+                desk.fix("ais", "mmsi:240000123", second == 20 ? 2_000 : 1_700, 2_000, 10, 90);
+            }
+        });
+
+        assertThat(desk.everLive).hasSize(1);
+    }
+
+    @Test
     void oneTransmissionHeardThriceIsOneFilterUpdate() {
         var heardOnce = new Desk();
         heardOnce.play(0, 10, second -> heardOnce.fix("a", "mmsi:240000123", 5 * second, 0, 5, 90));
