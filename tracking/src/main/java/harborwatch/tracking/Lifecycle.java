@@ -196,7 +196,8 @@ final class Lifecycle {
         if (track.hasIdentity() && tracks.identities.namesake(track) != null) {
             return track.lastFixWasFarOff || (track.repeats == 0 && track.hits < HITS_TO_SHOW_NAMESAKE);
         }
-        return track.lastFixWasFarOff && !tracks.looks.hasAny(track) && shouldHaveBeenSeen(track);
+        boolean disagree = track.lastFixWasFarOff || (track.hits == 2 && Misfit.isNotable(track));
+        return disagree && !tracks.looks.hasAny(track) && shouldHaveBeenSeen(track);
     }
 
     private static boolean isLoneFix(Track track) {

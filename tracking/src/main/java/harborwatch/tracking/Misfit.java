@@ -9,6 +9,7 @@ import static harborwatch.tracking.Numbers.square;
 final class Misfit {
     private static final double LARGEST_SQUARED = 12;
     private static final double GAIN = 0.25;
+    private static final double NOTABLE = 3.2;
     private static final double LIMIT = 4.6;
     /** In an anchorage a neighbour's plot is the likelier cause of a bad fit. */
     private static final double ANCHORAGE_ALLOWANCE = 4;
@@ -37,5 +38,10 @@ final class Misfit {
         track.misfit = 2;
         track.pullAgreement = 0;
         return true;
+    }
+
+    /** True even after one report, if that lay over two and a half standard deviations off. */
+    static boolean isNotable(Track track) {
+        return track.misfit > NOTABLE;
     }
 }
