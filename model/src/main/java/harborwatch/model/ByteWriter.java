@@ -73,6 +73,12 @@ public final class ByteWriter {
         return this;
     }
 
+    /** The remaining bytes of {@code values}, whose position is left alone. */
+    public ByteWriter putBytes(ByteBuffer values) {
+        room(values.remaining()).put(values.duplicate());
+        return this;
+    }
+
     public ByteWriter putInts(int[] values, int count) {
         claim(count * Integer.BYTES).asIntBuffer().put(values, 0, count);
         return this;

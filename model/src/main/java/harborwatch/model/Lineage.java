@@ -1,5 +1,6 @@
 package harborwatch.model;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** Which observations went into which rows of a {@link TrackRows}, in the order that they were applied. */
@@ -61,6 +62,13 @@ public final class Lineage {
             previousRow = trackRow[entry];
             previousSeq = seq[entry];
         }
+    }
+
+    /** What {@link #write} writes. */
+    public ByteBuffer encode() {
+        var out = new ByteWriter();
+        write(out);
+        return out.view();
     }
 
     public static Lineage read(ByteReader in) {

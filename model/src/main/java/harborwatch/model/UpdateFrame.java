@@ -12,6 +12,12 @@ public sealed interface UpdateFrame {
     /** The updates of one commit. The lineage is empty unless it was asked for. */
     record Updates(int shard, long epoch, TrackRows tracks, Lineage lineage) implements UpdateFrame {
         private static final int TAG = 1;
+
+        /** The same as {@link #toBytes}, for a lineage that is encoded already. Composes in {@code scratch}. */
+        public static byte[] toBytes(ByteWriter scratch, int shard, long epoch, TrackRows tracks, ByteBuffer lineage) {
+            tracks.write(begin(scratch, TAG).putVarint(shard).putVarint(epoch));
+            return end(scratch.putBytes(lineage));
+        }
     }
 
     /** Covers every update before it. */
@@ -21,16 +27,19 @@ public sealed interface UpdateFrame {
 
     /** The frame with its length. */
     default byte[] toBytes() {
-        int rows = this instanceof Updates updates ? updates.tracks().size() : 0;
-        var out = new ByteWriter(256 + rows * 96).putInt(0).putByte(FORMAT_VERSION);
-        switch (this) {
-            case Updates updates -> {
-                out.putByte(Updates.TAG).putVarint(updates.shard()).putVarint(updates.epoch());
-                updates.tracks().write(out);
-                updates.lineage().write(out);
-            }
-            case Cursor cursor -> out.putByte(Cursor.TAG).putString(cursor.text());
-        }
+        return switch (this) {
+            case Updates(int shard, long epoch, TrackRows tracks, Lineage lineage) ->
+                Updates.toBytes(new ByteWriter(256 + tracks.size() * 96), shard, epoch, tracks, lineage.encode());
+            case Cursor(String text) -> end(begin(new ByteWriter(), Cursor.TAG).putString(text));
+        };
+    }
+
+    private static ByteWriter begin(ByteWriter out, int tag) {
+        out.clear();
+        return out.putInt(0).putByte(FORMAT_VERSION).putByte(tag);
+    }
+
+    private static byte[] end(ByteWriter out) {
         out.view().putInt(0, Integer.reverseBytes(out.size() - Integer.BYTES));
         return out.toBytes();
     }

@@ -1,22 +1,26 @@
 package harborwatch.picture.updates;
 
+import harborwatch.model.ByteWriter;
 import harborwatch.model.JsonBytes;
 import harborwatch.model.Lineage;
 import harborwatch.model.Names;
 import harborwatch.model.UpdateFrame;
 import harborwatch.model.UpdateJson;
 import harborwatch.stream.commit.Commit;
+import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 
 /** Encodes each commit once for all the subscribers that keep up. */
 final class UpdateEncoder {
     private static final long CACHE_BYTES = 8 << 20;
     private static final byte[] CURSOR = JsonBytes.literal("{\"cursor\":");
+    private static final ByteBuffer NO_LINEAGE = new Lineage().encode();
 
     private record Key(int shard, long sequence, boolean binary, boolean lineage) {}
 
     private final Names names;
     private final JsonBytes json = new JsonBytes();
+    private final ByteWriter scratch = new ByteWriter();
     private final LinkedHashMap<Key, byte[]> recent = new LinkedHashMap<>();
     private long recentBytes;
 
@@ -45,11 +49,11 @@ final class UpdateEncoder {
     }
 
     private byte[] encode(Commit commit, UpdateQuery query) {
-        Lineage lineage = query.lineage() ? commit.lineage() : null;
         if (query.binary()) {
-            Lineage applied = lineage == null ? new Lineage() : lineage;
-            return new UpdateFrame.Updates(commit.shard(), commit.epoch(), commit.tracks(), applied).toBytes();
+            ByteBuffer encoded = query.lineage() ? commit.encodedLineage() : NO_LINEAGE;
+            return UpdateFrame.Updates.toBytes(scratch, commit.shard(), commit.epoch(), commit.tracks(), encoded);
         }
+        Lineage lineage = query.lineage() ? commit.lineage() : null;
         UpdateJson.writeLines(json, commit.tracks(), lineage, commit.shard(), commit.epoch(), names);
         return json.take();
     }
