@@ -29,10 +29,16 @@ final class Contributors {
             startTime = logTime;
         }
         long elapsed = Math.min(logTime - startTime, FIELD);
+        String sensor = "";
+        int number = 0;
         for (int entry = 0; entry < lineage.size(); entry++) {
             int slot = slotOfRow[lineage.trackRow(entry)];
             if (slot != TrackTable.ABSENT) {
-                count(slot, numberOf(lineage.sensor(entry)), elapsed);
+                if (!sensor.equals(lineage.sensor(entry))) {
+                    sensor = lineage.sensor(entry);
+                    number = numberOf(sensor);
+                }
+                count(slot, number, elapsed);
             }
         }
     }

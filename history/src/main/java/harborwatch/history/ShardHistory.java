@@ -3,6 +3,7 @@ package harborwatch.history;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.stream.commit.Commit;
+import harborwatch.stream.commit.CommitBatch;
 import harborwatch.stream.log.KeyValueStore;
 import harborwatch.stream.log.LogMachine;
 import harborwatch.stream.shard.CommitListener;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Records one replica's history, on that replica's thread: commits go into open minutes, and minutes go into the
- * store in order as the watermark passes them. Readers on other threads hold {@link #lock} for one track at a time.
+ * store in order as the watermark passes them. Readers on other threads hold {@link #lock} to record the commits that
+ * were held back, and then for one track at a time.
  */
 public final class ShardHistory implements CommitListener {
     private static final int VERSION = 1;
@@ -29,7 +31,9 @@ public final class ShardHistory implements CommitListener {
 
     private final int shard;
     private final LongToIntFunction oldestEraToKeep;
+    private final CommitBatch unrecorded = new CommitBatch(this::record);
     private OpenMinutes open;
+    private long lastMinute;
     private @Nullable MinuteWriter writer;
     private boolean archiveLoaded;
     private boolean leading;
@@ -53,14 +57,16 @@ public final class ShardHistory implements CommitListener {
             archive.load();
             archiveLoaded = true;
         }
-        long minuteBefore = Minute.of(open.logTime());
+        View recorded;
         synchronized (lock) {
-            open.record(commit, leading);
+            unrecorded.add(commit);
             lock.notifyAll();
+            recorded = new View(open.logTime(), open.all());
         }
-        writeFinalMinutes();
-        if (Minute.of(open.logTime()) != minuteBefore) {
-            archive.dropErasBefore(oldestEraToKeep.applyAsInt(open.logTime()));
+        writeFinalMinutes(recorded);
+        if (Minute.of(commit.logTime()) != lastMinute) {
+            lastMinute = Minute.of(commit.logTime());
+            archive.dropErasBefore(oldestEraToKeep.applyAsInt(commit.logTime()));
         }
     }
 
@@ -76,8 +82,10 @@ public final class ShardHistory implements CommitListener {
         long deadline = System.nanoTime() + COMMIT_WAIT.toNanos();
         synchronized (lock) {
             try {
+                unrecorded.flush();
                 while (open.sequence() < sequence && System.nanoTime() < deadline) {
                     TimeUnit.NANOSECONDS.timedWait(lock, deadline - System.nanoTime());
+                    unrecorded.flush();
                 }
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
@@ -89,9 +97,20 @@ public final class ShardHistory implements CommitListener {
         }
     }
 
-    private void writeFinalMinutes() {
-        for (Minute minute : open.all()) {
-            long sinceFinal = open.logTime() - OpenMinutes.finalAt(minute.number);
+    private void record(Commit commit) {
+        open.record(commit, leading);
+    }
+
+    /** Afterwards no reader changes the open minutes, until the next commit. */
+    private void flush() {
+        synchronized (lock) {
+            unrecorded.flush();
+        }
+    }
+
+    private void writeFinalMinutes(View recorded) {
+        for (Minute minute : recorded.minutes()) {
+            long sinceFinal = recorded.logTime() - OpenMinutes.finalAt(minute.number);
             if (sinceFinal < 0) {
                 return;
             }
@@ -124,12 +143,14 @@ public final class ShardHistory implements CommitListener {
 
         @Override
         public void onLeader(long term) {
+            flush();
             leading = true;
             replica.onLeader(term);
         }
 
         @Override
         public void onFollower() {
+            flush();
             leading = false;
             replica.onFollower();
         }
@@ -141,6 +162,7 @@ public final class ShardHistory implements CommitListener {
 
         @Override
         public byte[] checkpoint() {
+            flush();
             var out = new ByteWriter(checkpointBytes + checkpointBytes / 4);
             open.write(out.putByte(VERSION).putBlob(replica.checkpoint()));
             checkpointBytes = out.size();
@@ -155,6 +177,8 @@ public final class ShardHistory implements CommitListener {
             archive.load();
             archiveLoaded = true;
             writer = null;
+            lastMinute = Minute.of(restored.logTime());
+            flush();
             synchronized (lock) {
                 open = restored;
             }

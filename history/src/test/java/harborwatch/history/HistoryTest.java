@@ -71,6 +71,21 @@ class HistoryTest {
     }
 
     @Test
+    void readersAndCheckpointsHaveTheCommitsThatWereHeldBack() {
+        OneNode.Shard shard = node.shards.get(0);
+        sail(0, 7, 0);
+        node.commit(START);
+        sail(0, 7, 1);
+        node.commit(START + 25);
+        assertThat(trail(7).orElseThrow().track().version()).isEqualTo(2);
+
+        sail(0, 7, 2);
+        node.commit(START + 50);
+        shard.restartFrom(shard.machine.checkpoint());
+        assertThat(trail(7).orElseThrow().track().version()).isEqualTo(3);
+    }
+
+    @Test
     void aShipAtAnchorIsThinnedAndPredictionsAreLeftOut() {
         run(60, now -> update(0, 7, Status.LIVE, now, 23, 0));
         run(60, now -> update(0, 7, Status.LIVE, now, 24, TrackRows.FLAG_COASTING));

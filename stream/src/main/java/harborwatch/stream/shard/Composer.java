@@ -62,7 +62,7 @@ final class Composer {
         territory = new ShardTerritory(shard, state.ownership, dispatcher::isReachable);
         territory.useHint(context.directory().cells());
         tracker = context.trackers().apply(territory, () -> ++tracksBorn << ShardConfig.SHARD_BITS | shard);
-        tracker.restore(state.tracks.rows(), state.lessons, logTime);
+        tracker.restore(state.tracks(), state.lessons, logTime);
     }
 
     /**

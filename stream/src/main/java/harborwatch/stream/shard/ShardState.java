@@ -8,6 +8,7 @@ import harborwatch.model.TrackRows;
 import harborwatch.model.TrackTable;
 import harborwatch.stream.commit.Cargo;
 import harborwatch.stream.commit.Commit;
+import harborwatch.stream.commit.CommitBatch;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.Ledger;
 import harborwatch.stream.commit.Letter;
@@ -21,7 +22,9 @@ import java.util.Objects;
 final class ShardState {
     private static final int VERSION = 1;
 
-    final TrackTable tracks = new TrackTable();
+    private final TrackTable tracks = new TrackTable();
+    private final CommitBatch unapplied = new CommitBatch(this::applyTracks);
+
     final IdSet savedIds = new IdSet();
     final Outbox outbox = new Outbox();
     Position position = Position.START;
@@ -38,10 +41,7 @@ final class ShardState {
     }
 
     void apply(Commit commit) {
-        applyRows(commit.tracks());
-        for (long id : commit.released()) {
-            tracks.remove(id);
-        }
+        unapplied.add(commit);
         applyLedger(commit.ledger());
         savedIds.expire(logTime, commit.logTime());
         position = commit.position();
@@ -50,8 +50,14 @@ final class ShardState {
         dependencies = commit.dependencies();
     }
 
+    /** The newest row of each track. The table itself, not a copy. */
+    TrackRows tracks() {
+        unapplied.flush();
+        return tracks.rows();
+    }
+
     int liveTracks() {
-        TrackRows rows = tracks.rows();
+        TrackRows rows = tracks();
         int live = 0;
         for (int row = 0; row < rows.size(); row++) {
             live += rows.status(row) == Status.LIVE ? 1 : 0;
@@ -67,8 +73,7 @@ final class ShardState {
                         letter.toShard(), letter.number(), cargo.parcel().tracks()));
             }
         }
-        return new ShardSnapshot(
-                shard, position, epoch, logTime, dependencies, tracks.rows().copy(), inTransit, received);
+        return new ShardSnapshot(shard, position, epoch, logTime, dependencies, tracks().copy(), inTransit, received);
     }
 
     /** The whole state, written as the one record that would build it from nothing. */
@@ -79,7 +84,7 @@ final class ShardState {
                 .putVarint(epoch)
                 .putLong(logTime);
         dependencies.write(out);
-        tracks.rows().write(out);
+        tracks().write(out);
         new Ledger(tracksBorn, savedIds, outbox.letters(), received, outbox.delivered(), ownership, lessons).write(out);
         return out.toBytes();
     }
@@ -94,6 +99,13 @@ final class ShardState {
         state.applyRows(TrackRows.read(in));
         state.applyLedger(Ledger.read(in));
         return state;
+    }
+
+    private void applyTracks(Commit commit) {
+        applyRows(commit.tracks());
+        for (long id : commit.released()) {
+            tracks.remove(id);
+        }
     }
 
     private void applyRows(TrackRows rows) {

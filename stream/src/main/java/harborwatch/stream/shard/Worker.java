@@ -181,7 +181,7 @@ final class Worker {
     }
 
     private int tracksIn(long cell) {
-        TrackRows rows = state.tracks.rows();
+        TrackRows rows = state.tracks();
         int count = 0;
         for (int row = 0; row < rows.size(); row++) {
             count += Cells.contains(cell, Cells.leafAt(rows.latE7(row), rows.lonE7(row))) ? 1 : 0;
