@@ -24,3 +24,22 @@ so the antimeridian and the cube's corners are not cases at all, and the poles a
 
 **Bookkeeping is objects.** Filters, looks, trails and the index are flat arrays. The thirty small fields of a track are one
 object, since they are read together and a column each would cost a cache line each.
+
+## Waiting for memory
+
+At 400,000 reports a second, a profile's top lines were all first reads of a track, its filter or its bucket. Java has no
+prefetch instruction, but plain reads that do not depend on each other overlap just as well. `Prefetch` makes them for 64
+plots at a time, before the search and again before the gate.
+
+Counting then showed what the profile hid. A plot scanned 60 index entries and was compared with 2.8 tracks, and over half
+of those entries and 1.2 of those tracks were guesses at aircraft, made from three false plots in a line. A guess now
+ends once the tracks around it have had three plots, and needs more support where strays are many.
+
+| six trackers in one process, 400,000/s, seconds 20 to 35 | µs an observation, on six machines |
+| --- | --- |
+| Before | 2.15, 2.26, 2.28, 2.34, 2.35, 2.41 |
+| Reads ahead, a scan without branches, shorter-lived guesses | 1.69, 1.75, 1.75, 1.79, 1.83, 1.86 |
+| ... and fewer guesses | 1.65, 1.66, 1.70, 1.76, 1.79, 1.79 |
+
+The picture's score did not move in 48 runs. I expected reading ahead alone to halve the time, and it gave a tenth: the
+profile is flat after it. The search is still the largest part, at 23%.

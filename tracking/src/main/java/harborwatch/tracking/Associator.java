@@ -15,6 +15,7 @@ final class Associator {
     private static final double NEW_TRACK_COST = 12.5;
     private static final double CLUTTER_MARGIN = 0.7;
     private static final double OVERTAKEN_COST = 20;
+    private static final int PLOTS_AT_ONCE = 64;
     private static final int MOST_EDGES = 8;
     /** A plot this close to a track shows that the sensor covers the track. */
     private static final double COVER_MARGIN = 2.5;
@@ -45,6 +46,8 @@ final class Associator {
     private final Track[] nearest = new Track[MOST_EDGES];
     private final double[] nearestCosts = new double[MOST_EDGES];
     private final IntArrayList contested = new IntArrayList();
+    private final IntArrayList candidates = new IntArrayList();
+    private final int[] firstCandidate = new int[PLOTS_AT_ONCE + 1];
     private double[] worth = new double[0];
 
     Associator(Tracks tracks, Edges edges, Updater updater, Births births, AwakeClock clock) {
@@ -79,10 +82,11 @@ final class Associator {
     private void assignPlots() {
         tracks.radarCover.notePlot();
         assignment.clear();
-        for (int row = 0; row < plots.size(); row++) {
-            addRow(plots.get(row));
+        for (int from = 0; from < plots.size(); from += PLOTS_AT_ONCE) {
+            addRows(from, Math.min(from + PLOTS_AT_ONCE, plots.size()));
         }
         assignment.solve(columns.size());
+        tracks.prefetch.forUpdate(columns);
         weighTracks();
         for (int row = 0; row < plots.size(); row++) {
             countRivals(row);
@@ -98,12 +102,26 @@ final class Associator {
         columns.clear();
     }
 
-    private void addRow(Report plot) {
+    /** Each stage fetches for many plots at once, so that their waits for memory overlap. */
+    private void addRows(int from, int to) {
+        tracks.prefetch.forSearch(plots, from, to);
+        candidates.clear();
+        for (int row = from; row < to; row++) {
+            IntArrayList slots = gate.candidates(plots.get(row));
+            candidates.addElements(candidates.size(), slots.elements(), 0, slots.size());
+            firstCandidate[row - from + 1] = candidates.size();
+        }
+        tracks.prefetch.forGating(candidates);
+        for (int row = from; row < to; row++) {
+            addRow(plots.get(row), firstCandidate[row - from], firstCandidate[row - from + 1]);
+        }
+    }
+
+    private void addRow(Report plot, int from, int to) {
         int count = 0;
-        IntArrayList slots = gate.candidates(plot);
         double newTrackCost = newTrackCost(plot);
-        for (int i = 0; i < slots.size(); i++) {
-            Track track = tracks.at(slots.getInt(i));
+        for (int i = from; i < to; i++) {
+            Track track = tracks.at(candidates.getInt(i));
             if (track == null) {
                 continue;
             }

@@ -23,6 +23,7 @@ final class FastStarter {
     /** The log odds against a stray being an aircraft's, before any line is seen. */
     private static final double RARITY = 4;
 
+    private static final double CHANCE_LINES = 2;
     private static final double LEAST_SCORE = 0;
     private static final double MOST_SCORE = 5;
 
@@ -120,10 +121,12 @@ final class FastStarter {
     private @Nullable Guess bestLine(Report plot, double ownVariance, double clutterCost) {
         int best = Track.NONE;
         double bestScore = LEAST_SCORE;
+        // Among many strays, three line up by chance.
+        double rarity = RARITY + CHANCE_LINES * Numbers.roughLog(Math.max(1, count / 3.0));
         for (int oldest = 0; oldest < count; oldest++) {
             double support = ageS[oldest] < SHORTEST_SPAN_S ? 0 : support(oldest, plot, ownVariance, clutterCost);
             double reachable = Math.PI * square(Motion.FASTEST_AIRCRAFT_MPS * ageS[oldest]);
-            double score = support + clutterCost - Numbers.roughLog(reachable) - RARITY;
+            double score = support + clutterCost - Numbers.roughLog(reachable) - rarity;
             if (support > 0 && score > bestScore) {
                 bestScore = score;
                 best = oldest;

@@ -103,6 +103,16 @@ final class Filters {
         return into.load(states, track.slot * STRIDE + MIXTURE);
     }
 
+    int fetchMixture(int slot) {
+        return Float.floatToRawIntBits(states[slot * STRIDE + MIXTURE] + states[slot * STRIDE + STILLNESS]);
+    }
+
+    int fetchModels(int slot) {
+        int at = slot * STRIDE;
+        return Float.floatToRawIntBits(
+                states[at + AGILE] + states[at + STILL] + states[at + STILL + Gaussian.FLOATS - 1]);
+    }
+
     double agility(Track track) {
         return states[track.slot * STRIDE + AGILITY];
     }

@@ -37,6 +37,8 @@ final class Lifecycle {
 
     private static final double ANCHORED_MPS = 1.5;
     private static final double PLOTS_DUE_TO_END = 6;
+    private static final double PLOTS_DUE_TO_DROP_GUESS = 3;
+    private static final double PLOTS_DUE_TO_END_UNMISSED = 7.8;
     private static final long RESTORED_STRAY_MS = 5_000;
     private static final long GUESS_LIFE_MS = 25_000;
     private static final int CROWDED_TRACKS = 200_000;
@@ -111,7 +113,9 @@ final class Lifecycle {
             track.score = (float) Math.max(track.score, Score.VOUCHED);
         }
         if (track.isGuess()) {
-            if (quietMs > GUESS_LIFE_MS || track.missesInARow > 1) {
+            if (quietMs > GUESS_LIFE_MS
+                    || track.missesInARow > 1
+                    || Pace.missedPlots(track) > PLOTS_DUE_TO_DROP_GUESS) {
                 tracks.remove(track);
             }
         } else if (isOver(track, quietMs)) {
@@ -235,7 +239,7 @@ final class Lifecycle {
         if (!track.wasEverLive && !track.hasIdentity()) {
             // A stray from before a failover has no looks left to miss it.
             boolean outlived = tracks.looks.hasAny(track)
-                    ? track.missesInARow > 0 && Pace.missedPlots(track) > PLOTS_DUE_TO_END
+                    ? Pace.missedPlots(track) > (track.missesInARow > 0 ? PLOTS_DUE_TO_END : PLOTS_DUE_TO_END_UNMISSED)
                     : quietMs > track.overdueMs() + RESTORED_STRAY_MS;
             if (outlived) {
                 return true;

@@ -51,6 +51,10 @@ final class Looks {
         System.arraycopy(entries, from.slot * STRIDE, entries, to.slot * STRIDE, STRIDE);
     }
 
+    int fetch(int slot) {
+        return entries[slot * STRIDE] + entries[slot * STRIDE + 4 * ENTRY] + entries[slot * STRIDE + 7 * ENTRY];
+    }
+
     boolean hasAny(Track track) {
         return entries[track.slot * STRIDE + SENSOR] != EMPTY;
     }

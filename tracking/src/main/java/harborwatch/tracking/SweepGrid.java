@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,8 @@ final class SweepGrid {
     private final LongArrayList tiles = new LongArrayList();
     private @Nullable Sweep[] listed = new Sweep[16];
     private int[][] buckets = emptyBuckets(256);
+    private final IntArrayList wanted = new IntArrayList();
+    private final int[] inside = new int[MOST_PER_BUCKET + 2];
     private int entries;
     private int coarseSweeps;
 
@@ -83,6 +86,27 @@ final class SweepGrid {
         }
     }
 
+    /** Finds all the buckets first, so that nothing stands between the reads. */
+    int fetchBuckets(List<Report> plots, int from, int to) {
+        wanted.clear();
+        for (int i = from; i < to; i++) {
+            Position at = plots.get(i).position;
+            wanted.add(bucketOf(Sweep.FINE, Sweep.FINE.tileAt(at.latE7, at.lonE7)));
+        }
+        int sum = 0;
+        for (int i = 0; i < wanted.size(); i++) {
+            int[] bucket = buckets[wanted.getInt(i)];
+            int last = bucket.length - 1;
+            sum += bucket[0] + bucket[Math.min(Prefetch.LINE, last)] + bucket[Math.min(2 * Prefetch.LINE, last)];
+        }
+        return sum;
+    }
+
+    int fetchListing(int slot) {
+        Sweep sweep = slot < listed.length ? listed[slot] : null;
+        return sweep == null ? 0 : sweep.latE7;
+    }
+
     /** Adds the slots whose reach meets an error ellipse, stretched by {@code sigmas}, around a position. */
     void search(Position at, long timeMs, Measurement error, double sigmas, IntArrayList found) {
         search(Sweep.FINE, at, (int) timeMs, error, sigmas, found);
@@ -109,6 +133,7 @@ final class SweepGrid {
         boolean flat = !Earth.isPolar(latE7) && Math.abs(lonE7) < Earth.FULL_TURN_E7 / 2 - Earth.POLE_E7 / 9;
         for (int i = 0; i < tiles.size() && found.size() < MOST_FOUND; i++) {
             int[] bucket = buckets[bucketOf(tiling, tiles.getLong(i))];
+            int hits = 0;
             for (int at = 1, end = bucket[0]; at < end; at += ENTRY) {
                 float east = (lonE7 - bucket[at + LON]) * eastScale;
                 float north = (latE7 - bucket[at + LAT]) * northScale;
@@ -123,10 +148,14 @@ final class SweepGrid {
                 float reach = Float.intBitsToFloat(bucket[at + REACH_M]);
                 float wide = ee + reach * reach;
                 float high = nn + reach * reach;
-                if (east * (east * high - 2 * north * en) + north * north * wide < wide * high - en * en
-                        && found.size() < MOST_FOUND
-                        && !found.contains(bucket[at + SLOT])) {
-                    found.add(bucket[at + SLOT]);
+                float outside = east * (east * high - 2 * north * en) + north * north * wide - (wide * high - en * en);
+                // No branch, since which entries are inside cannot be foreseen.
+                inside[hits] = bucket[at + SLOT];
+                hits += Float.floatToRawIntBits(outside) >>> 31;
+            }
+            for (int hit = 0; hit < hits && found.size() < MOST_FOUND; hit++) {
+                if (!found.contains(inside[hit])) {
+                    found.add(inside[hit]);
                 }
             }
         }

@@ -139,6 +139,18 @@ final class Track {
         this.slot = slot;
     }
 
+    /** Reads fields from all over the object; see {@link Prefetch}. */
+    int fetch() {
+        return (int) timeMs
+                + latE7
+                + column
+                + hits
+                + (int) identityTimeMs
+                + status.ordinal()
+                + (int) certainty
+                + (int) countedAwakeMs;
+    }
+
     boolean isGhost() {
         return ghostOf != NONE;
     }

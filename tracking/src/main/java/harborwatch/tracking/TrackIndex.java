@@ -1,6 +1,7 @@
 package harborwatch.tracking;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
 
 /**
  * Finds the tracks that may have been near a position at a time. One grid lists tracks by their present course. A
@@ -37,6 +38,14 @@ final class TrackIndex {
     void remove(Track track) {
         present.remove(track.slot);
         past.remove(track.slot);
+    }
+
+    int fetchBuckets(List<Report> plots, int from, int to) {
+        return present.fetchBuckets(plots, from, to);
+    }
+
+    int fetchListings(int slot) {
+        return present.fetchListing(slot) + past.fetchListing(slot);
     }
 
     /** The slots of the tracks whose uncertainty reaches an error ellipse; valid until the next search. */

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** All tracks and ghosts, by slot and by id, with the flat arrays that hold the rest of their state. */
 final class Tracks {
+    private static final int VISITS_AT_ONCE = 32;
+
     final Filters filters = new Filters();
     final Looks looks = new Looks();
     final Trails trails = new Trails();
@@ -15,6 +17,7 @@ final class Tracks {
     final Identities identities = new Identities();
 
     final RadarCover radarCover;
+    final Prefetch prefetch = new Prefetch(this);
 
     private final Long2ObjectOpenHashMap<Track> byId = new Long2ObjectOpenHashMap<>();
     private final IntArrayList freeSlots = new IntArrayList();
@@ -85,6 +88,9 @@ final class Tracks {
     void forNextShare(double share, Consumer<Track> action) {
         for (visitsDue += Math.min(share, 1) * slots; visitsDue >= 1; visitsDue--) {
             nextVisit = nextVisit + 1 < slots ? nextVisit + 1 : 0;
+            if (nextVisit % VISITS_AT_ONCE == 0) {
+                prefetch.forReview(nextVisit, Math.min(nextVisit + VISITS_AT_ONCE, slots));
+            }
             Track track = bySlot[nextVisit];
             if (track != null) {
                 action.accept(track);

@@ -1,0 +1,53 @@
+package harborwatch.tracking;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
+
+/**
+ * Reads a word from each cache line that the next batch of work will need. These reads do not depend on each other,
+ * so the processor makes them side by side, where the work itself would wait for each in turn. It changes no result.
+ */
+final class Prefetch {
+    /** The ints or floats in a cache line. */
+    static final int LINE = 16;
+
+    /** Only keeps the compiler from dropping the reads. */
+    int checksum;
+
+    private final Tracks tracks;
+
+    Prefetch(Tracks tracks) {
+        this.tracks = tracks;
+    }
+
+    void forSearch(List<Report> plots, int from, int to) {
+        checksum += tracks.index.fetchBuckets(plots, from, to);
+    }
+
+    void forGating(IntArrayList slots) {
+        int sum = 0;
+        for (int i = 0; i < slots.size(); i++) {
+            int slot = slots.getInt(i);
+            Track track = tracks.at(slot);
+            sum += tracks.filters.fetchMixture(slot) + tracks.looks.fetch(slot) + (track == null ? 0 : track.fetch());
+        }
+        checksum += sum;
+    }
+
+    void forUpdate(List<Track> winners) {
+        int sum = 0;
+        for (int i = 0; i < winners.size(); i++) {
+            sum += tracks.filters.fetchModels(winners.get(i).slot);
+        }
+        checksum += sum;
+    }
+
+    void forReview(int fromSlot, int toSlot) {
+        int sum = 0;
+        for (int slot = fromSlot; slot < toSlot; slot++) {
+            Track track = tracks.at(slot);
+            sum += track == null ? 0 : track.fetch() + tracks.index.fetchListings(slot) + tracks.looks.fetch(slot);
+        }
+        checksum += sum;
+    }
+}
