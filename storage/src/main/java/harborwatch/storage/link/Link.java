@@ -38,6 +38,7 @@ public final class Link implements Closeable {
     private final SocketChannel channel;
     private volatile long deadlineNs;
     private @Nullable X509Certificate peer;
+    private @Nullable BufferedSocket wire;
     private @Nullable DataInputStream in;
     private @Nullable DataOutputStream out;
 
@@ -48,13 +49,14 @@ public final class Link implements Closeable {
 
     void shakeHands(SSLContext tls, boolean asClient) throws IOException {
         channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
-        SSLSocket socket = (SSLSocket) tls.getSocketFactory()
-                .createSocket(channel.socket(), null, channel.socket().getPort(), true);
+        wire = new BufferedSocket(channel.socket());
+        SSLSocket socket = (SSLSocket) tls.getSocketFactory().createSocket(wire, null, wire.getPort(), true);
         socket.setUseClientMode(asClient);
         socket.setNeedClientAuth(true);
         socket.setEnabledProtocols(new String[] {"TLSv1.3"});
         socket.setEnabledCipherSuites(new String[] {"TLS_AES_128_GCM_SHA256"});
         socket.startHandshake();
+        wire.startBuffering();
         peer = (X509Certificate) socket.getSession().getPeerCertificates()[0];
         in = new DataInputStream(socket.getInputStream());
         out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream(), 16 << 10));
@@ -112,13 +114,18 @@ public final class Link implements Closeable {
     /** Tells the caller that this node lives, although its answer takes time. */
     public void stillWorking() throws IOException {
         out().writeByte(STILL_WORKING);
-        out().flush();
+        send();
     }
 
     private void write(MessageLite body) throws IOException {
         out().writeInt(body.getSerializedSize());
         body.writeTo(out());
+        send();
+    }
+
+    private void send() throws IOException {
         out().flush();
+        Objects.requireNonNull(wire).send();
     }
 
     private Request.Body readBody() throws IOException {
