@@ -3,7 +3,6 @@ package harborwatch.storage.raft;
 import harborwatch.stream.log.LogReader;
 import harborwatch.stream.log.VoteGate.LogEnd;
 import java.io.IOException;
-import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -11,11 +10,13 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
-import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
 import org.apache.ratis.util.AwaitToRun;
 
 /** A running replica's entries, in Ratis's cache and files. */
 public final class Entries implements LogReader {
+    private static final RatisField CACHE_THREAD =
+            new RatisField("raftlog.segmented.SegmentedRaftLog", "cacheEviction");
+
     private final int group;
     private final RaftServer.Division division;
     private final Consumer<Throwable> onDamage;
@@ -89,13 +90,12 @@ public final class Entries implements LogReader {
 
     /** Ratis closes a log holding a lock that its cache thread may be waiting for, and then waits for that thread. */
     void stopCacheThread() {
-        try {
-            Field cacheThread = SegmentedRaftLog.class.getDeclaredField("cacheEviction");
-            cacheThread.setAccessible(true);
-            ((AwaitToRun) cacheThread.get(log())).close();
-        } catch (ReflectiveOperationException e) {
-            throw new LinkageError("this is not the Ratis that the log was written for", e);
-        }
+        ((AwaitToRun) CACHE_THREAD.get(log())).close();
+    }
+
+    /** On the log's writing thread, with a file open. */
+    void beforeFlush() {
+        FastChecksum.useInOpenFile(log());
     }
 
     private RaftLog log() {

@@ -58,6 +58,13 @@ final class RaftEvents extends BaseStateMachine {
         return CompletableFuture.completedFuture(Message.EMPTY);
     }
 
+    /** The only call that comes on the thread that writes the log's files. */
+    @Override
+    public CompletableFuture<Void> flush(long index) {
+        member.entries().beforeFlush();
+        return CompletableFuture.completedFuture(null);
+    }
+
     @Override
     public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto members) {
         LogEntryProto entry = LogEntryProto.newBuilder()

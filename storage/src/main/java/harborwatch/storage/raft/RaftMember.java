@@ -18,8 +18,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -52,6 +50,7 @@ public final class RaftMember implements Closeable {
     private static final Duration HEAD_START = Duration.ofMillis(1500);
 
     private static final Duration APPLY_BEFORE_CLOSE = Duration.ofSeconds(30);
+    private static final Duration STILL_WORKING_EVERY = Duration.ofMillis(100);
     private static final int FIT_BACKLOG = 50;
 
     /** Calls come on Ratis's threads, and must not block. */
@@ -89,6 +88,7 @@ public final class RaftMember implements Closeable {
     private final Leadership leadership;
     private final Entries entries;
     private final Takeover takeover;
+    private final ReplyPool replies;
     // Ratis checks an append and makes it in two steps. A vote between them would overlook acknowledged entries.
     private final Object appendOrVote = new Object();
     private volatile boolean retiring;
@@ -116,6 +116,7 @@ public final class RaftMember implements Closeable {
                 .setParameters(transport.asParameters())
                 .build();
         division = server.getDivision(Ids.group(group));
+        replies = ReplyPool.installIn(division);
         leadership = new Leadership(parts, division, links, executor);
         entries = new Entries(group, division, this::fail);
         takeover = new Takeover(this, parts.self, parts.patience, links, executor);
@@ -227,6 +228,11 @@ public final class RaftMember implements Closeable {
                 throw new IOException("log " + group + " needs a checkpoint from after it had one member");
             }
         }
+        // A leader also uses the pool, for a call that can block.
+        boolean makesReply = follows();
+        if (makesReply) {
+            replies.join();
+        }
         takeover.beginAppend();
         try {
             if (division.getInfo().isCandidate() && request.getLeaderTerm() >= term()) {
@@ -248,6 +254,9 @@ public final class RaftMember implements Closeable {
             }
             return reply;
         } finally {
+            if (makesReply) {
+                replies.leave();
+            }
             takeover.endAppend(link, request.getLeaderTerm() >= term());
         }
     }
@@ -256,8 +265,9 @@ public final class RaftMember implements Closeable {
             throws IOException {
         for (long startNs = System.nanoTime(); isAlive(); ) {
             try {
-                return stored.get(100, TimeUnit.MILLISECONDS);
-            } catch (TimeoutException e) {
+                if (replies.workUntil(stored, STILL_WORKING_EVERY)) {
+                    return stored.get();
+                }
                 if (System.nanoTime() - startNs > DiskHealth.STALL.toNanos()) {
                     disk.onTrouble();
                 }
