@@ -6,6 +6,8 @@ import harborwatch.model.Observations;
 import harborwatch.simulator.Simulation;
 import harborwatch.simulator.scenario.Scenarios;
 import harborwatch.stream.cluster.Directory;
+import harborwatch.stream.cluster.Directory.Leader;
+import harborwatch.stream.cluster.SoleNodeDirectory;
 import harborwatch.stream.gateway.Router;
 import harborwatch.stream.log.KeyValueStore;
 import harborwatch.stream.log.ReplicatedLog;
@@ -26,10 +28,11 @@ import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 
 /**
- * Runs an observation's whole way, short of sockets and disks, on a simulated coast, in memory and on a clock of its own, so that the JVM has compiled it
- * before real load comes. Standbys never run the workers' code, and cold it cannot keep up.
+ * Runs an observation's whole way, short of sockets and disks, on a simulated coast, in memory and on a clock of
+ * its own, so that the JVM has compiled it before real load comes. Standbys never run the workers' code, and cold it
+ * cannot keep up.
  */
-final class Rehearsal implements Directory, Network {
+final class Rehearsal implements Network {
     private static final int NODE = 1;
     private static final int SENDER = 1;
     private static final int JSON_EVERY = 4;
@@ -44,9 +47,10 @@ final class Rehearsal implements Directory, Network {
     private static final long EPOCH_MS = 8000;
 
     private final CellMap cells = new CellMap(CELL_LEVEL, SHARDS);
+    private final Directory directory = new SoleNodeDirectory(cells, SHARDS, this::leader);
     private final List<ShardReplica> replicas = new ArrayList<>();
     private final Queue<Runnable> events = new ArrayDeque<>();
-    private final Router router = new Router(NODE, this, this, this::nanoTime, 0);
+    private final Router router = new Router(NODE, directory, this, this::nanoTime, 0);
     private final RehearsedWires wires = new RehearsedWires();
     private long packets;
     private long nowMs = START_MS;
@@ -54,7 +58,7 @@ final class Rehearsal implements Directory, Network {
     private long lastIndex;
 
     private Rehearsal() {
-        var context = new ShardContext(this::nanoTime, () -> nowMs, this, this, Tracker::new);
+        var context = new ShardContext(this::nanoTime, () -> nowMs, this, directory, Tracker::new);
         for (int shard = 0; shard < SHARDS; shard++) {
             var config = new ShardConfig(shard, cells, ShardConfig.DEFAULT_TICK_MS);
             var history = new ShardHistory(shard, new ForgetfulStore(), _ -> 0);
@@ -101,28 +105,12 @@ final class Rehearsal implements Directory, Network {
         });
     }
 
-    @Override
-    public CellMap cells() {
-        return cells;
-    }
-
-    @Override
-    public int shardCount() {
-        return SHARDS;
-    }
-
-    @Override
-    public List<Integer> replicas(int shard) {
-        return List.of(NODE);
-    }
-
-    @Override
-    public Leader leader(int shard) {
-        return new Leader(NODE, epoch);
-    }
-
     private void submit(Observations rows) {
         var _ = router.submit(SENDER, packets++ % JSON_EVERY == 0 ? wires.throughJson(rows) : rows);
+    }
+
+    private Leader leader() {
+        return new Leader(NODE, epoch);
     }
 
     private long nanoTime() {
