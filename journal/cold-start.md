@@ -50,4 +50,26 @@ alone is a lasting loss of speed, so it is kept for nodes with under half a core
 **The wrong guess** was that the rehearsal was too short or too narrow. It was both, but most of the gain came from giving the
 compiler and the collector less to do.
 
+## One slow core
+
+The overload case once lost 1.4% of its ordinary reports, on a day when a CPU second did a quarter of its usual work. Its
+timeline puts 21,000 of the 24,000 in seconds 6 to 9. The rehearsal takes 12 s on a quiet core and was cut off at 15 s, so the
+slower the core, the colder the node when it called itself ready. The drill cannot see that: its records are empty.
+
+The same seed lost nothing on a quiet machine, so we slowed the nodes, by stopping them for part of every 10 ms. Other work on
+the machine came and went, so only the two runs of a row compare. Each figure is the worst second's p99 in the first ten
+seconds, and the ordinary reports unsaved in the whole run.
+
+| nodes ran for | cut off at 15 s | **the whole rehearsal, within 45 s** |
+| --- | --- | --- |
+| all the time, on a busy machine | 0.46 s, none | 0.18 s, none |
+| 17% of the time until the flood, on a quiet one | 2.1 s, 0.27% | 2.6 s, 0.002% |
+| 45% of the time, on a swamped one | 29 s, 82% | 2.4 s, 19% |
+
+Crowded nodes keep their 15 s, since they have no optimising compiler to wait for.
+
+**More patience was no cure.** A trace showed a cold worker refusing by a forecast that proved twice too long, and slow commits
+cutting its deadline to 1.3 s. We lifted both for a worker's first 10 s. In two pairs of runs below capacity it lost 64% against
+41%, and 36% against 14%, so it was dropped.
+
 **Still cold:** the HTTP server, and the client's own JVM. The first seconds of a heavy load take up to 1.6 s.

@@ -58,4 +58,8 @@ each line in code that had never run. Clients took the node for dead and sent ag
 **A pause is not overload.** The first deadline on queued rows also refused those that had merely sat through a pause. The
 simulation found it in two of 200 seeds. It now applies only to rows that an earlier step had no room for.
 
-[Testing](../docs/testing.md#overload) has the results on fresh seeds, with the run that failed.
+**Doubt still feeds itself on starved nodes.** At a third of a core or less, a flood stalls a node for longer than the client's
+0.7 s of patience. An ordinary sender then resends to another node, whose gateway finds it loud and cuts it. That is not solved.
+
+Of four fresh seeds, 732 lost 1.4%, nearly all [before the flood](cold-start.md#one-slow-core).
+[Testing](../docs/testing.md#overload) has the current results.

@@ -86,8 +86,7 @@ public final class Node implements Closeable {
         stateKeeper = new StateKeeper(stateFile, saved, Timers::monotonicMs);
         copy = new StateCopy(saved, peers, ForkJoinPool.commonPool());
         gossip = new Gossip(peers, links::nodes, copy, System::currentTimeMillis, Timers::monotonicMs);
-        warmUp = new WarmUp(
-                gossip::health, Timers::monotonicMs, Runtime.getRuntime().availableProcessors());
+        warmUp = new WarmUp(gossip::health, Timers::monotonicMs, Compilation.ofThisJvm());
         var controller = new ControllerClient(peers, copy, this::controllerLeader);
         membership = new Membership(config, links, copy, gossip, controller);
 

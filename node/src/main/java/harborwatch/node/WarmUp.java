@@ -14,27 +14,24 @@ import org.slf4j.LoggerFactory;
 final class WarmUp {
     private static final Logger log = LoggerFactory.getLogger(WarmUp.class);
     private static final int LOAD_FOR_A_COLD_WORKER = 10_000;
-    private static final long IDLE_REHEARSAL_MS = 5_000;
-    // The compiler has no core of its own there.
-    private static final long IDLE_REHEARSAL_ON_ONE_CORE_MS = 15_000;
     // A node that never gets prompt is still better than none.
     private static final long LONGEST_DRILL_MS = 30_000;
 
     private final Supplier<Health> health;
     private final LongSupplier monotonicMs;
-    private final int cores;
+    private final Compilation compilation;
     private volatile boolean busy;
     private volatile boolean done;
 
-    WarmUp(Supplier<Health> health, LongSupplier monotonicMs, int cores) {
+    WarmUp(Supplier<Health> health, LongSupplier monotonicMs, Compilation compilation) {
         this.health = health;
         this.monotonicMs = monotonicMs;
-        this.cores = cores;
+        this.compilation = compilation;
     }
 
     /**
-     * In a busy cluster the whole rehearsal is run, while the others carry the load. In an idle one it is run briefly,
-     * beside a drill that goes on until it is passed, and both end when real work comes.
+     * In a busy cluster the whole rehearsal is run, while the others carry the load. In an idle one it has a time limit,
+     * and runs beside a drill that goes on until it is passed. Both end when real work comes.
      *
      * @param rehearsal runs until it ends or its argument turns true
      */
@@ -60,7 +57,7 @@ final class WarmUp {
     }
 
     private void runWhileIdle(Consumer<BooleanSupplier> rehearsal, Drill drill) {
-        long rehearsedAtMs = monotonicMs.getAsLong() + (cores == 1 ? IDLE_REHEARSAL_ON_ONE_CORE_MS : IDLE_REHEARSAL_MS);
+        long rehearsedAtMs = monotonicMs.getAsLong() + compilation.longestIdleRehearsalMs;
         rehearsal.accept(() -> {
             drill.keepUp();
             return !isIdleBefore(rehearsedAtMs);

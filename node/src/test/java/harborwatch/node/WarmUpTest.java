@@ -19,15 +19,16 @@ final class WarmUpTest {
 
     @ParameterizedTest(name = "{0}")
     @CsvSource(textBlock = """
-            a busy cluster,            2, 50000, 50000, 20000
-            an idle cluster,           8,     0,     0,  5000
-            load comes after a second, 8,     0,   100,  1000
-            a light load,              8,   100,   100,     0
-            an idle node on one core,  1,     0,     0, 15000
+            a busy cluster,            ON_SPARE_CORES,    50000, 50000, 20000
+            an idle cluster,           ON_SPARE_CORES,        0,     0,  5000
+            load comes after a second, FULL_ON_ONE_CORE,      0,   100,  1000
+            a light load,              ON_SPARE_CORES,      100,   100,     0
+            an idle node on one core,  FULL_ON_ONE_CORE,      0,     0, 20000
+            an idle crowded node,      QUICK_ON_ONE_CORE,     0,     0, 15000
             """)
     void aNodeRehearsesOnlyWhileThatCostsNoRealWork(
-            String situation, int cores, int firstLoad, int laterLoad, long expectedMs) {
-        var warmUp = new WarmUp(() -> healthAt(rehearsedMs == 0 ? firstLoad : laterLoad), () -> nowMs, cores);
+            String situation, Compilation compilation, int firstLoad, int laterLoad, long expectedMs) {
+        var warmUp = new WarmUp(() -> healthAt(rehearsedMs == 0 ? firstLoad : laterLoad), () -> nowMs, compilation);
 
         warmUp.run(this::rehearse, drillThatIsSlowUntil(0));
 
@@ -44,7 +45,7 @@ final class WarmUpTest {
             """)
     void anIdleNodeIsNotReadyWhileItsCommitsAreSlow(
             String situation, long slowUntilMs, long loadFromMs, long earliestMs, long latestMs) {
-        var warmUp = new WarmUp(() -> healthAt(nowMs < loadFromMs ? 0 : 100), () -> nowMs, 8);
+        var warmUp = new WarmUp(() -> healthAt(nowMs < loadFromMs ? 0 : 100), () -> nowMs, Compilation.ON_SPARE_CORES);
         assertThat(warmUp.whyNotReady()).isPresent();
 
         warmUp.run(this::rehearse, drillThatIsSlowUntil(slowUntilMs));
