@@ -24,3 +24,9 @@ that the tracker was tuned on. A mistake common to both sides would pass.
 **Wrong guess.** I expected losses around empty and stale disks, and found none. Both broken promises were in places that
 no disk fault reaches. The fixed scenes, which state their errors honestly, were also too kind: only random mixes broke the
 fourth promise repeatably.
+
+**Tokens and limits, by hand** (6296bb8, three idle nodes, two runs). Roles, held names, revoking with every node up, and the
+limits on a request's size were as documented; holds and revocations outlived killing every node. One claim in
+[security](../docs/security.md) was not: a node that was frozen while a token was revoked honoured it just after waking. In two
+wakings of five it answered `/v1/tracks` with 200. In one of those it showed a track born after the revocation, and saved a
+revoked sensor's report. The one time that it was timed, 401 followed within 0.14 s. The audit itself does not check tokens.
