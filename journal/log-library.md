@@ -45,8 +45,43 @@ threads 2.2. So the guess was wrong: the log is not the top cost, and we did not
 
 A profile of the log alone is flat. Parking and waking threads is 13%, sockets 13%, Ratis's checksum in plain Java 12%,
 fsync 10%, zero-filling each entry's place in the file 9%, and TLS 8%. Ratis's metrics were 4%, and are now switched off.
-The checksum would be nearly free with the JDK's, but only by replacing a class inside Ratis, for 2% of the system. Over
-half of the idle figure is the JIT compiler, which at that pace is still at work after a minute.
+Over half of the idle figure is the JIT compiler, which at that pace is still at work after a minute.
+
+## Trimming it
+
+Three changes went in together. Each file's checksum is swapped for the JDK's after its first flush (`FastChecksum`), which
+took it from 4.6% of the logs' samples to 0.4%. The link's thread makes its own reply (`ReplyPool`), which saves 1,500 of
+11,000 wake-ups a second. Sockets are buffered beneath TLS (`BufferedSocket`); we did not measure that alone. The first two
+set private fields of Ratis's.
+
+Three nodes and the checker shared 9 cores of a busy machine, at
+`harbor-watch check --rate 400000 --scrutiny stream --no-score --seconds 40 --warm-up 22`. CPU is from the last 13 s, and the
+order was before, after, after, before, before, after.
+
+| | before (4cca38d) | after |
+| --- | --- | --- |
+| the logs' threads, cores | 0.71, 0.75, 0.69 | 0.72, 0.63, 0.60 |
+| all threads, cores | 3.03, 3.23, 3.02 | 3.27, 2.97, 2.95 |
+| p99, ms | 51, 61, 59 | 56, 54, 55 |
+| largest node, GiB | 1.9, 2.1, 2.0 | 2.7, 2.3, 2.0 |
+| idle cores, 20 s and 90 s after `ready` (one run, side by side) | 0.49, 0.34 | 0.45, 0.36 |
+
+So the logs are about a tenth cheaper, which is within the noise of the whole, and idling is no cheaper.
+
+**The wrong guess.** A first pair showed 1.50 cores falling to 1.01. Much of that was the virtual machine: in the first run an
+eighth of the logs' samples were the kernel clearing new pages for the file cache, and in the second almost none. It also
+made zero-filling look like 18%. It is 7%, and about half of that is finding pages, which the entry's own write would then do.
+
+| left alone | why |
+| --- | --- |
+| Direct I/O | It avoids the file cache, but a restart reads the whole log, and would then read it from the disk. Not built. |
+| No separate message for a commit | A follower of three could infer it if the leader sent only what it had fsynced. That puts two fsyncs in series, and hides a leader's stalled disk. Not built. |
+| Stopping Ratis's pause monitors | It saves 0.01 cores, but changes when a paused leader steps down. The idle "after" run had this too. |
+| Fewer heartbeats | They are the margin against needless elections. |
+| An idle record each second, in place of four | The only large idle gain: 0.34 and 0.26 cores in the run above. Idle cursors and lag would be four times coarser. |
+
+Of an idle cluster's 0.34 cores, the logs take 0.15, the compiler 0.07, polling timers and the threads they wake 0.07, and
+links between nodes 0.03.
 
 ## Traps in Ratis 3.3.0
 
