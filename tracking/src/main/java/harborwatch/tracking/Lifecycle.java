@@ -282,6 +282,7 @@ final class Lifecycle {
     }
 
     private void setStatus(Track track, Status status) {
+        tracks.filters.log.noteOtherChange(track);
         track.status = status;
         changes.touch(track);
         edges.announce(track);
