@@ -41,7 +41,6 @@ final class Filters {
     private static final double FASTEST_MPS = 3000;
     private static final double LOST_VELOCITY_VARIANCE = 1e4;
 
-    final AssignmentLog log = new AssignmentLog();
     private float[] states = new float[16 * STRIDE];
     private final Gaussian first = new Gaussian();
     private final Gaussian second = new Gaussian();
@@ -54,7 +53,6 @@ final class Filters {
 
     /** Sets every model from one belief, centred on the track's position. */
     void start(Track track, Gaussian belief, double agileShare, double stillShare) {
-        log.noteOtherChange(track);
         int at = track.slot * STRIDE;
         if (at >= states.length) {
             states = Arrays.copyOf(states, 2 * at);
@@ -95,7 +93,6 @@ final class Filters {
     /** Gives one track the motion of another. */
     void copy(Track from, Track to) {
         System.arraycopy(states, from.slot * STRIDE, states, to.slot * STRIDE, STRIDE);
-        log.noteOtherChange(to);
         to.timeMs = from.timeMs;
         to.latE7 = from.latE7;
         to.lonE7 = from.lonE7;

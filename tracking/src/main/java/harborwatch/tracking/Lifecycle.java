@@ -282,7 +282,6 @@ final class Lifecycle {
     }
 
     private void setStatus(Track track, Status status) {
-        tracks.filters.log.noteOtherChange(track);
         track.status = status;
         changes.touch(track);
         edges.announce(track);

@@ -104,10 +104,6 @@ public final class Tracker implements Tracking {
         return sensors.estimates();
     }
 
-    public AssignmentLog assignments() {
-        return tracks.filters.log;
-    }
-
     private byte[] lessonsIfDue() {
         if (clock.awakeMs() - lessonsAwakeMs < LESSONS_MS) {
             return Lessons.NONE;

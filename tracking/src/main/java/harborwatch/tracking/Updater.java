@@ -117,7 +117,6 @@ final class Updater {
         if (isOutrun(track, report)) {
             restartAtItsPace(track, report, offset);
         }
-        tracks.filters.log.noteUpdate(track, report.timeMs, place, report.velocity);
         tracks.filters.update(track, report.timeMs, place, report.velocity);
         if (Misfit.isTooLarge(track, report, gate.residual, gate.distanceSquared)
                 && tracks.filters.stillness(track) > 0.3) {
