@@ -21,6 +21,7 @@ final class Lifecycle {
     private static final int ROUTINE_REVIEWS = 5;
     private static final double SURE_OF_ITS_PLOTS = 0.95;
     private static final long PAST_FINDING_MS = 2_000;
+    private static final long LOST_TRANSPONDER_MS = 30_000;
     private static final double LOST_SHIP_M = 80;
     private static final double LOST_FLIGHT_M = 120;
     private static final int SETTLED_HITS = 8;
@@ -159,13 +160,13 @@ final class Lifecycle {
                 && tracks.looks.hasAny(track);
     }
 
-    /** Radars have stopped reporting it, and it is known too vaguely to stand beside a track that they may start. */
+    /** Its sensors have stopped reporting it, and it is known too vaguely to stand beside a track that they may start. */
     private boolean isPastFinding(Track track, long quietMs) {
         if (quietMs <= track.overdueMs() + PAST_FINDING_MS) {
             return false;
         }
         boolean missed = track.isFlying()
-                ? track.identityTimeMs < track.timeMs || tracks.looks.hasAny(track)
+                ? track.identityTimeMs < track.timeMs || tracks.looks.hasAny(track) || quietMs > LOST_TRANSPONDER_MS
                 : track.missesInARow > 0;
         return missed
                 && tracks.filters.predict(track, clock.nowMs(), belief).spreadM()
