@@ -11,6 +11,8 @@ import java.io.InputStream;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -58,6 +60,20 @@ class AccessTest {
                 Thread.sleep(10);
             }
         }
+    }
+
+    @Test
+    void aWokenNodeHearsOfARevocationBeforeItAnswers() {
+        JsonNode sensor = server.issue("{\"name\":\"cape\",\"role\":\"sensor\",\"sensors\":[\"r\"]}");
+        server.staleForMs = 2000;
+        var revoked = server.sendAsync(server.post("/v1/observations", tokenOf(sensor), TestServer.line("r", 1)));
+        var valid = server.sendAsync(server.post("/v1/observations", ADMIN, TestServer.line("r", 2)));
+        assertThatThrownBy(() -> revoked.get(500, TimeUnit.MILLISECONDS)).isInstanceOf(TimeoutException.class);
+        server.tables.remove("tokens");
+
+        assertThat(revoked.join().statusCode()).isEqualTo(401);
+        assertThat(valid.join().statusCode()).isEqualTo(200);
+        assertThat(server.submitted).hasSize(1);
     }
 
     @Test

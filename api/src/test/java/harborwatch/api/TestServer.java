@@ -46,6 +46,7 @@ final class TestServer implements AutoCloseable, Registry {
     final HttpClient http = HttpClient.newHttpClient();
     final Map<String, Map<String, String>> tables = new ConcurrentHashMap<>();
     final int port;
+    volatile long staleForMs;
     volatile Function<Observations, CompletableFuture<Outcome>> workers =
             batch -> CompletableFuture.completedFuture(new Outcome(List.of()));
 
@@ -58,7 +59,7 @@ final class TestServer implements AutoCloseable, Registry {
 
     TestServer(String host, Limits limits) throws IOException {
         var metrics = new PrometheusRegistry();
-        var tokens = new Tokens(Tokens.hash(ADMIN), this);
+        var tokens = new Tokens(Tokens.hash(ADMIN), this, () -> staleForMs);
         IngestEndpoints.Workers recorded = (_, batch) -> {
             CompletableFuture<Outcome> outcome = workers.apply(batch);
             submitted.add(batch);

@@ -51,7 +51,7 @@ final class HttpFront implements AutoCloseable {
         this.metrics = metrics;
         this.config = config;
         this.cluster = cluster;
-        tokens = new Tokens(config.adminTokenSha256(), cluster.controller());
+        tokens = new Tokens(config.adminTokenSha256(), cluster.controller(), cluster.gossip()::catchingUpForMs);
         var ledger = new SensorLedger(limits.sensors(), InstantSource.system());
         NodeConfig.Chart chart = config.chart();
         endpoints = List.of(

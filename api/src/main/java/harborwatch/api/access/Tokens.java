@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +28,11 @@ public final class Tokens {
 
     private final Registry registry;
     private final Grant founder;
+    private final LongSupplier staleForMs;
 
-    public Tokens(String foundingAdminHash, Registry registry) {
+    /** {@code staleForMs} says how long the registry needs to catch up after a pause, and is otherwise 0. */
+    public Tokens(String foundingAdminHash, Registry registry, LongSupplier staleForMs) {
+        this.staleForMs = staleForMs;
         this.registry = registry;
         founder = new Grant(foundingAdminHash, "founding admin", Role.ADMIN, List.of(), 0);
     }
@@ -41,6 +45,11 @@ public final class Tokens {
 
     public static String hash(String token) {
         return Hashing.sha256().hashString(token, UTF_8).toString();
+    }
+
+    /** How long to wait before trusting {@link #withHash}, which may not yet know of a revocation. */
+    public long staleForMs() {
+        return staleForMs.getAsLong();
     }
 
     /** Null if no such token was issued, or it was revoked. */

@@ -81,11 +81,29 @@ public final class Routes {
 
     private void add(HttpMethod method, String path, Access access, Handler<RoutingContext> handler) {
         added.add(new OpenApi.Route(method, path, access));
-        router.route(method, path).handler(request -> {
-            if (access != Access.PUBLIC) {
-                request.put(CALLER, authorise(request, access));
+        router.route(method, path)
+                .handler(request -> awaitTokens(request, access))
+                .handler(request -> {
+                    if (access != Access.PUBLIC) {
+                        request.put(CALLER, authorise(request, access));
+                    }
+                    handler.handle(request);
+                });
+    }
+
+    // A node that was paused would otherwise honour a token that was revoked meanwhile.
+    private void awaitTokens(RoutingContext request, Access access) {
+        long waitMs = access == Access.PUBLIC ? 0 : tokens.staleForMs();
+        if (waitMs == 0) {
+            request.next();
+            return;
+        }
+        request.request().pause();
+        request.vertx().setTimer(waitMs, _ -> {
+            request.request().resume();
+            if (!request.response().closed()) {
+                request.next();
             }
-            handler.handle(request);
         });
     }
 

@@ -130,7 +130,7 @@ class PictureEndpointsTest {
         var shard = new OneShard(tracks);
         shards.add(shard);
         var config = new ApiConfig("127.0.0.1", 0, null, List::of, List.of(), Limits.forHeap(1L << 30));
-        var tokens = new Tokens(Tokens.hash(TOKEN), new NoTables());
+        var tokens = new Tokens(Tokens.hash(TOKEN), new NoTables(), () -> 0);
         var endpoints = new PictureEndpoints(shard.picture, 1 << 20);
         port = ApiServer.start(vertx, config, tokens, metrics, List.of(endpoints))
                 .port();

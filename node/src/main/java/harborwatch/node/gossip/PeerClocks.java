@@ -9,13 +9,17 @@ import java.util.function.LongSupplier;
 
 /**
  * The nodes' wall clocks, each kept as an offset from this node's monotonic clock. A dead node's clock thus runs on,
- * and still outvotes a wrong one. A reading is old by the time it arrives, so an estimate is never ahead. Thread-safe.
+ * and still outvotes a wrong one. A reading is old by the time it arrives, so the least delayed one of late is kept. Thread-safe.
  */
 public final class PeerClocks {
+    private static final long TRUST_BEST_READING_MS = 30_000;
+
+    private record Estimate(long offsetMs, long madeAtMs, long lastSaidMs) {}
+
     private final int self;
     private final LongSupplier wallMs;
     private final LongSupplier monotonicMs;
-    private final Map<Integer, Long> offsetsMs = new ConcurrentHashMap<>();
+    private final Map<Integer, Estimate> estimates = new ConcurrentHashMap<>();
 
     public PeerClocks(int self, LongSupplier wallMs, LongSupplier monotonicMs) {
         this.self = self;
@@ -23,22 +27,31 @@ public final class PeerClocks {
         this.monotonicMs = monotonicMs;
     }
 
-    /** A node's own word replaces what was known of it. Another's word only fills a gap. */
+    /** A node's own word corrects what was known of it. Another's word only fills a gap. */
     void note(int from, int node, long timeMs) {
-        long offsetMs = timeMs - monotonicMs.getAsLong();
+        long nowMs = monotonicMs.getAsLong();
+        var reading = new Estimate(timeMs - nowMs, nowMs, timeMs);
         if (from == node) {
-            offsetsMs.put(node, offsetMs);
+            estimates.merge(node, reading, PeerClocks::better);
         } else {
-            offsetsMs.putIfAbsent(node, offsetMs);
+            estimates.putIfAbsent(node, reading);
         }
+    }
+
+    // A heartbeat that was held up looks like a slow clock, and would make honest reports seem to be from the future.
+    private static Estimate better(Estimate old, Estimate reading) {
+        boolean heldUp = reading.offsetMs() < old.offsetMs()
+                && reading.lastSaidMs() >= old.lastSaidMs()
+                && reading.madeAtMs() - old.madeAtMs() < TRUST_BEST_READING_MS;
+        return heldUp ? new Estimate(old.offsetMs(), old.madeAtMs(), reading.lastSaidMs()) : reading;
     }
 
     public OptionalLong timeOf(int node) {
         if (node == self) {
             return OptionalLong.of(wallMs.getAsLong());
         }
-        Long offsetMs = offsetsMs.get(node);
-        return offsetMs == null ? OptionalLong.empty() : OptionalLong.of(monotonicMs.getAsLong() + offsetMs);
+        Estimate known = estimates.get(node);
+        return known == null ? OptionalLong.empty() : OptionalLong.of(monotonicMs.getAsLong() + known.offsetMs());
     }
 
     /** The newest time that a majority of these nodes have reached, or 0 if too few have been heard. */

@@ -75,6 +75,38 @@ final class GossipTest {
     }
 
     @Test
+    void aWokenNodeKnowsThatItMustCatchUp() {
+        NODES.forEach(node -> start(node, 0));
+        pass(1000);
+        Gossip paused = Objects.requireNonNull(running.remove(1));
+        pass(2000);
+        assertThat(node(2).catchingUpForMs()).isZero();
+        assertThat(paused.catchingUpForMs()).isEqualTo(1000);
+
+        running.put(1, paused);
+        pass(600);
+        assertThat(paused.catchingUpForMs()).isEqualTo(600);
+        pass(600);
+        assertThat(paused.catchingUpForMs()).isZero();
+    }
+
+    @Test
+    void aLateHeartbeatDoesNotSlowAClockButASetBackClockIsFollowed() {
+        var clocks = new PeerClocks(1, () -> trueTimeMs, () -> trueTimeMs);
+        clocks.note(2, 2, trueTimeMs);
+        trueTimeMs += 20_000;
+        clocks.note(2, 2, trueTimeMs - 19_800);
+        assertThat(clocks.timeOf(2)).hasValue(trueTimeMs);
+
+        clocks.note(2, 2, trueTimeMs - HOUR_MS);
+        assertThat(clocks.timeOf(2)).hasValue(trueTimeMs - HOUR_MS);
+
+        trueTimeMs += 60_000;
+        clocks.note(2, 2, trueTimeMs - HOUR_MS - 10_000);
+        assertThat(clocks.timeOf(2)).hasValue(trueTimeMs - HOUR_MS - 10_000);
+    }
+
+    @Test
     void aStoppingNodeIsUpButTakesNoWork() {
         NODES.forEach(node -> start(node, 0));
         NODES.forEach(node -> node(node).describe(new Condition(node == 2, "", List.of())));
