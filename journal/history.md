@@ -29,6 +29,12 @@ tracks up before touching any lets the cache misses overlap. It then measured 4 
 of which contributing sensors, counted on the worker's replica alone, are 1 to 2%. Sampling the shard's own table every 2 s
 would be cheaper still, but loses the exact newest row, and was not built.
 
+**Batches.** A shard's tables leave the processor's cache between two commits, and a track is updated several times a second.
+`CommitBatch` therefore holds commits back for up to 500 ms, and a reader or a checkpoint applies them first. In one pair of
+profiles, each with about 2,990 samples in the tracker, history fell from 356 samples to 269, and the shard's track table from 220
+to 138. That is about 0.1 cores of a cluster, which is less than whole runs differ by. We expected twice that; the held
+rows are probably cold themselves by then. One id lookup for both tables was not built: all such lookups now take under 0.05 cores.
+
 **What went wrong.** The disk budget first had each shard drop the node's oldest quarter "while over budget". The shard that
 ran first brought the node under, so the others never dropped theirs, and a quiet shard reached further back than a busy
 one. A test caught it; there is now one horizon a node. Sizes are counted as written and kept in the store, because the

@@ -41,6 +41,29 @@ swapping the order:
 ZGC has the better worst case and bounds memory, at the same CPU. In a storm, the main job, they are level, and ZGC had the
 worse cold starts and no fewer elections. G1 stays. ZGC is worth another look with the whole fault suite behind it.
 
+**The young generation.** A node with 0.3 GiB of live data held up to 4.4 GiB. After a slow pause G1 shrank the young generation,
+to 150 MB. Commits, which the picture keeps for 1.5 s, then outlived it, 120 MB of them a second went to the old generation,
+and a marking cycle grew the heap to fit that garbage. The young generation is now fixed at 768 MB, and the heap grows only
+when it is nine tenths full or collections take a fifth of the time.
+
+The command was the one above, on 9 cores of a machine whose other work died down as the runs went on. They are in order.
+"New" also has [the batches](history.md), and the two profiled runs are marked.
+
+| version | largest node, GiB | collector, cores | all, cores | p99, ms | p99 with the cold start, ms |
+| --- | --- | --- | --- | --- | --- |
+| 4cca38d, profiled | 4.40 | 0.46 | 5.03 | 171 | 385 |
+| the same with the new options, and a 1.5 GiB heap to start | 1.67 | 0.06 | 3.29 | 55 | 141 |
+| new with a short tail, profiled | 1.55 | 0.06 | 4.19 | 90 | 499 |
+| new | 1.73 | 0.11 | 3.77 | 77 | 727 |
+| 4cca38d | 3.41 | 0.20 | 3.98 | 88 | 623 |
+| new, for 240 s | 2.23 | 0.08 | 2.53 | 48 | 53 |
+| 4cca38d | 2.60 | 0.09 | 2.81 | 56 | 86 |
+| new | 1.71 | 0.06 | 2.57 | 48 | 76 |
+
+The price is a node that holds 0.9 to 1.1 GiB when it says `ready`, for mostly 0.7, and fewer but longer pauses in a cold start:
+up to 186 ms on the busy machine, for 135. The short tail kept commits for only 250 ms while every reader was prompt. With the
+young generation fixed it saved nothing that we could measure, and was dropped.
+
 **The changelog: rows, or assignments that standbys filter again.** Only rows were built. The profile gave the other design
 no room to win: at peak the whole log costs 0.6 to 0.8 cores, mostly per append, and filtering costs about 0.25 cores on
 the worker, so repeating it on two standbys would add 0.5. Assignments would also need the raw reports in the log, which
