@@ -91,6 +91,8 @@ final class Lifecycle {
             if (tracks.holds(track)
                     && !track.isGhost()
                     && !track.isLive()
+                    // Fixes that proved to be another track's, and one stray plot, are no proof of an object.
+                    && (track.wasEverLive || !yieldsIdentity(track))
                     && isProven(track)
                     && !edges.awaitsGhostsNear(track)
                     && duplicates.admit(track)
@@ -265,13 +267,20 @@ final class Lifecycle {
         return Math.max(QUIET_TO_END_MS, (long) (3_500 * (track.identityIntervalS > 0 ? track.identityIntervalS : 60)));
     }
 
-    private void flag(Track track, long quietMs) {
+    /** Takes the identity from a track whose transponder now reports on another, and then returns true. */
+    private boolean yieldsIdentity(Track track) {
         Track namesake = track.hasIdentity() ? tracks.identities.namesake(track) : null;
-        if (namesake != null && tracks.identities.hasLostTo(track, namesake)) {
-            tracks.identities.unbind(track);
-            changes.touch(track);
-            namesake = null;
+        if (namesake == null || !tracks.identities.hasLostTo(track, namesake)) {
+            return false;
         }
+        tracks.identities.unbind(track);
+        changes.touch(track);
+        return true;
+    }
+
+    private void flag(Track track, long quietMs) {
+        var _ = yieldsIdentity(track);
+        Track namesake = track.hasIdentity() ? tracks.identities.namesake(track) : null;
         boolean coasting = quietMs > Math.max(QUIET_TO_COAST_MS, track.overdueMs())
                 && !(Identities.isFresh(track, track.timeMs + quietMs) && track.identityTimeMs >= track.timeMs);
         int flags = (coasting ? TrackRows.FLAG_COASTING : 0)
