@@ -64,10 +64,20 @@ The price is a node that holds 0.9 to 1.1 GiB when it says `ready`, for mostly 0
 up to 186 ms on the busy machine, for 135. The short tail kept commits for only 250 ms while every reader was prompt. With the
 young generation fixed it saved nothing that we could measure, and was dropped.
 
-**The changelog: rows, or assignments that standbys filter again.** Only rows were built. The profile gave the other design
-no room to win: at peak the whole log costs 0.6 to 0.8 cores, mostly per append, and filtering costs about 0.25 cores on
-the worker, so repeating it on two standbys would add 0.5. Assignments would also need the raw reports in the log, which
-are nearly as large as the rows, and every node that serves the picture would have to filter to publish.
+**The changelog: rows, or assignments that standbys filter again.** Rows were built first, on the guess that the raw reports
+would be nearly as large. That guess was wrong by a factor of four. Commit b977e78 has the other design: the worker logs each
+corrected measurement with its track, and a standby runs the filters again. A benchmark drives both with one shard's share of
+400,000 a second, on three seeds. It was never wired into the shards, so there is no cluster figure for it.
+
+| an observation | bytes | a standby's time | a standby's rows |
+| --- | --- | --- | --- |
+| Rows | 84 to 85 | 45 to 71 ns | the worker's |
+| Assignments | 20 | 443 to 519 ns | a fifth are over 1 m from the worker's |
+
+The logs alone took 0.55 cores at 40 MB/s and 0.37 at 15 MB/s, since most of their cost is per append. So assignments would
+save about 0.17 cores, and two standbys would spend about 0.35 on filtering. Worse, the tracker also changes its filters in
+merges, hints and handoffs. Each of those would have to be logged too, or two nodes would publish one version at two
+positions. Rows stay. Assignments would win only on a network of under about 1 Gbit/s.
 
 **The wrong guess** behind all four was that the log would be the top cost, as it was in the spikes. It is the tracker, at
 about 4 µs an observation against the prototype's 1.6: it infers the sector markers, air-or-surface hints and sensor errors

@@ -81,3 +81,5 @@ aircraft kept two tracks 50 m apart that were never compared with each other.
 On the fresh seeds 201 to 210 the three rules took 39 long spells to 37, the harbor from 97.41% to 97.22%, and blinks from 0.61
 to 0.92. At full size the cost is clear and the gain is not. We kept them all the same: they end three known breaches, they
 let both tests be strict again, and blinks stay under half their target. The tracker without them is at 9105ea9.
+
+[doubles.md](doubles.md) takes the story on from here.
