@@ -4,7 +4,7 @@ import type { Order } from '../picture/ranking';
 import { courseDeg, speedMps, titleOf } from '../picture/track';
 import { engine } from '../state/engine';
 import { following, scene, select, selectedId } from '../state/store';
-import { refreshed, type Row } from './still-rows';
+import { extended, refreshed, type Row } from './still-rows';
 import { TrackIcon } from './symbol';
 
 const MAX_ROWS = 60;
@@ -31,8 +31,10 @@ async function refreshFigures(): Promise<void> {
   const before = table.peek();
   if (before.rows.every(({ gone }) => gone)) return pickRows();
   const current = await engine.describe(before.rows.map(({ track }) => track.id));
-  if (table.peek() === before)
-    table.value = { rows: refreshed(before.rows, current), timeMs: scene.peek()?.timeMs ?? 0 };
+  const ranked = before.rows.length < MAX_ROWS ? await engine.rank(order.peek(), MAX_ROWS) : [];
+  if (table.peek() !== before) return;
+  const rows = extended(refreshed(before.rows, current), ranked).slice(0, MAX_ROWS);
+  table.value = { rows, timeMs: scene.peek()?.timeMs ?? 0 };
 }
 
 function moveFocus(event: KeyboardEvent): void {

@@ -6,7 +6,7 @@ import { Mover } from '../../src/picture/mover';
 import { firstBy } from '../../src/picture/ranking';
 import { SceneBuilder, VERTEX_FLOATS } from '../../src/picture/scene';
 import type { Track } from '../../src/picture/track';
-import { refreshed } from '../../src/ui/still-rows';
+import { extended, refreshed } from '../../src/ui/still-rows';
 import { CAMERA, NOW, track } from './tracks';
 
 function build(tracks: Track[], filter: Partial<Filter> = {}, camera = CAMERA) {
@@ -91,6 +91,11 @@ test('a label gives the age once it matters, and a name cannot add lines', () =>
 test('the list picks what a full sort would', () => {
   const tracks = Array.from({ length: 5000 }, (_, index) => track(String(index), { eastMps: (index * 7919) % 5003 }));
   expect(firstBy('speed', tracks, 60)).toEqual(tracks.toSorted((a, b) => b.eastMps - a.eastMps).slice(0, 60));
+});
+
+test('a new track joins the list at its end', () => {
+  const rows = [{ track: track('b'), gone: false }];
+  expect(extended(rows, [track('a'), track('b')]).map((row) => row.track.id)).toEqual(['b', 'a']);
 });
 
 test('the list holds still while its figures change', () => {
