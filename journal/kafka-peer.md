@@ -71,6 +71,38 @@ things in that table are not settled:
   lost nothing. The cause of the slow catch-up was not found, and may lie in our application. So the peer's stalls can be
   quoted, but its p99 after a fault is no verdict on Kafka.
 
+**The comparison at 6296bb8**, on a quiet machine of the same kind, with
+`--cores 0-23 --systems harbor,kafka --warm-up 35 --steady 15 --fault 15`. Seeds 901 and 902 ran as two rounds of one command
+and 903 as another. The faults were a kill, a freeze and a kill. The tuning for CPU was not run.
+
+| | Harbor Watch | peer, 6 partitions, step 50 ms |
+| --- | --- | --- |
+| p50, ms | 33 / 32 / 33 | 429 / 333 / 523 |
+| p99, ms | 70 / 63 / 64 | 1,007 / 683 / 1,031 |
+| p99.9, ms | 115 / 78 / 85 | 1,223 / 835 / 1,255 |
+| cores | 3.99 / 3.60 / 3.92 | 7.74 / 7.06 / 7.42 |
+| largest process, GiB | 1.6 / 1.7 / 1.7 | 1.9 / 2.2 / 2.2 |
+| longest stall, ms | 188 / 1,095 / 218 | 9,308 / 15,848 / 6,549 |
+| p99 of the worst 10 s, ms | 113 / 999 / 76 | 31,231 / 19,071 / 17,663 |
+| timely reports not saved | 0.00% in each | 0.00% in each |
+| breaches | none | `FALSE_REFUSAL` in each; `LOST` in the first |
+
+Harbor Watch now uses a little over half of the peer's CPU, which is still not a third. Part of that change is the peer's: it
+used more than before, perhaps because the warm-up was 10 s shorter. The command scores neither side's picture.
+
+**The peer's highest rate**, at the same commit and tuning, with `--systems kafka --rounds 1 --fault 0 --rate N`: one run each,
+35 s of warm-up and 15 s measured. All had `FALSE_REFUSAL`, as above.
+
+| `--rate` | seed | seen a second | p50 ms | p99 ms | cores | |
+| --- | --- | --- | --- | --- | --- | --- |
+| 500,000 | 906 | 509,539 | 451 | 895 | 7.34 | |
+| 600,000 | 905 | 620,042 | 493 | 975 | 7.45 | Its p99 was over 1 s until about second 40, and still falling. |
+| 800,000 | 904 | 183,574 | 349 | 1,719 | 8.18 | It fell a minute behind, and the rest was reported as `LOST`. |
+
+So 600,000 is the highest that passed, and it is a soft figure. The peer's p99 lies near 1 s at all of these rates, and was over
+it in two of the three rounds at 400,000. Nothing between 600,000 and 800,000 was tried, and the host was short of CPU at times
+in the run at 800,000. The peer used only a third of its 24 cores, so more partitions and threads may well carry more.
+
 **The wrong guess** was that Kafka's CPU cost is inherent. With batches as records, most of it goes, and what is left is
 largely what we pay too: the tracker, TLS and three copies. No tuning that we tried brought its latency near ours.
 
