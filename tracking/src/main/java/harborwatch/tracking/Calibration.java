@@ -8,7 +8,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 final class Calibration {
     private static final int SETTLED_HITS = 6;
     private static final double WILD_SQUARED = 25;
-    private static final double VAGUEST_TEACHER_M = 60;
     private static final double SURE = 0.9;
     private static final double SAME_SIDE = 0.9;
     private static final double STRAY_REACH_M = 400;
@@ -70,18 +69,13 @@ final class Calibration {
         return !report.statesError && !report.hasIdentity() && report.sensor.radar == null;
     }
 
-    /** A vague track can take a plot from a kilometre off, which says nothing of the sensor. */
-    private static boolean isTooVagueToTeach(Measurement residual, Report plot) {
-        return residual.ee + residual.nn - plot.error.ee - plot.error.nn > square(VAGUEST_TEACHER_M);
-    }
-
     private void learnFromSettled(Track track, Report report, Measurement residual) {
         Sensor sensor = report.sensor;
         sensor.residuals++;
         if (track.speedSquared() > 4 && track.lastSensorKey != sensor.key) {
             sensor.clockS.learn(residual, -track.eastMps, -track.northMps);
         }
-        if (report.hasIdentity() || track.isFlying() || isTooVagueToTeach(residual, report)) {
+        if (report.hasIdentity() || track.isFlying()) {
             return;
         }
         report.errorModel().learn(report, residual, track.lastSensorKey != sensor.key);

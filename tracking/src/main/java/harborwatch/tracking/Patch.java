@@ -13,7 +13,6 @@ final class Patch implements ErrorModel {
     private static final double BIAS_PRIOR_M2 = 200;
     private static final double BIAS_PRIOR_WEIGHT = 15;
     private static final double BIAS_MEMORY = 300;
-    private static final double FULL_GAIN_PERIOD_MS = 1_000;
     private static final double BIAS_SHRINKAGE = 0.1;
     private static final double UNSTATED_ERROR_M = 25;
     private static final double LEAST_ERROR_M2 = 4;
@@ -56,8 +55,6 @@ final class Patch implements ErrorModel {
     @Override
     public void correct(Report plot) {
         plot.position.move(-biasEast, -biasNorth);
-        plot.tileBiasEast = biasEast;
-        plot.tileBiasNorth = biasNorth;
         Measurement stated = plot.error;
         double doubt = BIAS_PRIOR_M2 * BIAS_PRIOR_WEIGHT / (BIAS_PRIOR_WEIGHT + samples);
         if (plot.statesError) {
@@ -72,13 +69,9 @@ final class Patch implements ErrorModel {
     @Override
     public void learn(Report plot, Measurement residual, boolean fedByOthers) {
         samples++;
-        // A fast camera carries its tracks along, so at a full gain they and its bias would chase each other away.
-        double periodMs = plot.sensor.rhythm.periodMs();
-        double pace = periodMs > 0 ? Math.min(periodMs / FULL_GAIN_PERIOD_MS, 1) : 1;
-        double gain = fedByOthers ? pace / Math.min(samples + BIAS_PRIOR_WEIGHT, BIAS_MEMORY) : 0;
-        // A look is corrected as a whole, so what its earlier plots have taught must not be learnt again from each.
-        biasEast += gain * (residual.east - (biasEast - plot.tileBiasEast) - BIAS_SHRINKAGE * biasEast);
-        biasNorth += gain * (residual.north - (biasNorth - plot.tileBiasNorth) - BIAS_SHRINKAGE * biasNorth);
+        double gain = fedByOthers ? 1 / Math.min(samples + BIAS_PRIOR_WEIGHT, BIAS_MEMORY) : 0;
+        biasEast += gain * (residual.east - BIAS_SHRINKAGE * biasEast);
+        biasNorth += gain * (residual.north - BIAS_SHRINKAGE * biasNorth);
         if (!plot.statesError) {
             learnScatter(plot, residual);
         }

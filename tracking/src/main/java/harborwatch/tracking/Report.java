@@ -38,10 +38,6 @@ final class Report {
 
     long scan;
     final Position position = new Position();
-    /** What its {@link Patch} took off the position. */
-    double tileBiasEast;
-
-    double tileBiasNorth;
     final Measurement error = new Measurement();
     boolean statesError;
     /** Its variance is zero if none was measured. */
@@ -75,8 +71,6 @@ final class Report {
         identityText = batch.identityText[row];
         fix = fingerprint(batch.latE7[row], batch.lonE7[row]);
         position.set(batch.latE7[row], batch.lonE7[row]);
-        tileBiasEast = 0;
-        tileBiasNorth = 0;
         boolean bearingsHold = Math.abs(position.latE7) < BEARINGS_HOLD_E7;
         readError(batch, bearingsHold);
         readVelocity(batch.speedMps[row], bearingsHold ? batch.courseDeg[row] : Float.NaN);
