@@ -71,3 +71,37 @@ In an anchorage ships lie 45 m apart, and a radar 15 km away is 40 m off across 
 fourth pair. When a ship leaves, its track goes on getting plots. A score that ends such a track within 10 s also ends some
 real ones, and the gaps that this leaves feed the next spare track. At sea the rest are pairs of ships that give way to each
 other under one radar or none, so that both tracks are wrong and one happens to lie on the other's ship.
+
+## On a running cluster
+
+Three nodes and the checker on one 8-core machine, with the full storm for 120 s, and 20 fresh seeds in each row.
+
+| build | seeds | long spells a run | runs with one | harbor, % | blinks an hour |
+| --- | --- | --- | --- | --- | --- |
+| 0.1.0 | 801 to 820 | 2.5 | 20 | 97.1 | 0.9 |
+| 6296bb8 | 801 to 820 | 0.45 | 7 | 96.6 | 1.8 |
+| 50d8126, which is the tracker of 0.2.0 | 1001 to 1020 | 0.25 | 5 | 97.0 | 1.8 |
+| d9c7491, below | 1201 to 1220 | 0.05 | 1 | 97.5 | 1.7 |
+
+The last three differ little offline, so read their spread as the noise of 20 runs. Some constants were moved until the small
+scenarios `crowd-appears`, `edges` and `north-pole` passed, and those pass narrowly.
+
+## Unsolved: fast cameras over the harbor
+
+All the tuning used Tessaly. `hot-cell` adds cameras that report each harbor ship about 30 times a second. There, both 0.1.0 and
+0.2.0 lose most of the harbor on a cluster, and 0.2.0 is the worse on doubles, blinks and throughput.
+
+| four runs on a cluster, at 400,000, 400,000, 300,000 and 250,000 a second | long spells | blinks an hour | saved a second, thousands |
+| --- | --- | --- | --- |
+| 0.1.0 | 6, 9, 22, 13 | 13 to 16 | 368, 359, 254, 232 |
+| 0.2.0 | 18, 35, 34, 13 | 39 to 42 | 240, 287, 254, 252 |
+| d9c7491 | 41, 188, 35, 25 | 36 to 48 | 213, 298, 226, 235 |
+
+One cause is known. With a single tracker, a camera's learnt bias for a tile reached 1.6 km within a second. With tile biases
+switched off, 30,000 objects had no long spell on four seeds, against 37 on the first of them. Commit d9c7491 has three guards: a
+look's lesson is not learnt again from each of its plots, the gain falls with the sensor's period, and vague tracks teach
+nothing. With a single tracker at full size they gave 11 long spells a run (three runs), against 69 (one run). On the cluster
+they gave nothing, so they were taken out again.
+
+I guessed each of the three in turn to be the whole cause, and none was. Residuals of 2 km pass the gate, and why is not known.
+A single tracker shows 91% of the harbor and a cluster 30%, so there is a second cause, perhaps in the split cells' ghosts.
