@@ -115,6 +115,52 @@ class BadDiskTest extends LogFixture {
         awaitComplete(1, 2, 3);
     }
 
+    /** The first two know from their marks that they had entries, and must still pass for blank when the third asks. */
+    @Test
+    void aLogThatIsWipedEverywhereWithoutARebootStartsAgainEmpty() throws Exception {
+        start(1, 2, 3);
+        write(3, 100);
+        awaitComplete(1, 2, 3);
+        stop(1, 2, 3);
+        for (int node : THREE) {
+            DurableFiles.delete(nodes.data(node));
+        }
+
+        start(1, 2);
+        Thread.sleep(2500);
+        assertThat(currentLeader()).isEmpty();
+        assertThat(replica(1).status().gate()).contains("must catch up", "start nodes [3]");
+
+        start(3);
+        written.clear();
+        write(1, 100);
+        awaitComplete(1, 2, 3);
+    }
+
+    @Test
+    void entriesThatNoReplicaHasAnyMoreAreGivenUpOnlyOnTheOperatorsWord() throws Exception {
+        start(1, 2, 3);
+        write(3, 100);
+        awaitComplete(1, 2, 3);
+        stop(3);
+        List<Long> onNode3 = List.copyOf(written);
+        write(20, 100);
+        stop(1, 2);
+        DurableFiles.delete(nodes.data(1));
+        DurableFiles.delete(nodes.data(2));
+
+        start(1, 2, 3);
+        await("the reason", () -> replica(1).status().gate().contains("no replica has entry"));
+        Thread.sleep(2500);
+        assertThat(currentLeader()).isEmpty();
+
+        nodes.server(1).vouch();
+        nodes.server(2).vouch();
+        written.retainAll(onNode3);
+        write(1, 100);
+        awaitComplete(1, 2, 3);
+    }
+
     @Test
     void anEmptyReplicaThatKnowsItsFloorVotesForACompleteLog() throws Exception {
         start(1, 2, 3);

@@ -8,6 +8,7 @@ import harborwatch.control.topology.Topology;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -92,9 +93,16 @@ public record ClusterStatus(int node, List<Node> nodes, List<Shard> shards, Cont
         }
         return status.shards().stream()
                 .filter(shard -> shard.worker() == 0)
-                .map(shard -> "shard " + shard.id() + " has no worker"
-                        + cluster.waiting(cluster.self()).map("; "::concat).orElse(""))
+                .map(shard -> "shard " + shard.id() + " has no worker" + whyNoWorker(cluster, shard))
                 .findFirst();
+    }
+
+    private static String whyNoWorker(Cluster cluster, Shard shard) {
+        return shard.replicas().stream()
+                .flatMap(node -> cluster.isUp(node)
+                        ? cluster.waiting(node).map(why -> "; node " + node + " is waiting: " + why).stream()
+                        : Stream.of("; node " + node + " is down"))
+                .collect(Collectors.joining());
     }
 
     static int leader(Cluster cluster, int group) {

@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
 public final class Gate {
     private static final Logger log = LoggerFactory.getLogger(Gate.class);
     private static final Duration LISTEN_IF_ALONE = Duration.ofMillis(1500);
+    private static final String UNLESS_VOUCHED = "; put the lost disks back, or vouch to go on with what is left";
 
     /** What the replica holds now. */
     public record Holdings(Progress progress, List<Set<Integer>> voters) {}
@@ -105,7 +106,7 @@ public final class Gate {
         holdings = running;
     }
 
-    /** Asks the peers once, unless the mark shows that the disk is current. Returns the floor, if it is known. */
+    /** Asks the peers once, unless the mark shows that the disk is current. Returns the floor to start with, if any. */
     public Optional<Progress> seekFloor() throws IOException {
         Report own = report();
         if (admits(own.progress().end())) {
@@ -131,7 +132,9 @@ public final class Gate {
             vouched = false;
         }
         explain(own, answers);
-        return Optional.ofNullable(floor);
+        // Starting writes the floor's term to the disk. If all copies were wiped, none would then pass for blank.
+        boolean blankSoFar = VoteGate.highest(own, heard).equals(Progress.NONE);
+        return blankSoFar && !admits(LogEnd.EMPTY) ? Optional.empty() : Optional.ofNullable(floor);
     }
 
     /** A log that was founded with one member may have grown since. Its other members soon call, if so. */
@@ -167,13 +170,24 @@ public final class Gate {
         silent.addAll(callers);
         silent.remove(self);
         silent.removeAll(answers.keySet());
-        Progress known = floor;
-        String need = known != null
-                ? "it must catch up to entry " + known.end().index()
-                : silent.isEmpty()
-                        ? "too few replicas have an intact disk to show that nothing is lost"
-                        : "it must hear from nodes " + silent + " what it may have missed";
+        String need = need(VoteGate.highest(own, answers).end(), silent);
         waitingFor = folder.incomplete().orElse("its disk may be an old copy") + ": " + need;
+    }
+
+    private String need(LogEnd bestHeard, Set<Integer> silent) {
+        Progress known = floor;
+        if (known == null) {
+            return silent.isEmpty()
+                    ? "too few replicas have an intact disk to show that nothing is lost" + UNLESS_VOUCHED
+                    : "it must hear from nodes " + silent + " what it may have missed";
+        }
+        long index = known.end().index();
+        if (VoteGate.admits(known, bestHeard)) {
+            return "it must catch up to entry " + index;
+        }
+        return silent.isEmpty()
+                ? "no replica has entry " + index + " any more" + UNLESS_VOUCHED
+                : "it must catch up to entry " + index + ", which no running replica has; start nodes " + silent;
     }
 
     /** Whether the replica may vote for such a log, or stand with it. */
