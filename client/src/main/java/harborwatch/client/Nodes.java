@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -42,6 +43,7 @@ final class Nodes {
     private final Set<URI> failed = ConcurrentHashMap.newKeySet();
     private final Set<URI> probing = ConcurrentHashMap.newKeySet();
     private final AtomicInteger turn = new AtomicInteger();
+    private Set<URI> listed = new HashSet<>();
 
     Nodes(HttpClient http, List<URI> addresses, String token) {
         this.http = http;
@@ -104,8 +106,15 @@ final class Nodes {
                 : new IOException(RefusedException.explanation(reply.body()));
     }
 
-    void learn(Collection<URI> addresses) {
-        known.addAllAbsent(addresses);
+    /** Forgets the members that have left, since their keys still pass for nodes and must get no token. */
+    synchronized void learn(Collection<URI> members) {
+        if (!members.isEmpty()) {
+            known.addAllAbsent(members);
+            listed.removeAll(members);
+            known.removeAll(listed);
+            listed = new HashSet<>(members);
+            failed.retainAll(known);
+        }
     }
 
     /** The preferred node unless it has failed; else the first that has not; else each in turn. */
@@ -113,10 +122,11 @@ final class Nodes {
         if (preferred != null && !failed.contains(preferred)) {
             return preferred;
         }
-        return known.stream()
+        List<URI> all = List.copyOf(known);
+        return all.stream()
                 .filter(node -> !failed.contains(node))
                 .findFirst()
-                .orElseGet(() -> known.get(Math.floorMod(turn.getAndIncrement(), known.size())));
+                .orElseGet(() -> all.get(Math.floorMod(turn.getAndIncrement(), all.size())));
     }
 
     void onFailure(URI node) {
@@ -136,7 +146,9 @@ final class Nodes {
     void probe(URI node, Runnable ifReady) {
         if (probing.add(node)) {
             var _ = http.sendAsync(
-                            request(node, "/readyz").timeout(PROBE_TIMEOUT).build(),
+                            HttpRequest.newBuilder(node.resolve("/readyz"))
+                                    .timeout(PROBE_TIMEOUT)
+                                    .build(),
                             HttpResponse.BodyHandlers.discarding())
                     .thenAccept(reply -> {
                         if (reply.statusCode() == 200) {

@@ -4,6 +4,7 @@ import static harborwatch.client.FakeNode.reply;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import harborwatch.model.ByteReader;
@@ -17,7 +18,10 @@ import java.net.http.HttpClient;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -82,10 +86,7 @@ class SenderTest {
     @Test
     void goesStraightToEachRowsWorker() {
         var cells = new CellMap(9, 2);
-        var map = new ByteWriter();
-        cells.write(map);
-        String routes = """
-                {"cell_map":"%s","workers":[2,1],"nodes":[{"id":1,"url":"%s"},{"id":2,"url":"%s"}]}""".formatted(Base64.getEncoder().encodeToString(map.toBytes()), first.url(), second.url());
+        String routes = routes(cells, "[2,1]", Map.of(1, first, 2, second));
         var atSecond = new ConcurrentLinkedQueue<Observations>();
         first.on(PATH, this::save);
         second.on(PATH, exchange -> save(exchange, atSecond));
@@ -97,6 +98,35 @@ class SenderTest {
         Observations batch = atSecond.stream().toList().getLast();
         assertThat(IntStream.range(0, batch.size()).map(row -> cells.ownerAt(batch.latE7[row], batch.lonE7[row])))
                 .containsOnly(0);
+    }
+
+    /** Whoever has a removed node's key can still answer at its address. */
+    @Test
+    void sendsNoTokenToANodeThatHasLeft() throws InterruptedException {
+        var members = new ConcurrentHashMap<>(Map.of(1, first, 2, second));
+        var asked = new Semaphore(0);
+        List.of(first, second)
+                .forEach(node -> node.on("/v1/routes", exchange -> {
+                    reply(exchange, 200, routes(new CellMap(9, 1), "[1]", members));
+                    asked.release();
+                }));
+        asked.acquire(2);
+        members.remove(2);
+        asked.drainPermits();
+        asked.acquire(3);
+
+        second.on(PATH, this::save);
+        first.on(PATH, exchange -> reply(exchange, attempts.incrementAndGet() < 4 ? 503 : 429, "{}"));
+        assertThat(sender.send(packet(1)).join().saved()).isZero();
+        assertThat(received).isEmpty();
+    }
+
+    @Test
+    void asksAFailedNodeWhetherItIsBackWithoutTheToken() {
+        var headers = new CompletableFuture<Headers>();
+        second.on("/readyz", exchange -> headers.complete(exchange.getRequestHeaders()));
+        nodes.onFailure(second.url());
+        assertThat(headers.join().containsKey("Authorization")).isFalse();
     }
 
     @Test
@@ -187,6 +217,17 @@ class SenderTest {
                 ObservationCodec.read(new ByteReader(exchange.getRequestBody().readAllBytes()));
         into.add(batch);
         reply(exchange, 200, "{\"saved\":" + batch.size() + ",\"refused\":[]}");
+    }
+
+    private static String routes(CellMap cells, String workers, Map<Integer, FakeNode> members) {
+        var map = new ByteWriter();
+        cells.write(map);
+        List<String> listed = members.entrySet().stream()
+                .map(node -> "{\"id\":%d,\"url\":\"%s\"}"
+                        .formatted(node.getKey(), node.getValue().url()))
+                .toList();
+        return "{\"cell_map\":\"%s\",\"workers\":%s,\"nodes\":%s}"
+                .formatted(Base64.getEncoder().encodeToString(map.toBytes()), workers, listed);
     }
 
     private static String refusing(int saved, int line, String reason) {
