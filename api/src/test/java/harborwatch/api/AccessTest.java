@@ -1,13 +1,18 @@
 package harborwatch.api;
 
 import static harborwatch.api.TestServer.ADMIN;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harborwatch.api.http.Limits;
 import harborwatch.api.http.Replies;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.List;
@@ -65,15 +70,56 @@ class AccessTest {
     @Test
     void aWokenNodeHearsOfARevocationBeforeItAnswers() {
         JsonNode sensor = server.issue("{\"name\":\"cape\",\"role\":\"sensor\",\"sensors\":[\"r\"]}");
-        server.staleForMs = 2000;
+        server.catchingUpForMs = 2000;
         var revoked = server.sendAsync(server.post("/v1/observations", tokenOf(sensor), TestServer.line("r", 1)));
         var valid = server.sendAsync(server.post("/v1/observations", ADMIN, TestServer.line("r", 2)));
         assertThatThrownBy(() -> revoked.get(500, TimeUnit.MILLISECONDS)).isInstanceOf(TimeoutException.class);
         server.tables.remove("tokens");
+        server.catchingUpForMs = 0;
 
         assertThat(revoked.join().statusCode()).isEqualTo(401);
         assertThat(valid.join().statusCode()).isEqualTo(200);
         assertThat(server.submitted).hasSize(1);
+    }
+
+    /** A request that it took now would be carried out when its links return. */
+    @Test
+    void aNodeThatIsCutOffOnlyTellsOfItsState() {
+        server.cutOff = true;
+        assertThat(writeReadManage(ADMIN)).containsExactly(503, 200, 503);
+        assertThat(status("/v1/stream", ADMIN)).isEqualTo(503);
+        assertThat(server.submitted).isEmpty();
+        assertThat(server.send(server.request("/metrics", ADMIN)).body())
+                .contains("ingest_requests_total{status=\"503\"} 1.0");
+    }
+
+    @Test
+    void aTokenThatIsRevokedWhileItsBodyIsAwaitedChangesNothing() throws IOException {
+        JsonNode admin = server.issue("{\"name\":\"leaver\",\"role\":\"admin\"}");
+        try (var socket = new Socket(InetAddress.getLoopbackAddress(), server.port)) {
+            var replies = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+            String head = String.join(
+                    "\r\n",
+                    "POST /v1/tokens HTTP/1.1",
+                    "Host: node",
+                    "Expect: 100-continue",
+                    "Authorization: Bearer " + tokenOf(admin),
+                    "Content-Length: " + OFFICER.length(),
+                    "\r\n");
+            socket.getOutputStream().write(head.getBytes(UTF_8));
+            assertThat(replies.readLine()).contains("100");
+            assertThat(revoke(admin, ADMIN)).isEqualTo(200);
+
+            socket.getOutputStream().write(OFFICER.getBytes(UTF_8));
+            assertThat(replies.lines().filter(line -> line.startsWith("HTTP")).findFirst())
+                    .contains("HTTP/1.1 401 Unauthorized");
+        }
+    }
+
+    @Test
+    void aNodeThatCannotCatchUpRefusesInTheEnd() {
+        server.catchingUpForMs = 400;
+        assertThat(status("/v1/whoami", ADMIN)).isEqualTo(503);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package harborwatch.api;
 
 import harborwatch.api.access.Access;
+import harborwatch.api.access.Freshness;
 import harborwatch.api.access.Tokens;
 import harborwatch.api.http.ApiConfig;
 import harborwatch.api.http.ApiServer;
@@ -37,7 +38,7 @@ import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
 
 /** The real server on a free port, with workers that the test plays. */
-final class TestServer implements AutoCloseable, Registry {
+final class TestServer implements AutoCloseable, Registry, Freshness {
     static final String ADMIN = Tokens.mint();
     static final String OTHER_NODE = "http://127.0.0.1:9";
     static final Limits ROOMY = Limits.forHeap(1L << 30);
@@ -46,7 +47,8 @@ final class TestServer implements AutoCloseable, Registry {
     final HttpClient http = HttpClient.newHttpClient();
     final Map<String, Map<String, String>> tables = new ConcurrentHashMap<>();
     final int port;
-    volatile long staleForMs;
+    volatile long catchingUpForMs;
+    volatile boolean cutOff;
     volatile Function<Observations, CompletableFuture<Outcome>> workers =
             batch -> CompletableFuture.completedFuture(new Outcome(List.of()));
 
@@ -59,7 +61,7 @@ final class TestServer implements AutoCloseable, Registry {
 
     TestServer(String host, Limits limits) throws IOException {
         var metrics = new PrometheusRegistry();
-        var tokens = new Tokens(Tokens.hash(ADMIN), this, () -> staleForMs);
+        var tokens = new Tokens(Tokens.hash(ADMIN), this, this);
         IngestEndpoints.Workers recorded = (_, batch) -> {
             CompletableFuture<Outcome> outcome = workers.apply(batch);
             submitted.add(batch);
@@ -131,6 +133,16 @@ final class TestServer implements AutoCloseable, Registry {
     @Override
     public void watch(String table, Runnable listener) {
         watchers.add(listener);
+    }
+
+    @Override
+    public boolean isCutOff() {
+        return cutOff;
+    }
+
+    @Override
+    public long catchingUpForMs() {
+        return catchingUpForMs;
     }
 
     @Override

@@ -99,7 +99,9 @@ public final class ControllerClient implements Registry {
         if (!refusal.isEmpty()) {
             throw new Refusal(refusal);
         }
-        return copy.fetch(in.getVarintAsInt(), version).thenCompose(_ -> copy.spread());
+        return copy.fetch(in.getVarintAsInt(), version)
+                .thenCompose(_ -> copy.spread())
+                .thenAccept(_ -> {});
     }
 
     private static ByteBuffer reply(long version, String refusal, int from) {

@@ -21,7 +21,10 @@ import harborwatch.api.standards.NameEndpoints;
 import harborwatch.api.standards.OgcEndpoints;
 import harborwatch.api.tokens.TokenEndpoints;
 import harborwatch.control.topology.Member;
+import harborwatch.control.topology.Standing;
+import harborwatch.control.topology.Topology;
 import harborwatch.node.config.NodeConfig;
+import harborwatch.node.gossip.Contact;
 import harborwatch.node.link.Address;
 import harborwatch.node.tls.Pem;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -46,12 +49,18 @@ final class HttpFront implements AutoCloseable {
     private final Tokens tokens;
     private final List<Endpoints> endpoints;
 
-    HttpFront(NodeConfig config, ClusterView cluster, DataPath data, PrometheusRegistry metrics, WarmUp warmUp)
+    HttpFront(
+            NodeConfig config,
+            ClusterView cluster,
+            DataPath data,
+            PrometheusRegistry metrics,
+            Contact contact,
+            WarmUp warmUp)
             throws IOException {
         this.metrics = metrics;
         this.config = config;
         this.cluster = cluster;
-        tokens = new Tokens(config.adminTokenSha256(), cluster.controller(), cluster.gossip()::catchingUpForMs);
+        tokens = new Tokens(config.adminTokenSha256(), cluster.controller(), contact);
         var ledger = new SensorLedger(limits.sensors(), InstantSource.system());
         NodeConfig.Chart chart = config.chart();
         endpoints = List.of(
@@ -71,7 +80,10 @@ final class HttpFront implements AutoCloseable {
                 new MapEndpoints(chart.geojson(), chart.tiles(), chart.attribution()),
                 new TokenEndpoints(tokens, InstantSource.system()),
                 new MonitoringEndpoints(
-                        metrics, () -> ClusterStatus.whyNotReady(cluster).or(warmUp::whyNotReady)));
+                        metrics,
+                        () -> ClusterStatus.whyNotReady(cluster)
+                                .or(warmUp::whyNotReady)
+                                .or(contact::whyNotReady)));
         ClusterMetrics.register(metrics, cluster);
     }
 
@@ -90,7 +102,9 @@ final class HttpFront implements AutoCloseable {
     }
 
     private List<String> nodeUrls() {
-        return Stream.concat(config.nodes().stream(), cluster.topology().members().values().stream())
+        Topology topology = cluster.topology();
+        return Stream.concat(config.nodes().stream(), topology.members().values().stream())
+                .filter(member -> !topology.is(member.id(), Standing.REMOVED))
                 .map(Member::url)
                 .distinct()
                 .toList();

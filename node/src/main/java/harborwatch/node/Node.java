@@ -10,6 +10,7 @@ import harborwatch.control.state.StateCopy;
 import harborwatch.control.topology.Standing;
 import harborwatch.control.topology.Topology;
 import harborwatch.node.config.NodeConfig;
+import harborwatch.node.gossip.Contact;
 import harborwatch.node.gossip.Gossip;
 import harborwatch.node.hosting.HostedShards;
 import harborwatch.node.hosting.Hosting;
@@ -54,6 +55,7 @@ public final class Node implements Closeable {
     private final StateCopy copy;
     private final StateKeeper stateKeeper;
     private final Gossip gossip;
+    private final Contact contact;
     private final Membership membership;
     private final WarmUp warmUp;
     private final DataPath data;
@@ -86,6 +88,8 @@ public final class Node implements Closeable {
         stateKeeper = new StateKeeper(stateFile, saved, Timers::monotonicMs);
         copy = new StateCopy(saved, peers, ForkJoinPool.commonPool());
         gossip = new Gossip(peers, links::nodes, copy, System::currentTimeMillis, Timers::monotonicMs);
+        contact = new Contact(
+                gossip, copy, Timers::monotonicMs, ms -> CompletableFuture.delayedExecutor(ms, TimeUnit.MILLISECONDS));
         warmUp = new WarmUp(gossip::health, Timers::monotonicMs, Compilation.ofThisJvm());
         var controller = new ControllerClient(peers, copy, this::controllerLeader);
         membership = new Membership(config, links, copy, gossip, controller);
@@ -116,7 +120,8 @@ public final class Node implements Closeable {
         ControllerClient.serve(peers, machines::decide);
         ClusterView.serveVouching(peers, logs::vouch);
         startTimers();
-        http = new HttpFront(config, new ClusterView(peers, copy, gossip, controller, workers), data, metrics, warmUp);
+        http = new HttpFront(
+                config, new ClusterView(peers, copy, gossip, controller, workers), data, metrics, contact, warmUp);
     }
 
     /**
@@ -189,6 +194,7 @@ public final class Node implements Closeable {
         peers.review(links.nodes());
         gossip.describe(hosting.condition(stopping || !warmUp.isDone()));
         gossip.beat();
+        contact.review();
     }
 
     private void reconcile() {

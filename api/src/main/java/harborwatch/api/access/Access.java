@@ -5,6 +5,8 @@ public enum Access {
     /** No token. */
     PUBLIC,
     ANY_TOKEN,
+    /** For those who may read. It tells of the cluster and not of the picture. */
+    STATUS,
     READ,
     WRITE,
     MANAGE;
@@ -12,9 +14,14 @@ public enum Access {
     public boolean allows(Role role) {
         return switch (this) {
             case PUBLIC, ANY_TOKEN -> true;
-            case READ -> role != Role.SENSOR;
+            case STATUS, READ -> role != Role.SENSOR;
             case WRITE -> role != Role.OFFICER;
             case MANAGE -> role == Role.ADMIN;
         };
+    }
+
+    /** A node that is cut off cannot know of revocations, but must still let people find out what is wrong. */
+    public boolean needsFreshTokens() {
+        return this == READ || this == WRITE || this == MANAGE;
     }
 }

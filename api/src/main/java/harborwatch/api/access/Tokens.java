@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,11 +27,10 @@ public final class Tokens {
 
     private final Registry registry;
     private final Grant founder;
-    private final LongSupplier staleForMs;
+    private final Freshness freshness;
 
-    /** {@code staleForMs} says how long the registry needs to catch up after a pause, and is otherwise 0. */
-    public Tokens(String foundingAdminHash, Registry registry, LongSupplier staleForMs) {
-        this.staleForMs = staleForMs;
+    public Tokens(String foundingAdminHash, Registry registry, Freshness freshness) {
+        this.freshness = freshness;
         this.registry = registry;
         founder = new Grant(foundingAdminHash, "founding admin", Role.ADMIN, List.of(), 0);
     }
@@ -47,9 +45,9 @@ public final class Tokens {
         return Hashing.sha256().hashString(token, UTF_8).toString();
     }
 
-    /** How long to wait before trusting {@link #withHash}, which may not yet know of a revocation. */
-    public long staleForMs() {
-        return staleForMs.getAsLong();
+    /** Whether {@link #withHash} can be trusted to know of every revocation. */
+    public Freshness freshness() {
+        return freshness;
     }
 
     /** Null if no such token was issued, or it was revoked. */
@@ -74,9 +72,10 @@ public final class Tokens {
     }
 
     public CompletableFuture<Void> revoke(Grant grant) {
-        return grant.equals(founder)
+        CompletableFuture<Void> revoked = grant.equals(founder)
                 ? registry.update(REVOKED_FOUNDERS, Map.of(grant.hash(), ""), Set.of())
                 : registry.update(TABLE, Map.of(), Set.of(grant.hash()));
+        return revoked.thenCompose(_ -> freshness.reachAll());
     }
 
     /** Calls {@code listener}, which must not block, after each change. */

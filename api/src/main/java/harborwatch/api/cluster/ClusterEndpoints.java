@@ -23,11 +23,11 @@ public final class ClusterEndpoints implements Endpoints {
 
     @Override
     public void addTo(Routes routes) {
-        routes.get("/v1/cluster", Access.READ, request -> Replies.json(request, ClusterStatus.of(cluster)));
+        routes.get("/v1/cluster", Access.STATUS, request -> Replies.json(request, ClusterStatus.of(cluster)));
         routes.get("/v1/routes", Access.ANY_TOKEN, request -> Replies.json(request, clientRoutes()));
         routes.get(
                 "/v1/cells",
-                Access.READ,
+                Access.STATUS,
                 request -> Replies.when(request, CellLoads.survey(cluster), cells -> Replies.json(request, cells)));
     }
 

@@ -8,11 +8,13 @@ import io.vertx.core.Handler;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
+import io.vertx.ext.web.Route;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 
 /** Where endpoints are added. Each names the access that it needs, so none can be left open by omission. */
@@ -21,6 +23,7 @@ public final class Routes {
 
     private static final String CALLER = "caller";
     private static final String SCHEME = "Bearer ";
+    private static final long LONGEST_WAIT_MS = 3000;
 
     private final Router router;
     private final Tokens tokens;
@@ -50,12 +53,27 @@ public final class Routes {
 
     /** The handler runs once the body, which must be small, has come: see {@link Params#jsonBody}. */
     public void post(String path, Access access, Handler<RoutingContext> handler) {
-        upload(path, access, request -> afterSmallBody(request, handler));
+        upload(
+                path,
+                access,
+                request -> afterSmallBody(request, whole -> {
+                    // A sender can hold a body back until after its token is revoked.
+                    var _ = authorise(whole, access);
+                    handler.handle(whole);
+                }));
     }
 
     /** A POST whose handler reads the body itself, as it comes. */
     public void upload(String path, Access access, Handler<RoutingContext> handler) {
         add(HttpMethod.POST, path, access, handler);
+    }
+
+    /** Tells of every reply to a POST, also of those that its handler never sees. Call it before adding that. */
+    public void onPostStatus(String path, IntConsumer listener) {
+        router.post(path).handler(request -> {
+            request.addHeadersEndHandler(_ -> listener.accept(request.response().getStatusCode()));
+            request.next();
+        });
     }
 
     /**
@@ -81,30 +99,31 @@ public final class Routes {
 
     private void add(HttpMethod method, String path, Access access, Handler<RoutingContext> handler) {
         added.add(new OpenApi.Route(method, path, access));
-        router.route(method, path)
-                .handler(request -> awaitTokens(request, access))
-                .handler(request -> {
-                    if (access != Access.PUBLIC) {
-                        request.put(CALLER, authorise(request, access));
-                    }
-                    handler.handle(request);
-                });
+        Route route = router.route(method, path);
+        if (access != Access.PUBLIC) {
+            route.handler(request -> awaitTokens(request, 0))
+                    .handler(request ->
+                            request.put(CALLER, authorise(request, access)).next());
+        }
+        route.handler(handler);
     }
 
-    // A node that was paused would otherwise honour a token that was revoked meanwhile.
-    private void awaitTokens(RoutingContext request, Access access) {
-        long waitMs = access == Access.PUBLIC ? 0 : tokens.staleForMs();
+    // A node that was paused or cut off would otherwise honour a token that was revoked meanwhile.
+    private void awaitTokens(RoutingContext request, long waitedMs) {
+        long waitMs = tokens.freshness().catchingUpForMs();
         if (waitMs == 0) {
             request.next();
-            return;
+        } else if (waitedMs >= LONGEST_WAIT_MS) {
+            request.fail(new ApiException(503, "this node is catching up with the others; use another"));
+        } else {
+            request.request().pause();
+            request.vertx().setTimer(waitMs, _ -> {
+                request.request().resume();
+                if (!request.response().closed()) {
+                    awaitTokens(request, waitedMs + waitMs);
+                }
+            });
         }
-        request.request().pause();
-        request.vertx().setTimer(waitMs, _ -> {
-            request.request().resume();
-            if (!request.response().closed()) {
-                request.next();
-            }
-        });
     }
 
     private Grant authorise(RoutingContext request, Access access) {
@@ -119,6 +138,9 @@ public final class Routes {
         }
         if (!access.allows(grant.role())) {
             throw new ApiException(403, "a token with the role " + grant.role().label() + " may not do this");
+        }
+        if (access.needsFreshTokens() && tokens.freshness().isCutOff()) {
+            throw new ApiException(503, "this node is cut off from the others; use another");
         }
         return grant;
     }

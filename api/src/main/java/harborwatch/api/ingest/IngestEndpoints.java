@@ -18,6 +18,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** {@code POST /v1/observations}: read and check the lines, hand them to their workers, account for each. */
 public final class IngestEndpoints implements Endpoints {
+    private static final String PATH = "/v1/observations";
+
     private final Workers workers;
     private final SensorLedger sensors;
     private final MemoryBudget budget;
@@ -37,12 +39,12 @@ public final class IngestEndpoints implements Endpoints {
 
     @Override
     public void addTo(Routes routes) {
-        routes.upload("/v1/observations", Access.WRITE, this::post);
+        routes.onPostStatus(PATH, metrics::onStatus);
+        routes.upload(PATH, Access.WRITE, this::post);
     }
 
     private void post(RoutingContext request) {
         MemoryBudget.Claim memory = budget.claim();
-        request.addHeadersEndHandler(sent -> metrics.onStatus(request.response().getStatusCode()));
         Future.fromCompletionStage(Upload.receive(request, memory))
                 .compose(submission -> save(request, submission))
                 .compose(submission -> Replies.send(request, "application/json", submission.toReply()))

@@ -35,7 +35,7 @@ public final class MonitoringEndpoints implements Endpoints {
     public void addTo(Routes routes) {
         routes.get("/healthz", Access.PUBLIC, request -> Replies.json(request, Map.of("status", "up")));
         routes.get("/readyz", Access.PUBLIC, this::readiness);
-        routes.get("/metrics", Access.READ, this::metrics);
+        routes.get("/metrics", Access.STATUS, this::metrics);
     }
 
     private void readiness(RoutingContext request) {

@@ -49,7 +49,7 @@ public final class SensorEndpoints implements Endpoints {
         peers.respond(CHANNEL, (node, request) -> CompletableFuture.supplyAsync(this::localReport));
         routes.get(
                 "/v1/sensors",
-                Access.READ,
+                Access.STATUS,
                 request -> Replies.when(request, shared(), json -> Replies.bytes(request, "application/json", json)));
     }
 

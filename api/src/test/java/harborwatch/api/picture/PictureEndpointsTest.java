@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import harborwatch.api.access.Freshness;
 import harborwatch.api.access.Tokens;
 import harborwatch.api.http.ApiConfig;
 import harborwatch.api.http.ApiServer;
@@ -130,7 +131,7 @@ class PictureEndpointsTest {
         var shard = new OneShard(tracks);
         shards.add(shard);
         var config = new ApiConfig("127.0.0.1", 0, null, List::of, List.of(), Limits.forHeap(1L << 30));
-        var tokens = new Tokens(Tokens.hash(TOKEN), new NoTables(), () -> 0);
+        var tokens = new Tokens(Tokens.hash(TOKEN), new NoTables(), Freshness.ALWAYS);
         var endpoints = new PictureEndpoints(shard.picture, 1 << 20);
         port = ApiServer.start(vertx, config, tokens, metrics, List.of(endpoints))
                 .port();

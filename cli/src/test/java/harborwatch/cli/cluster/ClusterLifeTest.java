@@ -89,6 +89,7 @@ final class ClusterLifeTest {
         assertThat(cluster.isAlive()).isTrue();
         assertThat(command("status")).doesNotContain("DOWN").contains("2,3,4");
         eventually(() -> logPortHangsUpOn(first));
+        assertThat(pagePolicy(2)).contains(":" + (basePort + 4)).doesNotContain(":" + (basePort + 1));
         report(4);
 
         ProcessHandle third = process(3);
@@ -141,6 +142,13 @@ final class ClusterLifeTest {
         } catch (SocketTimeoutException stillOpen) {
             return false;
         }
+    }
+
+    private String pagePolicy(int node) throws IOException {
+        return URI.create(folder.config(node).self().url())
+                .toURL()
+                .openConnection()
+                .getHeaderField("Content-Security-Policy");
     }
 
     private ProcessHandle process(int node) throws IOException {

@@ -80,12 +80,12 @@ public final class StateCopy {
                 : peers.request(node, PULL, ownVersion(), PULL_TIMEOUT_MS).thenAcceptAsync(this::take, executor);
     }
 
-    /** Has the other nodes catch up with this copy now. Does not wait long: heartbeats reach the rest. */
-    public CompletableFuture<Void> spread() {
+    /** Has the other nodes catch up with this copy now, and says whether all did. Heartbeats reach the slow ones. */
+    public CompletableFuture<Boolean> spread() {
         return CompletableFuture.allOf(state.topology().members().keySet().stream()
-                .map(node ->
-                        peers.request(node, NEWS, ownVersion(), NEWS_TIMEOUT_MS).handle((_, _) -> node))
-                .toArray(CompletableFuture[]::new));
+                        .map(node -> peers.request(node, NEWS, ownVersion(), NEWS_TIMEOUT_MS))
+                        .toArray(CompletableFuture[]::new))
+                .handle((_, failure) -> failure == null);
     }
 
     /** Takes a committed entry. */

@@ -23,7 +23,6 @@ import org.slf4j.LoggerFactory;
 public final class Gossip {
     public static final long BEAT_EVERY_MS = 200;
     static final long DOWN_AFTER_MS = 1500;
-    private static final long CATCH_UP_MS = 1000;
     private static final String CHANNEL = Lane.HEARTBEAT.channel("gossip");
     private static final Logger log = LoggerFactory.getLogger(Gossip.class);
 
@@ -42,8 +41,6 @@ public final class Gossip {
     private final Map<Integer, Reported> reported = new ConcurrentHashMap<>();
     private final Set<Integer> announcedUp = ConcurrentHashMap.newKeySet();
     private volatile Condition condition = Condition.STARTING;
-    private volatile long lastBeatMs;
-    private volatile long caughtUpAtMs;
 
     public Gossip(
             Peers peers, Supplier<Set<Integer>> others, StateCopy copy, LongSupplier wallMs, LongSupplier monotonicMs) {
@@ -54,8 +51,6 @@ public final class Gossip {
         directory = new ClusterDirectory(copy);
         clocks = new PeerClocks(peers.self(), wallMs, monotonicMs);
         startedAtMs = monotonicMs.getAsLong();
-        lastBeatMs = startedAtMs;
-        caughtUpAtMs = startedAtMs;
         peers.listen(CHANNEL, (from, bytes) -> onHeartbeat(from, Heartbeat.decode(bytes)));
     }
 
@@ -82,11 +77,6 @@ public final class Gossip {
 
     /** Tells every node how this one is. Synchronized, so that heartbeats leave in the order they were made. */
     public synchronized void beat() {
-        long nowMs = monotonicMs.getAsLong();
-        if (nowMs - lastBeatMs >= DOWN_AFTER_MS) {
-            caughtUpAtMs = nowMs + CATCH_UP_MS;
-        }
-        lastBeatMs = nowMs;
         Set<Integer> nodes = others.get();
         var times = new ArrayList<Reading>();
         clocks.timeOf(peers.self()).ifPresent(time -> times.add(new Reading(peers.self(), time)));
@@ -105,13 +95,6 @@ public final class Gossip {
         onHeartbeat(peers.self(), heartbeat);
         ByteBuffer bytes = heartbeat.encode();
         nodes.forEach(node -> peers.send(node, CHANNEL, bytes));
-    }
-
-    /** How long until this node, if it was paused, has had time to hear what the others decided without it. Else 0. */
-    public long catchingUpForMs() {
-        long silentSinceMs = lastBeatMs;
-        long nowMs = monotonicMs.getAsLong();
-        return nowMs - silentSinceMs >= DOWN_AFTER_MS ? CATCH_UP_MS : Math.max(0, caughtUpAtMs - nowMs);
     }
 
     /** Whether this node is the newest leader that it knows the group to have had. */

@@ -75,22 +75,6 @@ final class GossipTest {
     }
 
     @Test
-    void aWokenNodeKnowsThatItMustCatchUp() {
-        NODES.forEach(node -> start(node, 0));
-        pass(1000);
-        Gossip paused = Objects.requireNonNull(running.remove(1));
-        pass(2000);
-        assertThat(node(2).catchingUpForMs()).isZero();
-        assertThat(paused.catchingUpForMs()).isEqualTo(1000);
-
-        running.put(1, paused);
-        pass(600);
-        assertThat(paused.catchingUpForMs()).isEqualTo(600);
-        pass(600);
-        assertThat(paused.catchingUpForMs()).isZero();
-    }
-
-    @Test
     void aLateHeartbeatDoesNotSlowAClockButASetBackClockIsFollowed() {
         var clocks = new PeerClocks(1, () -> trueTimeMs, () -> trueTimeMs);
         clocks.note(2, 2, trueTimeMs);

@@ -1,0 +1,136 @@
+package harborwatch.node.gossip;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.control.plan.Placer;
+import harborwatch.control.state.Change;
+import harborwatch.control.state.ClusterState;
+import harborwatch.control.state.Entry;
+import harborwatch.control.state.StateCopy;
+import harborwatch.control.topology.Member;
+import harborwatch.node.FakeNetwork;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class ContactTest {
+    private record Node(StateCopy copy, Gossip gossip, Contact contact) {}
+
+    private final List<Node> nodes = new ArrayList<>();
+    private final Set<Node> paused = new HashSet<>();
+    private final TreeMap<Long, Runnable> timers = new TreeMap<>();
+    private BiPredicate<Integer, Integer> reaches = (_, _) -> true;
+    private long nowMs;
+
+    @Test
+    void aWokenNodeKnowsThatItMustCatchUp() {
+        start(3);
+        paused.add(node(1));
+        pass(2000);
+        assertThat(node(2).contact.catchingUpForMs()).isZero();
+        assertThat(node(1).contact.catchingUpForMs()).isEqualTo(1000);
+
+        paused.clear();
+        pass(600);
+        assertThat(node(1).contact.catchingUpForMs()).isEqualTo(600);
+        pass(600);
+        assertThat(node(1).contact.whyNotReady()).isEmpty();
+    }
+
+    @Test
+    void aNodeThatWasCutOffTrustsItsTokensOnlyOnceItHasTheRevocation() {
+        start(3);
+        cutOff(Set.of(3));
+        CompletableFuture<Void> revoked = revokeOn(1);
+        while (!revoked.isDone()) {
+            pass(Gossip.BEAT_EVERY_MS);
+        }
+        assertThat(node(3).contact.isCutOff()).isTrue();
+        assertThat(node(1).contact.whyNotReady()).isEmpty();
+
+        // Heartbeats arrive, but node 3 cannot fetch yet.
+        reaches = (from, to) -> from != 3 || to == 3;
+        node(1).gossip.beat();
+        for (int beat = 0; beat < 20; beat++) {
+            assertThat(node(3).contact.catchingUpForMs()).isPositive();
+            pass(Gossip.BEAT_EVERY_MS);
+        }
+
+        reaches = (_, _) -> true;
+        pass(600);
+        assertThat(node(3).copy.get().version()).isEqualTo(1);
+        assertThat(node(3).contact.whyNotReady()).isEmpty();
+    }
+
+    @Test
+    void revokingDoesNotWaitWhenAllNodesAnswer() {
+        start(3);
+        assertThat(revokeOn(1)).isCompleted();
+    }
+
+    @Test
+    void nodesThatCanStillCommitOnSomeShardCarryOn() {
+        start(9);
+        List<Integer> replicas = node(1).copy.get().topology().placement(0).replicas();
+        cutOff(Set.copyOf(replicas.subList(0, 3)));
+        pass(3000);
+        assertThat(node(replicas.getFirst()).contact.isCutOff()).isFalse();
+
+        cutOff(Set.copyOf(replicas.subList(0, 2)));
+        pass(3000);
+        assertThat(node(replicas.getFirst()).contact.isCutOff()).isTrue();
+    }
+
+    private CompletableFuture<Void> revokeOn(int id) {
+        node(id).copy.apply(new Entry(0, new Change.TableEdit("tokens", Map.of(), Set.of("hash"))));
+        return node(id).contact.reachAll();
+    }
+
+    private void cutOff(Set<Integer> side) {
+        reaches = (from, to) -> side.contains(from) == side.contains(to);
+    }
+
+    private Node node(int id) {
+        return nodes.get(id - 1);
+    }
+
+    private void pass(long ms) {
+        for (long passed = 0; passed < ms; passed += Gossip.BEAT_EVERY_MS) {
+            nowMs += Gossip.BEAT_EVERY_MS;
+            List<Node> awake =
+                    nodes.stream().filter(node -> !paused.contains(node)).toList();
+            awake.forEach(node -> node.gossip.beat());
+            awake.forEach(node -> node.contact.review());
+            while (!timers.isEmpty() && timers.firstKey() <= nowMs) {
+                timers.pollFirstEntry().getValue().run();
+            }
+        }
+    }
+
+    private void start(int count) {
+        var network = new FakeNetwork((from, to) -> reaches.test(from, to));
+        List<Member> members = IntStream.rangeClosed(1, count)
+                .mapToObj(id -> new Member(id, "", "", "", ""))
+                .toList();
+        for (Member member : members) {
+            var peers = network.peersOf(member.id());
+            var others = members.stream()
+                    .map(Member::id)
+                    .filter(id -> id != member.id())
+                    .collect(Collectors.toSet());
+            var copy = new StateCopy(ClusterState.initial(Placer.found(members, 9, 2)), peers, Runnable::run);
+            var gossip = new Gossip(peers, () -> others, copy, () -> nowMs, () -> nowMs);
+            var contact = new Contact(gossip, copy, () -> nowMs, ms -> task -> timers.put(nowMs + ms, task));
+            nodes.add(new Node(copy, gossip, contact));
+        }
+        pass(2000);
+    }
+}
