@@ -21,12 +21,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One replica of the controller. Each applies the log to its state and passes that on to its node. The leader also
  * decides: one change at a time, each fenced by the version that it was decided on.
  */
 public final class Controller implements LogMachine {
+    private static final Logger logger = LoggerFactory.getLogger(Controller.class);
+    private static final String LOST_ENTRIES = "the controller's disks have lost changes that the nodes know of, so"
+            + " nothing more can be changed; make a new cluster with harbor-watch init";
     private static final long LEADER_POLL_MS = 100;
     private static final long FOLLOWER_POLL_MS = 1000;
     private static final long PLACE_EVERY_MS = 300;
@@ -129,6 +134,8 @@ public final class Controller implements LogMachine {
         private @Nullable Appended appended;
         private long placedAtMs;
         private long spreadAtMs;
+        private long behindSinceMs = Long.MAX_VALUE;
+        private boolean toldOfLoss;
 
         Reign(long term) {
             this.term = term;
@@ -144,6 +151,10 @@ public final class Controller implements LogMachine {
                 }
                 return;
             }
+            if (context.copy().get().version() > state.version()) {
+                refuseIfStillBehind(nowMs);
+                return;
+            }
             Topology next = plan(nowMs);
             if (state.version() == 0 || !next.equals(state.topology())) {
                 append(new Change.NewTopology(next), new CompletableFuture<>(), nowMs);
@@ -154,6 +165,19 @@ public final class Controller implements LogMachine {
                 } catch (Refusal refusal) {
                     first.version().completeExceptionally(refusal);
                 }
+            }
+        }
+
+        /** A deposed leader is behind for a moment. One that stays so has lost entries, and nodes would ignore it. */
+        private void refuseIfStillBehind(long nowMs) {
+            behindSinceMs = Math.min(behindSinceMs, nowMs);
+            if (nowMs - behindSinceMs > STALL_MS) {
+                if (!toldOfLoss) {
+                    logger.error("controller-lost-entries why=\"{}\"", LOST_ENTRIES);
+                    toldOfLoss = true;
+                }
+                waiting.forEach(request -> request.version().completeExceptionally(new Refusal(LOST_ENTRIES)));
+                waiting.clear();
             }
         }
 

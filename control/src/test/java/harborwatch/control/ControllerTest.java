@@ -99,6 +99,19 @@ final class ControllerTest implements ReplicatedLog, Workers {
         assertThat(change).isCompletedExceptionally();
     }
 
+    /** The nodes would ignore its changes, so a token would seem to be revoked and go on working. */
+    @Test
+    void aControllerThatHasLostEntriesWhichTheNodesKnowRefusesChanges() {
+        copy.install(new ClusterState(9, founding, Map.of()));
+        var change = controller.submit(put("key", ""));
+        run();
+        assertThat(change).isNotDone();
+
+        nowMs += 10_000;
+        run();
+        assertThatThrownBy(change::join).cause().isInstanceOf(Refusal.class).hasMessageContaining("new cluster");
+    }
+
     @Test
     void aFullRegistryRefusesMore() {
         var tooMuch = controller.submit(put("key", "x".repeat(Registry.MAX_CHARS)));

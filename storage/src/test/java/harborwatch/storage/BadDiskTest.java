@@ -129,7 +129,7 @@ class BadDiskTest extends LogFixture {
         start(1, 2);
         Thread.sleep(2500);
         assertThat(currentLeader()).isEmpty();
-        assertThat(replica(1).status().gate()).contains("must catch up", "start nodes [3]");
+        assertThat(replica(1).status().gate()).contains("must catch up", "start nodes [3]", "new cluster");
 
         start(3);
         written.clear();

@@ -185,9 +185,12 @@ public final class Gate {
         if (VoteGate.admits(known, bestHeard)) {
             return "it must catch up to entry " + index;
         }
-        return silent.isEmpty()
-                ? "no replica has entry " + index + " any more" + UNLESS_VOUCHED
-                : "it must catch up to entry " + index + ", which no running replica has; start nodes " + silent;
+        if (silent.isEmpty()) {
+            return "no replica has entry " + index + " any more" + UNLESS_VOUCHED;
+        }
+        // Nodes that joined later run no replica until the controller is back, which may be waiting for them.
+        String ifWiped = bestHeard.equals(LogEnd.EMPTY) ? ", or make a new cluster if their disks are empty too" : "";
+        return "it must catch up to entry " + index + ", which no running replica has; start nodes " + silent + ifWiped;
     }
 
     /** Whether the replica may vote for such a log, or stand with it. */
