@@ -133,16 +133,35 @@ public final class Placer {
         if (replicas.size() != wanted() || !replicas.stream().allMatch(this::isUsable)) {
             return;
         }
-        var others = new ArrayList<>(replicas);
-        Integer from = leastNeeded(replicas);
-        others.remove(/* element */ from);
-        best(others, group).ifPresent(to -> {
-            long zoneGain = zoneMates(from, others) - zoneMates(to, others);
-            if (zoneGain > 0 || (zoneGain == 0 && copiesOn(from) - copiesOn(to) >= 2)) {
-                others.add(to);
-                begin(group, others);
+        Integer first = leastNeeded(replicas);
+        if (swap(group, replicas, first)) {
+            return;
+        }
+        // The fullest node may be alone in its zone, and so unable to give a copy away, while another can.
+        int fewest = topology.members().keySet().stream()
+                .mapToInt(this::copiesOn)
+                .min()
+                .orElseThrow();
+        for (Integer from : replicas) {
+            if (!from.equals(first) && copiesOn(from) - fewest >= 2 && swap(group, replicas, from)) {
+                return;
             }
+        }
+    }
+
+    /** Whether another node would be better than this one. */
+    private boolean swap(int group, List<Integer> replicas, Integer from) {
+        var others = new ArrayList<>(replicas);
+        others.remove(/* element */ from);
+        Optional<Integer> better = best(others, group).filter(to -> {
+            long zoneGain = zoneMates(from, others) - zoneMates(to, others);
+            return zoneGain > 0 || (zoneGain == 0 && copiesOn(from) - copiesOn(to) >= 2);
         });
+        better.ifPresent(to -> {
+            others.add(to);
+            begin(group, others);
+        });
+        return better.isPresent();
     }
 
     private void removeEmptyLeavers() {

@@ -47,6 +47,18 @@ final class PlacementTest {
     }
 
     @Test
+    void aNodeThatJoinsOneZoneOfThreeSharesThatZonesCopies() {
+        var cluster = new FakeCluster(3, 3);
+        ask(cluster, new Request.Join(cluster.member(4), 0));
+        cluster.settle();
+
+        assertThat(List.of(
+                        cluster.topology.groupsOn(1).size(),
+                        cluster.topology.groupsOn(4).size()))
+                .containsExactlyInAnyOrder(4, 5);
+    }
+
+    @Test
     void aDeadNodesCopiesAreRebuiltOnlyOnceItStaysDown() {
         var cluster = new FakeCluster(12, 3);
         cluster.down.add(5);
