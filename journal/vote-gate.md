@@ -38,6 +38,8 @@ five replicas, with any minority hurt at once, no commit is lost with the gate, 
 - A cluster founded with one node and grown since has a founder whose settings say that it is alone. Wiped, it would have
   founded the logs a second time. The mark now holds the members, a lone replica listens for callers for 1.5 s, and
   adding a node rewrites the founder's file.
+- With every copy wiped and the marks kept, a replica started in its mark's term, and so no longer passed for blank. The last
+  member to ask then waited for ever. A blank replica now starts only once it hears of a disk that is not, or all are.
 - Ratis's guard against empty voters then blocked a safe election for good: one complete replica, one empty one that knew
   its floor, and a dead third. We leave the field that it looks at out of our replies.
 - Reports were first meant to carry a replica's floor as well as its disk. On paper, two replicas then keep each other

@@ -111,7 +111,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: 'Node {{ $labels.node }} is down.'
-          action: Read its log, and start it again with `harbor-watch node`.
+          action: Read its log, then restart or replace it.
       - alert: ControllerDown
         expr: max(harborwatch_controller_leader) == 0
         for: 2m

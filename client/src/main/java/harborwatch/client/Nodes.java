@@ -73,7 +73,7 @@ final class Nodes {
             } catch (RefusedException e) {
                 throw e;
             } catch (IOException e) {
-                failures.add(node + ": " + Objects.requireNonNullElse(e.getMessage(), "cannot connect"));
+                failures.add(node + ": " + explain(node, e));
                 onFailure(node);
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
@@ -81,6 +81,19 @@ final class Nodes {
             }
         }
         throw new IOException("no node answered (" + String.join("; ", failures) + ")");
+    }
+
+    /** The JDK's own words for these do not say what to change. */
+    private static String explain(URI node, IOException failure) {
+        String message = Objects.requireNonNullElse(failure.getMessage(), "cannot connect");
+        if (message.contains("PKIX path building failed")) {
+            return "its certificate is not trusted; give the authority that issued it, such as the cluster's ca.pem";
+        }
+        if (message.contains("No subject alternative")) {
+            return "its certificate is not for " + node.getHost() + "; use the name that it was issued for";
+        }
+        boolean hungUp = "http".equals(node.getScheme()) && message.contains("received no bytes");
+        return hungUp ? "it hung up without a reply; it may want https" : message;
     }
 
     /** Opens an endless reply. */

@@ -26,18 +26,12 @@ import harborwatch.control.topology.Topology;
 import harborwatch.node.config.NodeConfig;
 import harborwatch.node.gossip.Contact;
 import harborwatch.node.link.Address;
-import harborwatch.node.tls.Pem;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.vertx.core.Vertx;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.net.KeyCertOptions;
-import io.vertx.core.net.PemKeyCertOptions;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** A node's client port, with every endpoint on it. */
 final class HttpFront implements AutoCloseable {
@@ -92,7 +86,8 @@ final class HttpFront implements AutoCloseable {
         List<String> tileOrigins = config.chart().tiles().stream()
                 .map(tiles -> tiles.replaceFirst("(//[^/]+)/.*", "$1"))
                 .toList();
-        var api = new ApiConfig(address.host(), address.port(), tls(), this::nodeUrls, tileOrigins, limits);
+        var api = new ApiConfig(
+                address.host(), address.port(), ClientPortTls.of(config, vertx), this::nodeUrls, tileOrigins, limits);
         var _ = ApiServer.start(vertx, api, tokens, metrics, endpoints);
     }
 
@@ -108,20 +103,5 @@ final class HttpFront implements AutoCloseable {
                 .map(Member::url)
                 .distinct()
                 .toList();
-    }
-
-    private @Nullable KeyCertOptions tls() {
-        Optional<NodeConfig.Https> operators = config.https();
-        if (operators.isPresent()) {
-            return new PemKeyCertOptions()
-                    .setCertPath(operators.get().certificateFile().toString())
-                    .setKeyPath(operators.get().keyFile().toString());
-        }
-        if (config.self().url().startsWith("http://")) {
-            return null;
-        }
-        return new PemKeyCertOptions()
-                .setCertValue(Buffer.buffer(Pem.of(config.credentials().certificate())))
-                .setKeyValue(Buffer.buffer(Pem.of(config.credentials().key())));
     }
 }

@@ -17,6 +17,7 @@ import harborwatch.node.link.PeerLinks;
 import harborwatch.node.tls.Credentials;
 import java.net.InetSocketAddress;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,21 @@ final class Membership {
         if (!listed && !isRemoved() && isInformed() && joining.isDone()) {
             log.info("joining node={} url={}", config.id(), config.self().url());
             joining = controller.submit(new Request.Join(config.self(), config.replaces()));
+        }
+    }
+
+    /** A node that was never reached leaves no other trace in the log. */
+    void noticeSilence() {
+        List<String> unheard = links.nodes().stream()
+                .sorted()
+                .filter(node -> !gossip.isUp(node))
+                .flatMap(node -> member(node).stream())
+                .map(Member::peers)
+                .toList();
+        if (!unheard.isEmpty() && !isInformed()) {
+            log.warn("waiting-for-peers unheard={}", String.join(",", unheard));
+        } else if (!copy.get().topology().members().containsKey(config.id())) {
+            log.warn("waiting-to-join why=\"the controller has not answered; see harbor-watch status\"");
         }
     }
 

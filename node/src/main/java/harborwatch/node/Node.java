@@ -47,6 +47,7 @@ public final class Node implements Closeable {
     private static final int DISK_READ_THREADS = 4;
     private static final long RECONCILE_EVERY_MS = 100;
     private static final long REFRESH_REPORTS_EVERY_MS = 500;
+    private static final long NOTICE_SILENCE_EVERY_MS = 10_000;
     private static final long SERVE_UNINFORMED_AFTER_MS = 3000;
 
     private final NodeConfig config;
@@ -76,6 +77,7 @@ public final class Node implements Closeable {
         // The port is taken first, so that a second start of a running node touches none of its files.
         links = new PeerLinks(config.credentials(), Address.parse(config.self().peers()), LINK_THREADS);
         links.bind(config.listen().peers());
+        warnIfOnlyOnLoopback(config);
         peers = new Detours(links, links::isConnected, Timers::monotonicMs);
         Files.writeString(config.pidFile(), ProcessHandle.current().pid() + "\n");
         Files.createDirectories(config.data());
@@ -159,6 +161,17 @@ public final class Node implements Closeable {
         stateKeeper.save(copy.get());
     }
 
+    /** Debian and Ubuntu give a machine's own name the address 127.0.1.1. */
+    private static void warnIfOnlyOnLoopback(NodeConfig config) {
+        Address peers = config.listen().peers();
+        if (config.self().url().startsWith("https://")
+                && peers.resolve().getAddress().isLoopbackAddress()) {
+            log.warn(
+                    "listening-on-loopback host={} fix=\"if other machines must reach it, use 0.0.0.0 under listen\"",
+                    peers.host());
+        }
+    }
+
     private LogServer startLogs(Consumer<Throwable> onFatal) throws IOException {
         var own = config.credentials();
         var settings = new LogServer.Settings(
@@ -187,6 +200,7 @@ public final class Node implements Closeable {
         timers.every(Router.POLL_INTERVAL_MS, "router", data.router()::poll);
         timers.every(Picture.POLL_INTERVAL_MS, "picture", data.picture()::poll);
         timers.every(REFRESH_REPORTS_EVERY_MS, "reports", data.shards()::refresh);
+        timers.every(NOTICE_SILENCE_EVERY_MS, NOTICE_SILENCE_EVERY_MS, "notices", membership::noticeSilence);
         reconciler.every(RECONCILE_EVERY_MS, "reconcile", this::reconcile);
     }
 

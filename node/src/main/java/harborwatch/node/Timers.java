@@ -21,10 +21,14 @@ final class Timers implements AutoCloseable {
     }
 
     void every(long intervalMs, String name, Runnable task) {
+        every(intervalMs, 0, name, task);
+    }
+
+    void every(long intervalMs, long firstAfterMs, String name, Runnable task) {
         var thread = Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().name(name).daemon().factory());
         threads.add(thread);
-        var _ = thread.scheduleWithFixedDelay(() -> run(task), 0, intervalMs, TimeUnit.MILLISECONDS);
+        var _ = thread.scheduleWithFixedDelay(() -> run(task), firstAfterMs, intervalMs, TimeUnit.MILLISECONDS);
     }
 
     /** Waits for tasks that are running. */

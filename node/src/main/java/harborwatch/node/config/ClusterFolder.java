@@ -2,6 +2,7 @@ package harborwatch.node.config;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.net.InetAddresses;
 import harborwatch.api.access.Tokens;
 import harborwatch.control.topology.Member;
 import harborwatch.model.FormatException;
@@ -188,6 +189,9 @@ public record ClusterFolder(Path path) {
         }
         if (!host.zone().matches(NodeFile.ZONE)) {
             throw new FormatException("the zone '" + host.zone() + "' is not a short word");
+        }
+        if (host.name().contains(":") && !InetAddresses.isInetAddress(host.name())) {
+            throw new FormatException("'" + host.name() + "' must be a host's name or address, without a port");
         }
         Address http = Address.parse(new Address(host.name(), basePort + id).toString());
         boolean loopback = host.name().matches("localhost|::1|127\\.[0-9.]+");

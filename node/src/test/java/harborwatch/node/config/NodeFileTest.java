@@ -58,6 +58,11 @@ final class NodeFileTest {
     }
 
     @Test
+    void aHostWithAPortIsNotTakenForAnIpv6Address() {
+        assertThatThrownBy(() -> folder.add(new Host("cafe:8401", "a"), 0)).hasMessageContaining("without a port");
+    }
+
+    @Test
     void aFileSavedOnWindowsReadsTheSame() throws IOException {
         NodeConfig clean = folder.config(1);
         Path file = folder.nodeFile(1);

@@ -1,0 +1,60 @@
+package harborwatch.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import harborwatch.node.config.ClusterFolder;
+import harborwatch.node.config.ClusterFolder.Host;
+import harborwatch.node.config.NodeConfig;
+import harborwatch.node.tls.Pem;
+import io.vertx.core.Vertx;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.security.cert.CertificateParsingException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class ClientPortTlsTest {
+    @AutoClose
+    private final Vertx vertx = Vertx.vertx();
+
+    private final ClusterFolder folder;
+
+    ClientPortTlsTest(@TempDir Path path) throws IOException {
+        folder = ClusterFolder.create(path, List.of(new Host("north", "a"), new Host("south", "b")), 8400, Map.of());
+    }
+
+    /** The security manual lists these as all that a removed node's key can pass for. */
+    @Test
+    void aNodesOwnCertificateNamesNoOtherNode() throws IOException, CertificateParsingException {
+        assertThat(folder.config(1).credentials().certificate().getSubjectAlternativeNames())
+                .map(name -> String.valueOf(name.get(1)))
+                .containsExactlyInAnyOrder("north", "localhost", "127.0.0.1", "harbor-watch-node");
+    }
+
+    @Test
+    void anOperatorsCertificateNeedsItsOwnKey() throws IOException {
+        Path key = folder.path().resolve("own.key");
+        Files.writeString(key, Pem.of(folder.config(2).credentials().key()));
+        Files.writeString(
+                folder.path().resolve("own.pem"),
+                Pem.of(folder.config(2).credentials().certificate()));
+        Files.writeString(
+                folder.nodeFile(1),
+                "https: {certificate_file: own.pem, key_file: own.key}\n",
+                StandardOpenOption.APPEND);
+        NodeConfig config = folder.config(1);
+        assertThat(ClientPortTls.of(config, vertx)).isNotNull();
+
+        Files.writeString(key, Pem.of(config.credentials().key()));
+        assertThatThrownBy(() -> ClientPortTls.of(config, vertx)).hasMessageContaining("is not the key of");
+
+        Files.writeString(key, "nonsense");
+        assertThatThrownBy(() -> ClientPortTls.of(config, vertx)).hasMessageContaining("without a password");
+    }
+}
