@@ -2,8 +2,6 @@ package harborwatch.model;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.IOException;
-import java.io.OutputStream;
 import java.util.Arrays;
 import tools.jackson.core.io.JsonStringEncoder;
 import tools.jackson.core.io.NumberOutput;
@@ -89,12 +87,6 @@ public final class JsonBytes {
         byte[] written = Arrays.copyOf(bytes, size);
         size = 0;
         return written;
-    }
-
-    /** Writes out what was written, and empties the buffer. */
-    public void drainTo(OutputStream stream) throws IOException {
-        stream.write(bytes, 0, size);
-        size = 0;
     }
 
     private void makeRoom(int more) {

@@ -3,14 +3,12 @@ package harborwatch.node;
 import harborwatch.control.state.ClusterState;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.storage.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.Optional;
-import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,7 +34,7 @@ final class StateFile {
         byte[] bytes = Files.readAllBytes(file);
         int length = bytes.length - Integer.BYTES;
         if (length <= 0
-                || checksum(ByteBuffer.wrap(bytes, 0, length))
+                || DurableFiles.checksum(ByteBuffer.wrap(bytes, 0, length))
                         != new ByteReader(ByteBuffer.wrap(bytes, length, Integer.BYTES)).getInt()) {
             log.warn("state-damaged file={}", file);
             return Optional.empty();
@@ -52,21 +50,8 @@ final class StateFile {
     /** Returns the file's size. */
     synchronized int save(ClusterState state) throws IOException {
         var out = new ByteWriter().putByte(VERSION).putString(owner).putBlob(state.toBytes());
-        out.putInt(checksum(out.view()));
-        Path draft = file.resolveSibling(file.getFileName() + ".new");
-        Files.write(
-                draft,
-                out.toBytes(),
-                StandardOpenOption.CREATE,
-                StandardOpenOption.TRUNCATE_EXISTING,
-                StandardOpenOption.SYNC);
-        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        out.putInt(DurableFiles.checksum(out.view()));
+        DurableFiles.write(file, out.toBytes());
         return out.size();
-    }
-
-    private static int checksum(ByteBuffer bytes) {
-        var crc = new CRC32C();
-        crc.update(bytes);
-        return (int) crc.getValue();
     }
 }

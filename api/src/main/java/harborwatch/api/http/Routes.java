@@ -6,14 +6,12 @@ import harborwatch.api.access.Grant;
 import harborwatch.api.access.Tokens;
 import io.vertx.core.Handler;
 import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.ext.web.Route;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 
@@ -22,18 +20,16 @@ public final class Routes {
     static final String BODY = "body";
 
     private static final String CALLER = "caller";
-    private static final String SCHEME = "Bearer ";
-    private static final long LONGEST_WAIT_MS = 3000;
 
     private final Router router;
-    private final Tokens tokens;
+    private final TokenCheck check;
     private final Subscriptions subscriptions;
     private final List<OpenApi.Route> added = new ArrayList<>();
     private final Supplier<byte[]> description = Suppliers.memoize(() -> OpenApi.describe(added));
 
     Routes(Router router, Tokens tokens, Subscriptions subscriptions) {
         this.router = router;
-        this.tokens = tokens;
+        check = new TokenCheck(tokens);
         this.subscriptions = subscriptions;
     }
 
@@ -58,7 +54,7 @@ public final class Routes {
                 access,
                 request -> afterSmallBody(request, whole -> {
                     // A sender can hold a body back until after its token is revoked.
-                    var _ = authorise(whole, access);
+                    var _ = check.authorise(whole, access);
                     handler.handle(whole);
                 }));
     }
@@ -101,48 +97,11 @@ public final class Routes {
         added.add(new OpenApi.Route(method, path, access));
         Route route = router.route(method, path);
         if (access != Access.PUBLIC) {
-            route.handler(request -> awaitTokens(request, 0))
-                    .handler(request ->
-                            request.put(CALLER, authorise(request, access)).next());
+            route.handler(check::awaitTokens)
+                    .handler(request -> request.put(CALLER, check.authorise(request, access))
+                            .next());
         }
         route.handler(handler);
-    }
-
-    // A node that was paused or cut off would otherwise honour a token that was revoked meanwhile.
-    private void awaitTokens(RoutingContext request, long waitedMs) {
-        long waitMs = tokens.freshness().catchingUpForMs();
-        if (waitMs == 0) {
-            request.next();
-        } else if (waitedMs >= LONGEST_WAIT_MS) {
-            request.fail(new ApiException(503, "this node is catching up with the others; use another"));
-        } else {
-            request.request().pause();
-            request.vertx().setTimer(waitMs, _ -> {
-                request.request().resume();
-                if (!request.response().closed()) {
-                    awaitTokens(request, waitedMs + waitMs);
-                }
-            });
-        }
-    }
-
-    private Grant authorise(RoutingContext request, Access access) {
-        String header = Objects.requireNonNullElse(request.request().getHeader(HttpHeaders.AUTHORIZATION), "");
-        if (!header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
-            throw new ApiException(401, "send a token, in the header Authorization: Bearer TOKEN");
-        }
-        Grant grant =
-                tokens.withHash(Tokens.hash(header.substring(SCHEME.length()).strip()));
-        if (grant == null) {
-            throw new ApiException(401, "the token is unknown, or has been revoked");
-        }
-        if (!access.allows(grant.role())) {
-            throw new ApiException(403, "a token with the role " + grant.role().label() + " may not do this");
-        }
-        if (access.needsFreshTokens() && tokens.freshness().isCutOff()) {
-            throw new ApiException(503, "this node is cut off from the others; use another");
-        }
-        return grant;
     }
 
     // Vert.x's BodyHandler would take a body that curl -d sends for a form, and would read it before the token.

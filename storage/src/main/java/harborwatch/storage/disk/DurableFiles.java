@@ -76,7 +76,7 @@ public final class DurableFiles {
         return ByteBuffer.wrap(sealed, 0, length);
     }
 
-    static int checksum(ByteBuffer bytes) {
+    public static int checksum(ByteBuffer bytes) {
         CRC32C crc = new CRC32C();
         crc.update(bytes);
         return (int) crc.getValue();
