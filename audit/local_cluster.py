@@ -9,6 +9,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from audit.api import Api
+from audit.log import Log
 
 COMMAND = str(Path(__file__).parent.parent / "harbor-watch")
 WAIT_S = 180
@@ -28,6 +29,7 @@ class LocalCluster:
         self.nodes = range(1, size + 1)
         self._folder, self._base_port = folder, base_port
         self._processes: list[subprocess.Popen[bytes]] = []
+        self._log = Log(folder, "processes")
 
     def api(self) -> Api:
         urls = tuple(f"http://127.0.0.1:{self._base_port + node}" for node in self.nodes)
@@ -41,26 +43,34 @@ class LocalCluster:
         self._spawn("node", self.data / f"node-{node}.yaml")
 
     def send(self, node: int, number: signal.Signals) -> None:
-        os.kill(self._pid(node), number)
+        pid = self._pid(node)
+        self._log.write("signal", node=node, pid=pid, name=number.name)
+        try:
+            os.kill(pid, number)
+        except ProcessLookupError:
+            self._reap()
+            where = f"processes.jsonl and cluster-*.log in {self._folder}"
+            raise RuntimeError(f"node {node}, process {pid}, was gone before {number.name}; see {where}") from None
 
     def kill(self, node: int, number: signal.Signals = signal.SIGKILL) -> None:
         status = Path(f"/proc/{self._pid(node)}")
         self.send(node, number)
 
         def is_gone() -> bool:
-            # Polling also reaps a node that was restarted from here.
-            self._processes = [process for process in self._processes if process.poll() is None]
+            self._reap()
             return not status.exists()
 
         wait_until(f"node {node} to die", is_gone)
 
     def stop(self) -> None:
+        self._reap()
         for process in self._processes:
+            self._log.write("stop", pid=process.pid)
             process.terminate()
             process.send_signal(signal.SIGCONT)
         for process in self._processes:
             process.wait()
-        self._processes.clear()
+        self._reap()
 
     def command(self, *arguments: str) -> int:
         return subprocess.run([COMMAND, *arguments, "--data", self.data], check=False, stdout=subprocess.DEVNULL).returncode
@@ -79,8 +89,15 @@ class LocalCluster:
     def _pid(self, node: int) -> int:
         return int((self.data / f"node-{node}.pid").read_text())
 
+    def _reap(self) -> None:
+        """Records how each child ended. `cluster` tells of the nodes that it started in its own log."""
+        for process in [process for process in self._processes if process.poll() is not None]:
+            self._processes.remove(process)
+            self._log.write("exit", pid=process.pid, status=process.returncode)
+
     def _spawn(self, *arguments: object) -> Path:
         log = self._folder / f"{arguments[0]}-{time.time_ns()}.log"
         with log.open("wb") as output:
             self._processes.append(subprocess.Popen([COMMAND, *map(str, arguments)], stdout=output, stderr=output))
+        self._log.write("spawn", pid=self._processes[-1].pid, command=[*map(str, arguments)], log=log.name)
         return log
