@@ -30,3 +30,19 @@ limits on a request's size were as documented; holds and revocations outlived ki
 [security](../docs/security.md) was not: a node that was frozen while a token was revoked honoured it just after waking. In two
 wakings of five it answered `/v1/tracks` with 200. In one of those it showed a track born after the revocation, and saved a
 revoked sensor's report. The one time that it was timed, 401 followed within 0.14 s. The audit itself does not check tokens.
+
+**A frozen node that vanished.** One run under the full storm stopped because a frozen node was gone, and its record is lost.
+Three more (a534d43, seeds 131508, 133089 and 134180) kept every promise and lost no node, so the cause is unknown. Only
+SIGKILL ends a frozen process. `cluster` sends it, and logs nothing, 10 s after it is itself told to stop: that gives the same
+symptom, but so would the kernel or another user. The audit now records each signal and exit.
+
+In the third run `cluster` took 38 s to stop after its nodes were long dead. The likely cause is `Process.onExit()`, which
+waits for whatever has the dead child's process id now. The ids had wrapped past its children's 20 s before.
+
+**Upgrading from 0.1.0 to a534d43 under the storm.** Two runs, with 35 s between nodes and with none, kept every promise, at a
+p99 of 0.05 and 0.07 s. Tokens, names and all 31,263 sampled points of final minutes were unchanged, also after every node was
+killed and one emptied. In minutes that were still open, a track's last point on a shard was replaced by a later one, as designed.
+
+**Revoking during a freeze, again.** At a534d43 a node frozen for under 1.5 s did not notice, and honoured the token in 8 wakings
+of 14. At 4ff5777, where revoking waits 3 s, it did so in none of 24. But a stream that was already open still carried a report
+sent after the revocation, just before it was cut: in 5 wakings of 34, and then in 1 of 24.
