@@ -64,6 +64,33 @@ The price is a node that holds 0.9 to 1.1 GiB when it says `ready`, for mostly 0
 up to 186 ms on the busy machine, for 135. The short tail kept commits for only 250 ms while every reader was prompt. With the
 young generation fixed it saved nothing that we could measure, and was dropped.
 
+**Stalls of 0.4 s that did not come back.** With three clusters side by side, 50d8126 had a storm p99 of 273, 307 and 75 ms,
+against 0.1.0's 190, 88 and 86. We suspected the new heap options and the logs' changes. So a534d43 took turns with 0.1.0 on a
+32-core AMD EPYC virtual machine that ran nothing else, with one new cluster at a time, sharing 10 cores with the checker:
+`harbor-watch check --data DIR --scrutiny stream --seconds 100 --warm-up 50 --seed 1301 --scenario tessaly-storm`.
+Every JVM logged its safepoints, and probes timed fsyncs and wake-ups. The third series has the suspect seeds, and 18 writers
+that load the disk as two more clusters would: 120 MiB/s with fsync, and 260 in the flush. These are all the runs, from second 50 on.
+
+| load and seeds | version | p99, ms | p99.9, ms | longest stall, ms | longest pause of a node, ms |
+| --- | --- | --- | --- | --- | --- |
+| binary, 1301 to 1305 | a534d43 | 56, 49, 56, 61, 56 | 79, 63, 80, 87, 72 | 63, 53, 67, 78, 59 | 38, 25, 36, 27, 19 |
+| | 0.1.0 | 206, 57, 76, 83, 68 | 289, 81, 115, 125, 102 | 236, 81, 83, 91, 91 | 130, 52, 45, 36, 33 |
+| JSON, 1311 to 1314 | a534d43 | 77, 154, 84, 97 | 106, 251, 127, 129 | 83, 151, 119, 103 | 24, 31, 23, 23 |
+| | 0.1.0 | 281, 145, 106, 104 | 397, 188, 166, 183 | 259, 111, 99, 124 | 90, 40, 27, 31 |
+| binary on a busy disk, 921 to 923 | a534d43 | 48, 59, 59 | 63, 82, 78 | 56, 65, 62 | 20, 22, 21 |
+| | 0.1.0 | 95, 59, 70 | 174, 77, 92 | 169, 59, 80 | 82, 22, 34 |
+
+There is no regression to be seen, and nothing was changed. The new version's p99 is lower in ten pairs, level in one and higher in
+one. In its twelve second halves no probe's fsync took over 10 ms, each had about 90 checkpoints, and no shard changed epoch.
+Its worst second, with a p99 of 279 ms, was in the JSON flush of seed 1312. Threads waited for a core for half of that second,
+and no pause was over 29 ms.
+
+Each series had a fresh machine, on which 0.1.0 went first, and each time that first run was its worst by far, with the longest
+pauses. So the first pairs flatter the new version, which never ran first. Without them, the binary storm's p99 is 49 to 61 ms against 57 to 83.
+
+What stalled the three clusters is still not known, since nothing was recorded then. It was not those seeds, nor the
+volume written, on this disk at least. A host that was short of CPU remains the likeliest cause.
+
 **The changelog: rows, or assignments that standbys filter again.** Rows were built first, on the guess that the raw reports
 would be nearly as large. That guess was wrong by a factor of four. Commit b977e78 has the other design: the worker logs each
 corrected measurement with its track, and a standby runs the filters again. A benchmark drives both with one shard's share of
