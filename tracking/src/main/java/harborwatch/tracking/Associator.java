@@ -232,6 +232,7 @@ final class Associator {
         if (edges.wasForwarded(plot)) {
             contest.allowForForwarding();
         }
+        births.guessAtEmptyBerth(plot, track, contest);
         updater.apply(track, plot, contest);
     }
 

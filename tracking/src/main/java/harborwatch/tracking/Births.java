@@ -13,6 +13,10 @@ final class Births {
     private static final double STILL_SCALE = 2.5;
     private static final double MEASURED_STILLNESS = 0.95;
     private static final double ANCHORAGE_STILLNESS = 0.9;
+    private static final double BERTH_M = 10;
+    private static final double BERTH_MPS = 0.22;
+    private static final double BERTH_STILLNESS = 0.98;
+    private static final double BERTH_SCORE = 3;
 
     private final Tracks tracks;
     private final Changes changes;
@@ -20,6 +24,7 @@ final class Births {
     private final Calibration calibration;
     private final FastStarter fastStarter;
     private final AwakeClock clock;
+    private final Berths berths;
     private final Measurement place = new Measurement();
     private final Gaussian belief = new Gaussian();
 
@@ -36,13 +41,12 @@ final class Births {
         this.calibration = calibration;
         this.fastStarter = fastStarter;
         this.clock = clock;
+        berths = new Berths(tracks);
     }
 
     void start(Report report, Contest contest) {
         calibration.learnFromStray(report);
-        Track track = tracks.add();
-        track.anchorage = (float) contest.anchorage;
-        track.crowding = (float) contest.crowding;
+        Track track = add(contest);
         double speedMps = Motion.birthSpeedMps(report.kind, report.isAirborne());
         Measurement velocity = report.velocity;
         place(track, report, velocity.east, velocity.north, report.hasVelocity() ? velocity.ee : square(speedMps));
@@ -71,11 +75,37 @@ final class Births {
         if (guess != null) {
             Track track = tracks.add();
             place(track, report, guess.eastMps(), guess.northMps(), guess.variance());
-            track.hits = 2;
-            track.score = (float) guess.score();
-            tracks.looks.recordHit(track, report);
-            tracks.index.follow(track);
+            keepAsGuess(track, report, 2, guess.score());
         }
+    }
+
+    /** Starts a guess in a gap of an anchorage, if a plot that has gone to a neighbour points to one. */
+    void guessAtEmptyBerth(Report plot, Track winner, Contest contest) {
+        Position berth = berths.find(plot, winner, contest);
+        if (berth == null) {
+            return;
+        }
+        Track track = add(contest);
+        place(track, plot, 0, 0, 0);
+        track.latE7 = berth.latE7;
+        track.lonE7 = berth.lonE7;
+        belief.start(place.spread(square(BERTH_M), 0, square(BERTH_M)), 0, 0, square(BERTH_MPS));
+        tracks.filters.start(track, belief, Filters.USUAL_AGILITY, BERTH_STILLNESS);
+        keepAsGuess(track, plot, 1, BERTH_SCORE);
+    }
+
+    private Track add(Contest contest) {
+        Track track = tracks.add();
+        track.anchorage = (float) contest.anchorage;
+        track.crowding = (float) contest.crowding;
+        return track;
+    }
+
+    private void keepAsGuess(Track track, Report plot, int hits, double score) {
+        track.hits = hits;
+        track.score = (float) score;
+        tracks.looks.recordHit(track, plot);
+        tracks.index.follow(track);
     }
 
     private void place(Track track, Report report, double eastMps, double northMps, double velocityVariance) {

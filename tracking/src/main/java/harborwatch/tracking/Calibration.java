@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 final class Calibration {
     private static final int SETTLED_HITS = 6;
     private static final double WILD_SQUARED = 25;
+    private static final double MOVING_SIGMAS = 4;
     private static final double SURE = 0.9;
     private static final double SAME_SIDE = 0.9;
     private static final double STRAY_REACH_M = 400;
@@ -72,7 +73,9 @@ final class Calibration {
     private void learnFromSettled(Track track, Report report, Measurement residual) {
         Sensor sensor = report.sensor;
         sensor.residuals++;
-        if (track.speedSquared() > 4 && track.lastSensorKey != sensor.key) {
+        // A velocity that is mostly noise overshoots, which looks like a clock that is ahead.
+        boolean surelyMoves = track.speedSquared() > 4 + square(MOVING_SIGMAS * track.errMps);
+        if (surelyMoves && track.lastSensorKey != sensor.key) {
             sensor.clockS.learn(residual, -track.eastMps, -track.northMps);
         }
         if (report.hasIdentity() || track.isFlying()) {

@@ -5,6 +5,7 @@ final class Contest {
     /** The weight of the newest plot in a track's running means. */
     private static final double GAIN = 0.18;
 
+    private static final double LASTING_GAIN = 0.05;
     private static final double LEAST_EVIDENCE = -4;
     private static final double MOST_EVIDENCE = 8;
     private static final double FORWARDED_EVIDENCE = 2;
@@ -38,6 +39,8 @@ final class Contest {
         track.contests = Math.min(track.contests + 1, 255);
         double gain = Math.max(GAIN, 1.0 / (track.contests + 1));
         track.evidence += (float) (gain * (Numbers.clamp(evidence, LEAST_EVIDENCE, MOST_EVIDENCE) - track.evidence));
+        double lastingGain = Math.max(LASTING_GAIN, 1.0 / (track.contests + 1));
+        track.lastingEvidence += (float) (lastingGain * (track.evidence - track.lastingEvidence));
         track.certainty += (float) (gain * (certainty - track.certainty));
         track.crowding += (float) (gain * (crowding - track.crowding));
         track.anchorage += (float) (gain * (anchorage - track.anchorage));

@@ -137,7 +137,8 @@ final class Gate {
     }
 
     private static double natureCost(Track track, Report report) {
-        if (report.kind != Kind.UNKNOWN && track.kind != Kind.UNKNOWN && report.kind != track.kind) {
+        boolean differs = report.kind != Kind.UNKNOWN && track.kind != Kind.UNKNOWN && report.kind != track.kind;
+        if (differs || (report.kind == Kind.VESSEL && track.isFlying())) {
             return WRONG_KIND_COST;
         }
         if (Float.isNaN(report.altM)) {

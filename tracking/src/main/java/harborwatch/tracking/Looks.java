@@ -22,6 +22,9 @@ final class Looks {
     private static final int STRIDE = SENSORS_PER_TRACK * ENTRY;
     private static final int MISS_MASK = 0xff;
     private static final double USUAL_PERIOD_MS = 2_500;
+    /** Such a sensor's next hit comes before a review could charge the miss. */
+    private static final double QUICK_MS = 1_500;
+
     private static final double LOOK_SLACK = 0.1;
     private static final int EMPTY = 0;
     /** After this many misses of a track that others still see, the track has left the sensor's cover. */
@@ -90,15 +93,29 @@ final class Looks {
                 : (entries[at + SCAN_AND_MISSES] & ~MISS_MASK) == scanBits(report);
     }
 
-    /** The weight of the looks by which a radar that now meets a track for the first time has just missed it. */
+    /** The weight of the looks by which a plot's sensor has just missed the track, and which no review has charged. */
     double missesUnaccounted(Track track, Report plot) {
         Sensor sensor = plot.sensor;
         int looks = (int) ((plot.timeMs - track.timeMs) * sensor.rhythm.looksPerMs() - LOOK_SLACK);
-        if (looks < 1 || sensor.radar == null || find(track, sensor.key) >= 0) {
+        int at = find(track, sensor.key);
+        if (at >= 0) {
+            return missesBetweenHits(at, plot);
+        }
+        if (looks < 1 || sensor.radar == null) {
             return 0;
         }
         int missed = looks - sensor.looksLostSince((int) track.timeMs);
         return Math.clamp(missed, 0, MISSES_TO_LEAVE_RADAR) * sensor.rhythm.missWeight();
+    }
+
+    private double missesBetweenHits(int at, Report plot) {
+        Rhythm rhythm = plot.sensor.rhythm;
+        if (!rhythm.isRegular() || rhythm.periodMs() > QUICK_MS || !plot.sensor.wasFlowingAt(entries[at + TIME])) {
+            return 0;
+        }
+        int missed = rhythm.looksIn((int) plot.sensorTimeMs - entries[at + TIME]) - 1;
+        int uncharged = missed - (entries[at + SCAN_AND_MISSES] & MISS_MASK);
+        return Numbers.clamp(uncharged * rhythm.lookWeight(), 0, MISSES_TO_LEAVE) * rhythm.missWeight();
     }
 
     /** Records a plot, and returns the time since the sensor's last plot of the track, or zero if that is unknown. */
@@ -169,8 +186,8 @@ final class Looks {
     Overlap overlap(Track first, Track second, Sensors sensors, int windowMs, int leastLooks) {
         int endMs = (int) Math.max(first.timeMs, second.timeMs);
         int watchedMs = Math.min(first.watchedFor(endMs), second.watchedFor(endMs));
-        int hits = 0;
-        int both = 0;
+        double hits = 0;
+        double both = 0;
         int seers = 0;
         int shared = 0;
         for (int side = 0; side < 2; side++) {
@@ -180,18 +197,20 @@ final class Looks {
                 double periodMs =
                         sensor == null || sensor.rhythm.periodMs() == 0 ? USUAL_PERIOD_MS : sensor.rhythm.periodMs();
                 double spanMs = Math.min(Math.max(windowMs, leastLooks * periodMs), watchedMs);
-                int looks = (int) Numbers.clamp(Math.ceil((spanMs - (endMs - entries[at + TIME])) / periodMs), 0, 31);
+                double ageMs = endMs - entries[at + TIME] + (sensor == null ? 0 : 1000 * sensor.clockS.value());
+                int looks = (int) Numbers.clamp(Math.ceil((spanMs - ageMs) / periodMs), 0, 31);
                 int seen = entries[at + SEEN] & ((1 << looks) - 1);
-                hits += Integer.bitCount(seen);
+                int other = find(side == 0 ? second : first, entries[at + SENSOR]);
+                double weight = sensor == null ? 1 : sensor.rhythm.lookWeight();
+                hits += weight * Integer.bitCount(seen);
                 seers++;
-                int other = side == 0 ? find(second, entries[at + SENSOR]) : -1;
-                if (other >= 0) {
+                if (other >= 0 && side == 0) {
                     shared++;
-                    both += Integer.bitCount(seen & alignedTo(at, other, periodMs));
+                    both += weight * Integer.bitCount(seen & alignedTo(at, other, periodMs));
                 }
             }
         }
-        return new Overlap(hits - both, both, shared > 0 || seers > 2);
+        return new Overlap((int) Math.rint(hits - both), (int) Math.rint(both), shared > 0 || seers > 2);
     }
 
     void write(Track track, ByteWriter out) {

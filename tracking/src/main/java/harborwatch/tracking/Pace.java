@@ -17,7 +17,7 @@ final class Pace {
     private Pace() {}
 
     static void count(Track track, Report plot, long awakeMs) {
-        track.plots = (float) (track.plots * fading(awakeMs - track.plotAwakeMs) + 1);
+        track.plots = (float) (recentPlots(track, awakeMs) + 1);
         track.plotAwakeMs = awakeMs;
         track.patch = plot.patch;
         if (track.isLive() && track.hits >= SETTLED_HITS && !track.isFlying()) {
@@ -26,6 +26,10 @@ final class Pace {
             patch.plotAwakeMs = awakeMs;
             plot.sensor.plots = patch.plots;
         }
+    }
+
+    static double recentPlots(Track track, long awakeMs) {
+        return track.plots * fading(awakeMs - track.plotAwakeMs);
     }
 
     /** How many plots it lacks, of those that its neighbours have had. */
@@ -49,7 +53,7 @@ final class Pace {
             return 0;
         }
         double usual = patch.plots * fading(awakeMs - patch.plotAwakeMs) * (1 - fading(awakeMs - track.countedAwakeMs));
-        return share * usual - track.plots * fading(awakeMs - track.plotAwakeMs);
+        return share * usual - recentPlots(track, awakeMs);
     }
 
     /** Close to an exponential decay, and cheaper. */

@@ -21,6 +21,7 @@ final class Patch implements ErrorModel {
     /** In a crowd a plot goes to the nearest track, so residuals look smaller than the errors are. */
     private static final double ERROR_STRETCH = 1.05;
 
+    private static final double OUTLIER_SQUARED = 7;
     private static final double USUAL_STILL_SHARE = 0.45;
     private static final double CLUTTER_MEMORY_MS = 20_000;
     private static final double LEAST_CLUTTER_PER_M2 = 5e-8;
@@ -29,6 +30,10 @@ final class Patch implements ErrorModel {
 
     private double biasEast;
     private double biasNorth;
+    /** What was taken off the plots of the look in hand, which are all corrected before any is learnt from. */
+    private double appliedEast;
+
+    private double appliedNorth;
     /** The covariance of reports that state none. */
     private final Measurement error =
             new Measurement().spread(UNSTATED_ERROR_M * UNSTATED_ERROR_M, 0, UNSTATED_ERROR_M * UNSTATED_ERROR_M);
@@ -55,6 +60,8 @@ final class Patch implements ErrorModel {
     @Override
     public void correct(Report plot) {
         plot.position.move(-biasEast, -biasNorth);
+        appliedEast = biasEast;
+        appliedNorth = biasNorth;
         Measurement stated = plot.error;
         double doubt = BIAS_PRIOR_M2 * BIAS_PRIOR_WEIGHT / (BIAS_PRIOR_WEIGHT + samples);
         if (plot.statesError) {
@@ -69,9 +76,11 @@ final class Patch implements ErrorModel {
     @Override
     public void learn(Report plot, Measurement residual, boolean fedByOthers) {
         samples++;
-        double gain = fedByOthers ? 1 / Math.min(samples + BIAS_PRIOR_WEIGHT, BIAS_MEMORY) : 0;
-        biasEast += gain * (residual.east - BIAS_SHRINKAGE * biasEast);
-        biasNorth += gain * (residual.north - BIAS_SHRINKAGE * biasNorth);
+        // A fast camera carries its tracks along, so at a full gain they and its bias would chase each other away.
+        double weight = fedByOthers ? Numbers.square(plot.sensor.rhythm.lookWeight()) : 0;
+        double gain = weight / Math.min(samples + BIAS_PRIOR_WEIGHT, BIAS_MEMORY);
+        biasEast += gain * (appliedEast + residual.east - (1 + BIAS_SHRINKAGE) * biasEast);
+        biasNorth += gain * (appliedNorth + residual.north - (1 + BIAS_SHRINKAGE) * biasNorth);
         if (!plot.statesError) {
             learnScatter(plot, residual);
         }
@@ -82,8 +91,10 @@ final class Patch implements ErrorModel {
         Measurement assumed = plot.error;
         plot.sensor.plotScatter.learn(residual.distanceSquared());
         double gain = 1 / Math.min(++scatters / 2 + 1, ERROR_MEMORY);
-        double east = ERROR_STRETCH * residual.weigh(assumed.ee, assumed.en, residual.east, residual.north);
-        double north = ERROR_STRETCH * residual.weigh(assumed.en, assumed.nn, residual.east, residual.north);
+        // Plots of ships that have no track yet go to distant ones, and would keep a wide error wide.
+        double stretch = ERROR_STRETCH / Math.sqrt(Math.max(1, residual.distanceSquared() / OUTLIER_SQUARED));
+        double east = stretch * residual.weigh(assumed.ee, assumed.en, residual.east, residual.north);
+        double north = stretch * residual.weigh(assumed.en, assumed.nn, residual.east, residual.north);
         double ee = assumed.ee + east * east - residual.weigh(assumed.ee, assumed.en, assumed.ee, assumed.en);
         double en = assumed.en + east * north - residual.weigh(assumed.ee, assumed.en, assumed.en, assumed.nn);
         double nn = assumed.nn + north * north - residual.weigh(assumed.en, assumed.nn, assumed.en, assumed.nn);

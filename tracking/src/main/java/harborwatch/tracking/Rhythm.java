@@ -11,6 +11,12 @@ final class Rhythm {
     /** Plots this close in time are of one look, even if nothing is known of the sensor. */
     static final int INSTANT_MS = 20;
 
+    /**
+     * The tracker's rules count plots, and take it that objects move between them. So of a faster sensor's plots on a
+     * track, only the first in each beat counts.
+     */
+    private static final int BEAT_MS = 700;
+
     private static final int BINS = 48;
     private static final double BINS_PER_E_FOLD = 4.3;
     private static final double REGULAR = 0.55;
@@ -51,6 +57,19 @@ final class Rhythm {
     /** For reports with no scan number: how close in time two must be to be of different objects. */
     int sameLookMs() {
         return isRegular() && intervals > 8 ? (int) (periodMs / 3) : INSTANT_MS;
+    }
+
+    /** What one look counts for: 1, or less if there are several to a beat. */
+    double lookWeight() {
+        return periodMs > 0 && periodMs < BEAT_MS ? periodMs / BEAT_MS : 1;
+    }
+
+    /** The interval is the time since the sensor's last plot of the same track, or zero if that is unknown. */
+    boolean isOffBeat(long timeMs, int intervalMs, long progressMs) {
+        if (intervalMs == 0) {
+            return isRegular() && periodMs < BEAT_MS && timeMs < progressMs - BEAT_MS;
+        }
+        return Math.floorMod(timeMs, BEAT_MS) >= intervalMs;
     }
 
     /** The evidence against a track of one look that did not see it. */

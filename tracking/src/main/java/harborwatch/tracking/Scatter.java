@@ -13,6 +13,9 @@ final class Scatter {
     private final int priorWeight;
     private final int memory;
     private double metres = FIRST_GUESS_M;
+    /** What the look in hand was given. Its later reports must not teach again what its earlier ones have. */
+    private double assumedM = FIRST_GUESS_M;
+
     private int samples;
 
     Scatter(double leastM, int priorWeight, int memory) {
@@ -29,10 +32,16 @@ final class Scatter {
         return samples == memory;
     }
 
+    /** Call it between looks. */
+    void settle() {
+        assumedM = metres;
+    }
+
     /** A residual's squared distance is 2 on average, if the error is right. */
     void learn(double distanceSquared) {
         samples = Math.min(samples + 1, memory);
-        double excess = (Numbers.clamp(distanceSquared, 0, LARGEST_SQUARED) - 2) / (priorWeight + samples);
+        double squared = Numbers.clamp(distanceSquared, 0, LARGEST_SQUARED) * Numbers.square(assumedM / metres);
+        double excess = (Math.min(squared, LARGEST_SQUARED) - 2) / (priorWeight + samples);
         metres = Numbers.clamp(metres * (1 + excess), leastM, LARGEST_M);
     }
 

@@ -17,11 +17,11 @@ final class Score {
     private static final double LEAST_EVIDENCE = -3;
     private static final double LATE_EVIDENCE_SHARE = 0.2;
     private static final double MISS_SCALE = 1.15;
-    private static final double MERGED_PLOTS = 0.35;
+    private static final double MERGED_PLOTS = 0.45;
     private static final double BEYOND_DOUBT = 12;
     private static final double DOUBT_PER_POINT = 0.16;
     private static final double SHORTFALL_WEIGHT = 2;
-    private static final double CROWD_MARGIN = 2.5;
+    private static final double CROWD_MARGIN = 1;
 
     private Score() {}
 

@@ -105,6 +105,8 @@ final class Sensor {
     /** Call it between looks. */
     void settle() {
         clockS.settle();
+        fixScatter.settle();
+        plotScatter.settle();
         if (radar != null) {
             radar.settle();
         }

@@ -69,6 +69,7 @@ final class Track {
     // Running means over its plots; see Contest.
     int contests;
     float evidence = 5;
+    float lastingEvidence = 5;
     float certainty = 1;
     float crowding;
     float anchorage;

@@ -2,6 +2,8 @@ package harborwatch.tracking;
 
 import static harborwatch.tracking.Numbers.square;
 
+import harborwatch.model.Kind;
+
 /** Applies a report to the track that has won it. */
 final class Updater {
     private static final long CLOCK_LEAD_MS = 1_500;
@@ -54,7 +56,11 @@ final class Updater {
             return;
         }
         changes.apply(track, report);
-        report.sensor.rhythm.learn(intervalMs);
+        Rhythm rhythm = report.sensor.rhythm;
+        rhythm.learn(intervalMs);
+        if (!report.hasIdentity() && rhythm.isOffBeat(report.sensorTimeMs, intervalMs, report.sensor.progressMs())) {
+            return;
+        }
         if (intervalMs > 0 && !track.wasEverLive) {
             countRepeat(track, (int) report.timeMs, intervalMs);
         }
@@ -159,6 +165,7 @@ final class Updater {
                 && track.lastSensorKey == report.sensor.key
                 && report.timeMs - track.timeMs < FREQUENT_MS
                 && report.timeMs > track.timeMs
+                && report.kind != Kind.VESSEL
                 && !report.hasVelocity();
     }
 

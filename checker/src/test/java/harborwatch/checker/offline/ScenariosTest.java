@@ -6,15 +6,18 @@ import static org.assertj.core.api.Assertions.within;
 import harborwatch.checker.score.Score;
 import harborwatch.model.Cells;
 import harborwatch.model.Degrees;
+import harborwatch.simulator.scenario.HotSpot;
 import harborwatch.simulator.scenario.Quirks;
 import harborwatch.simulator.scenario.Scenario;
 import harborwatch.simulator.scenario.Scenarios;
+import harborwatch.simulator.scenario.Traffic;
 import harborwatch.tracking.SensorEstimate;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Quick forms of the scenarios, through four trackers in cells 2 km wide. The quality command runs the full ones. */
 class ScenariosTest {
@@ -56,6 +59,21 @@ class ScenariosTest {
         assertThat(score.spellsOverPromise()).as(score.table()).isZero();
         assertThat(100 * score.completeness()).as(score.table()).isGreaterThan(leastCompletePercent);
         assertThat(100 * score.spurious()).as(score.table()).isLessThan(100 - leastCompletePercent);
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 1})
+    void camerasAtTwentyFramesASecondDoNotUpsetTheHarbor(double shareStatingNoError) {
+        // The survey sends as much as all other sensors, so a long coast makes it fast.
+        Scenario scenario = Scenario.of(Traffic.mixed(6_000, 200_000, 500))
+                .with(new Quirks(15, 0.05, 0.25, 0.25, 0.2, shareStatingNoError, 0.2, 0.05, 0, 0, 0))
+                .with(HotSpot.STILL)
+                .withSeed(SEED);
+
+        Score score = new OfflineRun(scenario, SMALL_CELLS).play(40).score();
+
+        assertThat(score.spellsOverPromise()).as(score.table()).isZero();
+        assertThat(score.harborCompleteness()).as(score.table()).isGreaterThan(0.98);
     }
 
     @Test
