@@ -75,7 +75,8 @@ final class TestServer implements AutoCloseable, Registry, Freshness {
                 routes -> routes.subscription(
                         "/v1/stream",
                         Access.READ,
-                        request -> request.response().setChunked(true).write("x")));
+                        (request, outlet) -> outlet.pass(
+                                () -> request.response().setChunked(true).write("x"))));
         var config = new ApiConfig(host, 0, null, () -> List.of(OTHER_NODE), List.of(), limits);
         try {
             port = ApiServer.start(vertx, config, tokens, metrics, endpoints).port();

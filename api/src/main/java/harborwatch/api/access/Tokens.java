@@ -50,10 +50,17 @@ public final class Tokens {
         return freshness;
     }
 
+    /** Cheaper than {@link #withHash}. */
+    public boolean isValid(String hash) {
+        return hash.equals(founder.hash())
+                ? !registry.table(REVOKED_FOUNDERS).containsKey(hash)
+                : registry.table(TABLE).containsKey(hash);
+    }
+
     /** Null if no such token was issued, or it was revoked. */
     public @Nullable Grant withHash(String hash) {
         if (hash.equals(founder.hash())) {
-            return registry.table(REVOKED_FOUNDERS).containsKey(hash) ? null : founder;
+            return isValid(hash) ? founder : null;
         }
         String encoded = registry.table(TABLE).get(hash);
         return encoded == null ? null : Grant.decode(hash, encoded);

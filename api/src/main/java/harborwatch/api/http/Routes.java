@@ -12,6 +12,7 @@ import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 
@@ -76,11 +77,8 @@ public final class Routes {
      * A GET with an endless reply. It counts toward the limit, and is cut if its token is revoked. Clean up in
      * {@link RoutingContext#addEndHandler}: the response's own end and close handlers are taken.
      */
-    public void subscription(String path, Access access, Handler<RoutingContext> handler) {
-        get(path, access, request -> {
-            subscriptions.open(request);
-            handler.handle(request);
-        });
+    public void subscription(String path, Access access, BiConsumer<RoutingContext, Outlet> handler) {
+        get(path, access, request -> handler.accept(request, subscriptions.open(request)));
     }
 
     void describeAt(String path) {

@@ -6,7 +6,7 @@ import io.vertx.ext.web.RoutingContext;
 import java.util.HashMap;
 import java.util.Map;
 
-/** The endless replies that are open. A token is checked only when a request starts, so these are cut on revoking. */
+/** The endless replies that are open. Those of a revoked token are cut, also if they have nothing to send. */
 final class Subscriptions {
     private record Open(String tokenHash, Context eventLoop) {}
 
@@ -19,7 +19,7 @@ final class Subscriptions {
         this.limit = limit;
     }
 
-    synchronized void open(RoutingContext request) {
+    synchronized Outlet open(RoutingContext request) {
         if (open.size() >= limit) {
             throw new ApiException(429, "this node serves its limit of " + limit + " subscriptions; use another");
         }
@@ -29,6 +29,7 @@ final class Subscriptions {
         request.addEndHandler(outcome -> close(request));
         // The token may have been revoked since it was checked.
         cutIfRevoked(request, subscription);
+        return new Outlet(request, tokens);
     }
 
     synchronized int count() {
@@ -40,7 +41,7 @@ final class Subscriptions {
     }
 
     private void cutIfRevoked(RoutingContext request, Open subscription) {
-        if (tokens.withHash(subscription.tokenHash) == null) {
+        if (!tokens.isValid(subscription.tokenHash)) {
             subscription.eventLoop.runOnContext(now -> request.response().reset());
         }
     }

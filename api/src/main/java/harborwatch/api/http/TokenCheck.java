@@ -9,8 +9,9 @@ import java.util.Objects;
 
 /** Decides whether a request's token lets it in. */
 final class TokenCheck {
+    static final long LONGEST_WAIT_MS = 3000;
+
     private static final String SCHEME = "Bearer ";
-    private static final long LONGEST_WAIT_MS = 3000;
 
     private final Tokens tokens;
 

@@ -1,5 +1,6 @@
 package harborwatch.api.picture;
 
+import harborwatch.api.http.Outlet;
 import harborwatch.picture.port.PictureException;
 import harborwatch.picture.port.Subscriber;
 import io.netty.buffer.Unpooled;
@@ -23,6 +24,7 @@ final class HttpSubscriber implements Subscriber {
     private static final int SLICE_BYTES = 256 << 10;
 
     private final RoutingContext request;
+    private final Outlet outlet;
     private final Context eventLoop;
     private final Backlog backlog;
     private final String contentType;
@@ -33,8 +35,9 @@ final class HttpSubscriber implements Subscriber {
     private boolean isWriting;
     private boolean isEnding;
 
-    HttpSubscriber(RoutingContext request, boolean binary, Backlog backlog) {
+    HttpSubscriber(RoutingContext request, Outlet outlet, boolean binary, Backlog backlog) {
         this.request = request;
+        this.outlet = outlet;
         this.backlog = backlog;
         eventLoop = request.vertx().getOrCreateContext();
         contentType = binary ? "application/octet-stream" : "application/x-ndjson";
@@ -45,13 +48,13 @@ final class HttpSubscriber implements Subscriber {
     public void send(List<byte[]> pieces) {
         long bytes = pieces.stream().mapToLong(piece -> piece.length).sum();
         long unsent = unsentBytes.addAndGet(bytes);
-        eventLoop.runOnContext(_ -> {
-            if (!closed) {
+        eventLoop.runOnContext(_ -> outlet.pass(() -> {
+            if (!closed && !isEnding) {
                 waiting.addAll(pieces);
                 backlog.hold(this, unsent);
                 writeNext();
             }
-        });
+        }));
     }
 
     @Override

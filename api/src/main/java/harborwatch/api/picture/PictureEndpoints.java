@@ -3,6 +3,7 @@ package harborwatch.api.picture;
 import harborwatch.api.access.Access;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.Outlet;
 import harborwatch.api.http.Params;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
@@ -43,19 +44,19 @@ public final class PictureEndpoints implements Endpoints {
         routes.get("/v1/search", Access.READ, this::search);
     }
 
-    private void updates(RoutingContext request) {
+    private void updates(RoutingContext request, Outlet outlet) {
         String after = request.queryParams().get("after");
         var query = new UpdateQuery(
                 isBinary(request),
                 Params.flag(request, "lineage"),
                 shards(request),
                 after == null ? null : Cursor.parse(after.strip()));
-        picture.subscribe(query, new HttpSubscriber(request, query.binary(), backlog));
+        picture.subscribe(query, new HttpSubscriber(request, outlet, query.binary(), backlog));
     }
 
-    private void view(RoutingContext request) {
+    private void view(RoutingContext request, Outlet outlet) {
         var query = new ViewQuery(Params.bbox(request), Params.flag(request, "plots"), isBinary(request));
-        picture.subscribe(query, new HttpSubscriber(request, query.binary(), backlog));
+        picture.subscribe(query, new HttpSubscriber(request, outlet, query.binary(), backlog));
     }
 
     private void tracks(RoutingContext request) {

@@ -2,6 +2,7 @@ package harborwatch.api.standards;
 
 import harborwatch.api.access.Access;
 import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.Outlet;
 import harborwatch.api.http.Params;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
@@ -28,17 +29,20 @@ public final class CotEndpoints implements Endpoints {
 
     @Override
     public void addTo(Routes routes) {
-        routes.subscription("/v1/cot", Access.READ, request -> new Subscription(request).beginRound());
+        routes.subscription(
+                "/v1/cot", Access.READ, (request, outlet) -> new Subscription(request, outlet).beginRound());
     }
 
     private final class Subscription {
         private final RoutingContext request;
+        private final Outlet outlet;
         private final Bbox box;
         private final long intervalMs;
         private final CotChanges changes = new CotChanges();
 
-        Subscription(RoutingContext request) {
+        Subscription(RoutingContext request, Outlet outlet) {
             this.request = request;
+            this.outlet = outlet;
             box = Params.bbox(request);
             intervalMs = 1000 * Params.number(request, "interval_s", 1, MAX_INTERVAL_S, DEFAULT_INTERVAL_S);
         }
@@ -47,7 +51,7 @@ public final class CotEndpoints implements Endpoints {
             Replies.when(
                     request,
                     picture.tracks(box, true).thenApplyAsync(tracks -> changes.eventsFor(tracks, clock.millis())),
-                    this::send);
+                    events -> outlet.pass(() -> send(events)));
         }
 
         private void send(Iterator<String> events) {

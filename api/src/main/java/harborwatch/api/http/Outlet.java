@@ -1,0 +1,68 @@
+package harborwatch.api.http;
+
+import harborwatch.api.access.Freshness;
+import harborwatch.api.access.Tokens;
+import io.vertx.ext.web.RoutingContext;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * What an endless reply sends must pass here, on its event loop. The token is checked after the news has come, and
+ * only against a fresh list, so nothing that happened after a revocation gets out.
+ */
+public final class Outlet {
+    private static final long LOOK_EVERY_MS = 50;
+
+    private final RoutingContext request;
+    private final Tokens tokens;
+    private final String tokenHash;
+    private final Deque<Runnable> held = new ArrayDeque<>();
+    private boolean isShut;
+
+    Outlet(RoutingContext request, Tokens tokens) {
+        this.request = request;
+        this.tokens = tokens;
+        tokenHash = Routes.caller(request).hash();
+        request.addEndHandler(_ -> shut());
+    }
+
+    /** Runs {@code send} at once on a healthy node; else later and in order, or never if the request fails first. */
+    public void pass(Runnable send) {
+        if (!isShut) {
+            held.add(send);
+            if (held.size() == 1) {
+                release(0);
+            }
+        }
+    }
+
+    private void release(long waitedMs) {
+        if (isShut) {
+            return;
+        }
+        // In this order, since a node goes from cut off, through catching up, to knowing.
+        Freshness freshness = tokens.freshness();
+        boolean isStale = freshness.isCutOff() || freshness.catchingUpForMs() > 0;
+        if (!tokens.isValid(tokenHash)) {
+            fail(new ApiException(401, "the token has been revoked"));
+        } else if (!isStale) {
+            while (!held.isEmpty()) {
+                held.remove().run();
+            }
+        } else if (waitedMs >= TokenCheck.LONGEST_WAIT_MS) {
+            fail(new ApiException(503, "this node is out of touch with the others; use another"));
+        } else {
+            request.vertx().setTimer(LOOK_EVERY_MS, _ -> release(waitedMs + LOOK_EVERY_MS));
+        }
+    }
+
+    private void fail(ApiException reason) {
+        shut();
+        request.fail(reason);
+    }
+
+    private void shut() {
+        isShut = true;
+        held.clear();
+    }
+}
