@@ -29,7 +29,7 @@ public final class LocalCluster implements AutoCloseable {
     private final Map<Integer, Process> processes = new ConcurrentSkipListMap<>();
     private volatile boolean closed;
 
-    /** {@code notices} is told of nodes that die, and of why a start takes long. */
+    /** {@code notices} is told of nodes that die or have to be killed, and of why a start takes long. */
     public LocalCluster(ClusterFolder folder, Consumer<String> notices) {
         this.folder = folder;
         this.notices = notices;
@@ -93,15 +93,29 @@ public final class LocalCluster implements AutoCloseable {
     @Override
     public synchronized void close() {
         closed = true;
+        stop(processes, STOP_TIMEOUT, notices);
+    }
+
+    static void stop(Map<Integer, Process> processes, Duration patience, Consumer<String> notices) {
         processes.values().forEach(Process::destroy);
-        Instant deadline = Instant.now().plus(STOP_TIMEOUT);
-        for (Process process : processes.values()) {
-            try {
-                process.waitFor(Duration.between(Instant.now(), deadline));
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
+        Instant deadline = Instant.now().plus(patience);
+        processes.forEach((node, process) -> {
+            if (!endsWithin(process, Duration.between(Instant.now(), deadline))) {
+                notices.accept("node " + node + " did not stop in time; killing it");
+                if (!endsWithin(process.destroyForcibly(), patience)) {
+                    notices.accept("node " + node + " is still running, though it was killed");
+                }
             }
-            process.destroyForcibly().onExit().join();
+        });
+    }
+
+    // Once a child has been reaped, onExit would wait for whatever has its pid now.
+    private static boolean endsWithin(Process process, Duration time) {
+        try {
+            return process.waitFor(time);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            return !process.isAlive();
         }
     }
 
