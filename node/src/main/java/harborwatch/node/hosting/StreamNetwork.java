@@ -12,6 +12,8 @@ import java.util.function.LongSupplier;
 /** Carries messages between this node's router and shards and those of the others. Local ones are not encoded. */
 public final class StreamNetwork implements Network {
     private static final String CHANNEL = Lane.STREAM.channel("shards");
+    // Older nodes ignore a channel that they do not know, but log an error for such a message.
+    private static final String INQUIRIES = Lane.STREAM.channel("inquiries");
 
     private final Peers peers;
     private final HostedShards shards;
@@ -23,6 +25,7 @@ public final class StreamNetwork implements Network {
         this.shards = shards;
         router = new Router(peers.self(), directory, this, nanoTime, firstRequestId);
         peers.listen(CHANNEL, (_, bytes) -> deliver(MessageCodec.decode(bytes)));
+        peers.listen(INQUIRIES, (_, bytes) -> deliver(MessageCodec.decode(bytes)));
     }
 
     public Router router() {
@@ -34,7 +37,7 @@ public final class StreamNetwork implements Network {
         if (node == peers.self()) {
             deliver(message);
         } else {
-            peers.send(node, CHANNEL, MessageCodec.encode(message));
+            peers.send(node, message instanceof Message.Inquiry ? INQUIRIES : CHANNEL, MessageCodec.encode(message));
         }
     }
 

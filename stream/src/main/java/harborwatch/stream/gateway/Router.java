@@ -10,12 +10,15 @@ import harborwatch.stream.gateway.Outcome.Refusal;
 import harborwatch.stream.message.Message;
 import harborwatch.stream.message.Message.Answered;
 import harborwatch.stream.message.Message.Dropped;
+import harborwatch.stream.message.Message.Inquiry;
 import harborwatch.stream.message.Message.Submit;
 import harborwatch.stream.message.Network;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -23,7 +26,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
 /**
- * Takes observations to the workers that own their cells, through elections and cell moves. Thread-safe: whoever
+ * Takes observations to the workers that own their cells, through elections, cell moves and lost messages. Thread-safe: whoever
  * removes an attempt from the table decides what happens to it next.
  *
  * <p>A refusal must be true. Once an attempt's outcome is unknown, its rows end as saved or as unavailable.
@@ -35,9 +38,11 @@ public final class Router {
 
     private static final long DEADLINE_MS = 4_000;
     private static final long RETRY_DECLINED_AFTER_MS = 20;
+    private static final long INQUIRE_AFTER_MS = 400;
+    private static final long INQUIRE_EVERY_MS = 200;
 
     /** A part that is with a worker, or that waits for one if not {@code sent}. */
-    private record Attempt(Part part, boolean sent, long epoch, long retryAtMs) {}
+    private record Attempt(Part part, boolean sent, long epoch, long sinceMs) {}
 
     private final int node;
     private final Directory directory;
@@ -45,6 +50,7 @@ public final class Router {
     private final LongSupplier nanoTime;
     private final AtomicLong requestIds;
     private final Map<Long, Attempt> attempts = new ConcurrentHashMap<>();
+    private volatile long inquireAtMs = Long.MIN_VALUE;
 
     /** Takes a random {@code firstRequestId}, so that a reply to the process before this one matches nothing. */
     public Router(int node, Directory directory, Network network, LongSupplier nanoTime, long firstRequestId) {
@@ -96,17 +102,36 @@ public final class Router {
         }
     }
 
-    /** Moves attempts on to newer workers, and gives up on those past their deadline. */
+    /** Moves attempts on to newer workers, asks after slow ones, and gives up on those past their deadline. */
     public void poll() {
         long now = nowMs();
         attempts.forEach((id, attempt) -> {
             Part part = attempt.part();
-            boolean due = now >= Math.min(attempt.retryAtMs(), part.request().deadlineMs)
+            boolean due = now >= part.request().deadlineMs
+                    || (!attempt.sent() && now - attempt.sinceMs() >= RETRY_DECLINED_AFTER_MS)
                     || directory.leader(part.shard()).epoch() > attempt.epoch();
             if (due && attempts.remove(id) != null) {
                 send(attempt.sent() ? part.doubted() : part);
             }
         });
+        if (now >= inquireAtMs && !attempts.isEmpty()) {
+            inquireAtMs = now + INQUIRE_EVERY_MS;
+            inquire(now);
+        }
+    }
+
+    /** Only the worker can tell a lost batch from a slow one, and sending a slow one again would add to its overload. */
+    private void inquire(long now) {
+        var idsByShard = new TreeMap<Integer, LongArrayList>();
+        attempts.forEach((id, attempt) -> {
+            if (attempt.sent() && now - attempt.sinceMs() >= INQUIRE_AFTER_MS) {
+                idsByShard
+                        .computeIfAbsent(attempt.part().shard(), _ -> new LongArrayList())
+                        .add((long) id);
+            }
+        });
+        idsByShard.forEach((shard, ids) ->
+                network.send(directory.leader(shard).node(), new Inquiry(shard, node, ids.toLongArray())));
     }
 
     private void start(Request request, List<Part> parts) {
@@ -122,9 +147,8 @@ public final class Router {
         } else if (leader.node() == Leader.UNKNOWN.node()) {
             hold(part, leader.epoch());
         } else {
-            // It is not sent to the same worker again: a slow worker is an overloaded one.
             long id = requestIds.incrementAndGet();
-            attempts.put(id, new Attempt(part, true, leader.epoch(), part.request().deadlineMs));
+            attempts.put(id, new Attempt(part, true, leader.epoch(), now));
             network.send(
                     leader.node(),
                     new Submit(part.shard(), node, id, part.request().sender, part.observations(), part.leaves()));
@@ -132,7 +156,7 @@ public final class Router {
     }
 
     private void hold(Part part, long epoch) {
-        attempts.put(requestIds.incrementAndGet(), new Attempt(part, false, epoch, nowMs() + RETRY_DECLINED_AFTER_MS));
+        attempts.put(requestIds.incrementAndGet(), new Attempt(part, false, epoch, nowMs()));
     }
 
     private void settle(Part part, Answered answered) {
@@ -145,7 +169,7 @@ public final class Router {
             }
         }
         if (part.inDoubt() && !refusals.isEmpty()) {
-            part.request().fail("shard " + part.shard() + " changed workers while it had these observations");
+            part.request().fail("shard " + part.shard() + " may have saved these observations in an earlier attempt");
             return;
         }
         if (refusals.size() < answered.rows().length) {

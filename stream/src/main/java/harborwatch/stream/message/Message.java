@@ -31,6 +31,9 @@ public sealed interface Message {
         }
     }
 
+    /** Asks after {@link Submit}s that are still unanswered. A worker replies {@link Dropped} for each that it lacks. */
+    record Inquiry(int shard, int replyNode, long[] requestIds) implements ToShard {}
+
     /**
      * The committed answer to a {@link Submit}. Rows that are not listed are saved.
      *
@@ -50,7 +53,7 @@ public sealed interface Message {
         }
     }
 
-    /** No answer will come. If {@code appended}, the observations may yet be saved. */
+    /** No answer will come. If {@code appended}, the observations may be saved all the same. */
     record Dropped(long requestId, boolean appended) implements ToRouter {}
 
     /** A committed letter. */

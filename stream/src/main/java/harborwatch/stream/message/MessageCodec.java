@@ -9,6 +9,7 @@ import harborwatch.stream.commit.Letter;
 import harborwatch.stream.message.Message.Answered;
 import harborwatch.stream.message.Message.Dropped;
 import harborwatch.stream.message.Message.Ghosts;
+import harborwatch.stream.message.Message.Inquiry;
 import harborwatch.stream.message.Message.Mail;
 import harborwatch.stream.message.Message.Receipt;
 import harborwatch.stream.message.Message.Submit;
@@ -32,6 +33,10 @@ public final class MessageCodec {
                 out.putLongs(m.leaves(), rows);
                 out.putInt(m.sender());
             }
+            case Inquiry m -> {
+                out.putByte('I').putVarint(m.shard()).putVarint(m.replyNode());
+                out.putVarint(m.requestIds().length).putLongs(m.requestIds(), m.requestIds().length);
+            }
             case Answered m -> {
                 out.putByte('A').putLong(m.requestId()).putVarint(m.sequence()).putLong(m.logTime());
                 out.putVarint(m.rows().length).putInts(m.rows(), m.rows().length);
@@ -54,6 +59,7 @@ public final class MessageCodec {
         int type = in.getByte();
         return switch (type) {
             case 'S' -> readSubmit(in);
+            case 'I' -> readInquiry(in);
             case 'A' -> readAnswered(in);
             case 'D' -> new Dropped(in.getLong(), in.getByte() != 0);
             case 'M' -> new Mail(in.getVarintAsInt(), Letter.read(in));
@@ -73,6 +79,14 @@ public final class MessageCodec {
         // During an upgrade, the older nodes neither write nor read the sender.
         int sender = in.remaining() > 0 ? in.getInt() : Submit.UNKNOWN_SENDER;
         return new Submit(shard, replyNode, requestId, sender, observations, leaves);
+    }
+
+    private static Inquiry readInquiry(ByteReader in) {
+        int shard = in.getVarintAsInt();
+        int replyNode = in.getVarintAsInt();
+        long[] requestIds = new long[in.getCount()];
+        in.getLongs(requestIds, requestIds.length);
+        return new Inquiry(shard, replyNode, requestIds);
     }
 
     private static Answered readAnswered(ByteReader in) {

@@ -9,10 +9,12 @@ import harborwatch.stream.log.ReplicatedLog;
 import harborwatch.stream.message.Message;
 import harborwatch.stream.message.Message.Dropped;
 import harborwatch.stream.message.Message.Ghosts;
+import harborwatch.stream.message.Message.Inquiry;
 import harborwatch.stream.message.Message.Mail;
 import harborwatch.stream.message.Message.Receipt;
 import harborwatch.stream.message.Message.Submit;
 import harborwatch.tracking.SensorEstimate;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -65,6 +67,7 @@ final class Worker {
     void receive(Message.ToShard message) {
         switch (message) {
             case Submit submit -> backlog.add(submit, context.monotonicMs());
+            case Inquiry inquiry -> reportLost(inquiry);
             case Mail mail -> inbox.add(mail);
             case Ghosts ghosts -> inbox.add(ghosts);
             case Receipt receipt -> dispatcher.onReceipt(receipt);
@@ -143,6 +146,19 @@ final class Worker {
 
     List<SensorEstimate> sensorEstimates() {
         return composer.sensorEstimates();
+    }
+
+    /** A request that is not here never came, or its answer was lost. The worker cannot tell which. */
+    private void reportLost(Inquiry inquiry) {
+        var lost = new LongLinkedOpenHashSet(inquiry.requestIds());
+        backlog.waiting()
+                .filter(submit -> submit.replyNode() == inquiry.replyNode())
+                .forEach(submit -> lost.remove(submit.requestId()));
+        pending.stream()
+                .flatMap(record -> record.replies.stream())
+                .filter(reply -> reply.node() == inquiry.replyNode())
+                .forEach(reply -> lost.remove(reply.answer().requestId()));
+        lost.forEach((long id) -> context.network().send(inquiry.replyNode(), new Dropped(id, true)));
     }
 
     private long nextRecordAtMs() {

@@ -25,7 +25,11 @@ class RouterTest {
     private final Router router = new Router(
             1,
             new SoleNodeDirectory(new CellMap(9, 1), 4, () -> leader),
-            (_, message) -> sent.add((Submit) message),
+            (_, message) -> {
+                if (message instanceof Submit submit) {
+                    sent.add(submit);
+                }
+            },
             () -> nowMs * 1_000_000,
             0);
     private final CompletableFuture<Outcome> outcome = router.submit(SENDER, twoReports());
