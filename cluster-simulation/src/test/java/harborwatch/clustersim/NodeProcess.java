@@ -46,6 +46,7 @@ final class NodeProcess implements Directory, LocalShards {
     private CellMap cellHint;
     private boolean paused;
     private boolean dead;
+    private boolean routerIsDue;
 
     NodeProcess(SimulatedCluster cluster, int node, IntFunction<Disk> disks) {
         this.cluster = cluster;
@@ -80,7 +81,7 @@ final class NodeProcess implements Directory, LocalShards {
         }
         logs.values().forEach(SimulatedLog::start);
         every(cluster.random.nextInt(300, 2_000), () -> cellHint = cluster.record.cells());
-        every(Router.POLL_INTERVAL_MS * 3, router::poll);
+        router.onPollWanted(this::pollRouterSoon);
         every(Picture.POLL_INTERVAL_MS * 2, picture::poll);
     }
 
@@ -105,6 +106,16 @@ final class NodeProcess implements Directory, LocalShards {
             task.run();
             every(periodMs, task);
         });
+    }
+
+    private void pollRouterSoon() {
+        if (!routerIsDue) {
+            routerIsDue = true;
+            after(Router.POLL_INTERVAL_MS * 3, () -> {
+                routerIsDue = false;
+                router.poll();
+            });
+        }
     }
 
     /** Reaches whichever process runs on that node when the message arrives. */

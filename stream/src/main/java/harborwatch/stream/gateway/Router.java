@@ -33,7 +33,7 @@ import java.util.function.LongSupplier;
  * Futures fail with {@link UnavailableException}, and complete on the thread of {@link #receive} or {@link #poll}.
  */
 public final class Router {
-    /** How often {@link #poll} should be called. */
+    /** How often {@link #poll} should be called while a request is open. */
     public static final long POLL_INTERVAL_MS = 10;
 
     private static final long DEADLINE_MS = 4_000;
@@ -51,6 +51,7 @@ public final class Router {
     private final AtomicLong requestIds;
     private final Map<Long, Attempt> attempts = new ConcurrentHashMap<>();
     private volatile long inquireAtMs = Long.MIN_VALUE;
+    private volatile Runnable wantPoll = () -> {};
 
     /** Takes a random {@code firstRequestId}, so that a reply to the process before this one matches nothing. */
     public Router(int node, Directory directory, Network network, LongSupplier nanoTime, long firstRequestId) {
@@ -59,6 +60,12 @@ public final class Router {
         this.network = network;
         this.nanoTime = nanoTime;
         requestIds = new AtomicLong(firstRequestId);
+    }
+
+    /** For a caller that polls only on demand: {@code wantPoll} is run whenever one more poll is needed. */
+    public void onPollWanted(Runnable wantPoll) {
+        this.wantPoll = wantPoll;
+        wantPoll.run();
     }
 
     /**
@@ -118,6 +125,9 @@ public final class Router {
             inquireAtMs = now + INQUIRE_EVERY_MS;
             inquire(now);
         }
+        if (!attempts.isEmpty()) {
+            wantPoll.run();
+        }
     }
 
     /** Only the worker can tell a lost batch from a slow one, and sending a slow one again would add to its overload. */
@@ -148,7 +158,7 @@ public final class Router {
             hold(part, leader.epoch());
         } else {
             long id = requestIds.incrementAndGet();
-            attempts.put(id, new Attempt(part, true, leader.epoch(), now));
+            track(id, new Attempt(part, true, leader.epoch(), now));
             network.send(
                     leader.node(),
                     new Submit(part.shard(), node, id, part.request().sender, part.observations(), part.leaves()));
@@ -156,7 +166,12 @@ public final class Router {
     }
 
     private void hold(Part part, long epoch) {
-        attempts.put(requestIds.incrementAndGet(), new Attempt(part, false, epoch, nowMs()));
+        track(requestIds.incrementAndGet(), new Attempt(part, false, epoch, nowMs()));
+    }
+
+    private void track(long id, Attempt attempt) {
+        attempts.put(id, attempt);
+        wantPoll.run();
     }
 
     private void settle(Part part, Answered answered) {

@@ -14,6 +14,7 @@ import harborwatch.stream.message.Message.Submit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class RouterTest {
@@ -82,6 +83,23 @@ class RouterTest {
         }
         assertThat(sent).hasSize(1);
         assertThat(outcome.exceptionNow()).isInstanceOf(UnavailableException.class);
+    }
+
+    @Test
+    void asksForPollsExactlyWhileARequestIsOpen() {
+        var asked = new AtomicInteger();
+        router.onPollWanted(asked::incrementAndGet);
+        assertThat(asked).hasValue(1);
+        router.poll();
+        assertThat(asked).hasValue(2);
+
+        answer(new int[0]);
+        router.poll();
+        assertThat(asked).hasValue(2);
+
+        leader = Leader.UNKNOWN;
+        assertThat(router.barrier(0)).isNotDone();
+        assertThat(asked).hasValue(3);
     }
 
     private void answer(int[] rows, int... answers) {
