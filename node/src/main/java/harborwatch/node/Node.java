@@ -19,7 +19,6 @@ import harborwatch.node.hosting.RemoteWorkers;
 import harborwatch.node.link.Address;
 import harborwatch.node.link.Detours;
 import harborwatch.node.link.PeerLinks;
-import harborwatch.picture.Picture;
 import harborwatch.storage.Credentials;
 import harborwatch.storage.LogServer;
 import harborwatch.storage.Retention;
@@ -197,8 +196,8 @@ public final class Node implements Closeable {
 
     private void startTimers() {
         timers.every(Gossip.BEAT_EVERY_MS, "heartbeat", this::beat);
-        timers.every(Router.POLL_INTERVAL_MS, "router", data.router()::poll);
-        timers.every(Picture.POLL_INTERVAL_MS, "picture", data.picture()::poll);
+        data.router().onPollWanted(timers.onDemand(Router.POLL_INTERVAL_MS, "router", data.router()::poll));
+        timers.every(data.picture()::pollIntervalMs, "picture", data.picture()::poll);
         timers.every(REFRESH_REPORTS_EVERY_MS, "reports", data.shards()::refresh);
         timers.every(NOTICE_SILENCE_EVERY_MS, NOTICE_SILENCE_EVERY_MS, "notices", membership::noticeSilence);
         reconciler.every(RECONCILE_EVERY_MS, "reconcile", this::reconcile);

@@ -2,10 +2,13 @@ package harborwatch.node;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** A node's periodic tasks. Each has its own thread, so that one which waits for a disk delays no other. */
 final class Timers implements AutoCloseable {
@@ -25,16 +28,49 @@ final class Timers implements AutoCloseable {
     }
 
     void every(long intervalMs, long firstAfterMs, String name, Runnable task) {
-        var thread = Executors.newSingleThreadScheduledExecutor(
-                Thread.ofPlatform().name(name).daemon().factory());
-        threads.add(thread);
-        var _ = thread.scheduleWithFixedDelay(() -> run(task), firstAfterMs, intervalMs, TimeUnit.MILLISECONDS);
+        var _ = thread(name).scheduleWithFixedDelay(() -> run(task), firstAfterMs, intervalMs, TimeUnit.MILLISECONDS);
+    }
+
+    /** The interval is asked for after each run. */
+    void every(LongSupplier intervalMs, String name, Runnable task) {
+        repeat(thread(name), intervalMs, task);
+    }
+
+    /** Returns a call for any thread, after which the task starts within the delay. Calls meanwhile share that run. */
+    Runnable onDemand(long delayMs, String name, Runnable task) {
+        ScheduledExecutorService thread = thread(name);
+        var isDue = new AtomicBoolean();
+        Runnable whenDue = () -> {
+            isDue.set(false);
+            run(task);
+        };
+        return () -> {
+            if (!isDue.get() && isDue.compareAndSet(false, true)) {
+                var _ = thread.schedule(whenDue, delayMs, TimeUnit.MILLISECONDS);
+            }
+        };
     }
 
     /** Waits for tasks that are running. */
     @Override
     public void close() {
         threads.forEach(ScheduledExecutorService::close);
+    }
+
+    private ScheduledExecutorService thread(String name) {
+        var thread = new ScheduledThreadPoolExecutor(
+                1, Thread.ofPlatform().name(name).daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
+        thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+        threads.add(thread);
+        return thread;
+    }
+
+    private void repeat(ScheduledExecutorService thread, LongSupplier intervalMs, Runnable task) {
+        Runnable round = () -> {
+            run(task);
+            repeat(thread, intervalMs, task);
+        };
+        var _ = thread.schedule(round, intervalMs.getAsLong(), TimeUnit.MILLISECONDS);
     }
 
     private void run(Runnable task) {

@@ -24,13 +24,15 @@ import java.util.concurrent.Executor;
  * PictureException}, and complete on the views' thread, so take long work elsewhere.
  */
 public final class Picture implements CommitListener {
-    /** How often {@link #poll} should be called. */
+    /** How often {@link #poll} should be called while there are readers. */
     public static final long POLL_INTERVAL_MS = 25;
 
     private final Feeds updateFeeds;
     private final Feeds viewFeeds;
     private final UpdateStreams updates;
     private final Views views;
+    private volatile boolean updatesAreIdle;
+    private volatile boolean viewsAreIdle;
 
     /**
      * Each executor must queue its tasks and run them one at a time. With a thread for each, no number of officers
@@ -46,10 +48,12 @@ public final class Picture implements CommitListener {
             relay.poll();
             updates.poll();
             updateFeeds.poll();
+            updatesAreIdle = relay.isIdle() && updates.isIdle();
         });
         viewFeeds.loop().setWork(() -> {
             views.poll();
             viewFeeds.poll();
+            viewsAreIdle = views.isIdle();
         });
     }
 
@@ -64,6 +68,11 @@ public final class Picture implements CommitListener {
     public void poll() {
         updateFeeds.loop().post(() -> {});
         viewFeeds.loop().post(() -> {});
+    }
+
+    /** How soon {@link #poll} is needed again. With no readers it only keeps the loops' clocks going. */
+    public long pollIntervalMs() {
+        return updatesAreIdle && viewsAreIdle ? Loop.LONGEST_COUNTED_GAP_MS : POLL_INTERVAL_MS;
     }
 
     public void subscribe(UpdateQuery query, Subscriber subscriber) {

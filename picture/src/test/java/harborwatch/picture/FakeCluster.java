@@ -121,6 +121,7 @@ final class FakeCluster implements Directory {
         final Set<Integer> stuck = new HashSet<>();
 
         final Set<Integer> askedAbout = new HashSet<>();
+        final List<Integer> barriers = new ArrayList<>();
         boolean isCutOff;
         boolean isFrozen;
         long logStartsAtIndex;
@@ -206,6 +207,7 @@ final class FakeCluster implements Directory {
         }
 
         private CompletableFuture<Long> barrier(int number) {
+            barriers.add(number);
             World.Shard shard = world.shards.get(number);
             var result = new CompletableFuture<Long>();
             if (shard.hasQuorum && !isCutOff) {

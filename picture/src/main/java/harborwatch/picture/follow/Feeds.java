@@ -15,9 +15,11 @@ import java.util.concurrent.CompletableFuture;
  * behind, and only while somebody wants the shard, it is filled from other nodes.
  */
 public final class Feeds {
-    /** An idle shard commits four times a second. */
-    private static final long LOCAL_SILENCE_MS = 400;
+    /** An idle shard commits four times a second. An empty one slows down, until a barrier rouses it. */
+    private static final long ROUSE_AFTER_MS = 300;
 
+    private static final long ROUSE_AGAIN_MS = 1_000;
+    private static final long LOCAL_SILENCE_MS = 400;
     private static final long LOCAL_LAG_MS = 1_000;
     private static final long WANTED_FOR_MS = 1_000;
     private static final long RETRY_MS = 50;
@@ -35,6 +37,7 @@ public final class Feeds {
         long localLogTime;
         long wantedAtMs = LONG_AGO;
         long askAtMs = LONG_AGO;
+        long rouseAtMs = LONG_AGO;
         int fruitlessAsks;
     }
 
@@ -89,7 +92,14 @@ public final class Feeds {
         long now = loop.nowMs();
         for (int shard = 0; shard < feeds.size(); shard++) {
             Feed feed = feeds.get(shard);
-            if (now - feed.wantedAtMs < WANTED_FOR_MS && now >= feed.askAtMs && !isLocalCurrent(feed)) {
+            if (now - feed.wantedAtMs >= WANTED_FOR_MS) {
+                continue;
+            }
+            if (now >= feed.rouseAtMs && shard < loop.context().directory().shardCount()) {
+                feed.rouseAtMs = now + ROUSE_AGAIN_MS;
+                var _ = loop.context().barrier().apply(shard);
+            }
+            if (now >= feed.askAtMs && !isLocalCurrent(feed)) {
                 askForNews(shard, feed);
             }
         }
@@ -150,6 +160,7 @@ public final class Feeds {
 
     private void add(Commit commit) {
         if (tail(commit.shard()).add(commit)) {
+            feed(commit.shard()).rouseAtMs = loop.nowMs() + ROUSE_AFTER_MS;
             commitAtAwakeMs = loop.awakeMs();
             newestLogTime = Math.max(newestLogTime, commit.logTime());
         }

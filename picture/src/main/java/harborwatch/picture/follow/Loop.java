@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 /** One thread's view of the world. Whatever shares a loop shares its thread, and so needs no locks. */
 public final class Loop {
     /** A pause of this process tells nothing about the others, so it counts for no more than this. */
-    private static final long LONGEST_COUNTED_GAP_MS = 100;
+    public static final long LONGEST_COUNTED_GAP_MS = 100;
 
     private final PictureContext context;
     private final Executor thread;

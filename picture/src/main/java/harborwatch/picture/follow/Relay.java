@@ -34,6 +34,10 @@ public final class Relay {
         waiting.removeIf(this::answerIfDue);
     }
 
+    public boolean isIdle() {
+        return waiting.isEmpty();
+    }
+
     private CompletableFuture<ByteBuffer> answer(Question question) {
         LocalShards local = loop.context().local();
         return switch (question.type()) {

@@ -20,6 +20,10 @@ public final class UpdateStreams {
         streams.add(new UpdateStream(feeds, encoder, query, subscriber));
     }
 
+    public boolean isIdle() {
+        return streams.isEmpty();
+    }
+
     public void poll() {
         long now = feeds.loop().nowMs();
         streams.removeIf(stream -> !stream.poll(now));

@@ -63,6 +63,10 @@ final class Mirror {
         return state == null ? 0 : state.logTime;
     }
 
+    boolean isIdle() {
+        return shards.isEmpty();
+    }
+
     boolean isStale(int shard) {
         return feeds.newestLogTime() - logTime(shard) > STALE_AFTER_MS;
     }

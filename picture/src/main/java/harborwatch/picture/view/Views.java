@@ -38,6 +38,11 @@ public final class Views {
         starting.add(new Viewer(query, subscriber, query.binary() ? binary : json, table, mirror));
     }
 
+    /** A read keeps its shards in the mirror. */
+    public boolean isIdle() {
+        return starting.isEmpty() && started.isEmpty() && mirror.isIdle();
+    }
+
     public void poll() {
         long now = feeds.loop().nowMs();
         mirror.poll(now);

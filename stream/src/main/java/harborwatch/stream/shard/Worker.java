@@ -26,6 +26,9 @@ import java.util.List;
  */
 final class Worker {
     private static final long IDLE_TICK_MS = 250;
+    // A shard with no tracks only marks time. A reader who wants it sooner asks for a barrier.
+    private static final long RESTING_TICK_MS = 1_000;
+    private static final long REST_AFTER_MS = 10_000;
     private static final int MAX_PENDING_RECORDS = 3;
     private static final double COMMIT_TIME_WEIGHT = 0.1;
     private static final double COMMITS_PER_TICK = 1.5;
@@ -47,6 +50,7 @@ final class Worker {
     private final Composer composer;
     private final Deque<Pending> pending = new ArrayDeque<>();
     private long lastRecordAtMs;
+    private long lastMessageAtMs;
     private long lastStepEndNanos;
     private long progressAtMs;
     private double commitMs;
@@ -62,11 +66,13 @@ final class Worker {
         meter = new LoadMeter(context.monotonicMs());
         composer = new Composer(config.shard(), epoch, state, context, inbox, dispatcher, meter);
         lastRecordAtMs = context.monotonicMs() - IDLE_TICK_MS;
+        lastMessageAtMs = context.monotonicMs();
     }
 
     void receive(Message.ToShard message) {
+        lastMessageAtMs = context.monotonicMs();
         switch (message) {
-            case Submit submit -> backlog.add(submit, context.monotonicMs());
+            case Submit submit -> backlog.add(submit, lastMessageAtMs);
             case Inquiry inquiry -> reportLost(inquiry);
             case Mail mail -> inbox.add(mail);
             case Ghosts ghosts -> inbox.add(ghosts);
@@ -165,8 +171,18 @@ final class Worker {
         if (backlog.isBehind()) {
             return lastRecordAtMs;
         }
-        boolean hasWork = !backlog.isEmpty() || inbox.hasWork() || composer.wantsRecord();
-        return lastRecordAtMs + (hasWork ? busyTickMs() : IDLE_TICK_MS);
+        if (!backlog.isEmpty() || inbox.hasWork() || composer.wantsRecord()) {
+            return lastRecordAtMs + busyTickMs();
+        }
+        return lastRecordAtMs + (mayRest() ? RESTING_TICK_MS : IDLE_TICK_MS);
+    }
+
+    private boolean mayRest() {
+        return context.monotonicMs() - lastMessageAtMs > REST_AFTER_MS
+                && pending.isEmpty()
+                && !composer.isMovingCell()
+                && state.tracks().size() == 0
+                && state.outbox.letters().isEmpty();
     }
 
     /** A log's cost is per record, so on nodes that are short of CPU, fewer records are what makes it quick again. */

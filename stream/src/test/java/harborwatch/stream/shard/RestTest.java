@@ -1,0 +1,59 @@
+package harborwatch.stream.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.model.Observations;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** How often a shard commits while nothing comes. */
+class RestTest {
+    private static final long TERM = 5;
+
+    private final ShardRig rig = new ShardRig();
+
+    @BeforeEach
+    void leadForAWhile() {
+        rig.replica.onLeader(TERM);
+        assertThat(commitsIn(10)).isEqualTo(40);
+    }
+
+    @Test
+    void anEmptyShardSlowsDownAndABarrierRousesItAtOnce() {
+        assertThat(commitsIn(20)).isEqualTo(20);
+
+        rig.submit(1, new Observations(0));
+        rig.tick();
+        assertThat(rig.appended).hasSize(1);
+        assertThat(commitsIn(5)).isGreaterThanOrEqualTo(20);
+    }
+
+    @Test
+    void aShardDoesNotSlowDownUntilItsLastTrackHasEnded() {
+        assertThat(commitsIn(5)).isEqualTo(5);
+        for (int seq = 0; seq < 20; seq++) {
+            var report = new Observations();
+            report.setIdentity(report.add("ais", seq, rig.nowMs, 390_000_000, seq * 500), "mmsi:240000123");
+            rig.submit(seq, report);
+            commitsIn(1);
+        }
+
+        int seconds = 0;
+        for (; rig.replica.snapshot().tracks().size() > 0; seconds++) {
+            assertThat(commitsIn(1))
+                    .isGreaterThanOrEqualTo(rig.replica.snapshot().tracks().size() > 0 ? 4 : 1);
+        }
+        assertThat(seconds).isGreaterThan(20);
+        commitsIn(1);
+        assertThat(commitsIn(5)).isEqualTo(5);
+    }
+
+    private int commitsIn(int seconds) {
+        int before = rig.commits.size();
+        for (long untilMs = rig.nowMs + 1000L * seconds; rig.nowMs < untilMs; ) {
+            rig.tick();
+            rig.commitAppended(TERM);
+        }
+        return rig.commits.size() - before;
+    }
+}
