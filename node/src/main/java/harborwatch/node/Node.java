@@ -7,6 +7,7 @@ import harborwatch.control.ControllerClient;
 import harborwatch.control.plan.Placer;
 import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.StateCopy;
+import harborwatch.control.topology.Placement;
 import harborwatch.control.topology.Standing;
 import harborwatch.control.topology.Topology;
 import harborwatch.node.config.NodeConfig;
@@ -44,7 +45,8 @@ public final class Node implements Closeable {
     private static final Logger log = LoggerFactory.getLogger(Node.class);
     private static final int LINK_THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 2);
     private static final int DISK_READ_THREADS = 4;
-    private static final long RECONCILE_EVERY_MS = 100;
+    private static final long RECONCILE_WITHIN_MS = 100;
+    private static final long RECONCILE_EVERY_MS = 1000;
     private static final long REFRESH_REPORTS_EVERY_MS = 500;
     private static final long NOTICE_SILENCE_EVERY_MS = 10_000;
     private static final long SERVE_UNINFORMED_AFTER_MS = 3000;
@@ -64,6 +66,7 @@ public final class Node implements Closeable {
     private final HttpFront http;
     private final Timers timers;
     private final Timers reconciler;
+    private final Runnable reconcileSoon;
     private final CompletableFuture<Void> mayServe = new CompletableFuture<>();
     private final CompletableFuture<Void> removed = new CompletableFuture<>();
     private volatile boolean stopping;
@@ -73,6 +76,7 @@ public final class Node implements Closeable {
         this.config = config;
         timers = new Timers(onFatal);
         reconciler = new Timers(onFatal);
+        reconcileSoon = reconciler.onDemand(RECONCILE_WITHIN_MS, "reconcile", this::reconcile);
         // The port is taken first, so that a second start of a running node touches none of its files.
         links = new PeerLinks(config.credentials(), Address.parse(config.self().peers()), LINK_THREADS);
         links.bind(config.listen().peers());
@@ -200,7 +204,8 @@ public final class Node implements Closeable {
         timers.every(data.picture()::pollIntervalMs, "picture", data.picture()::poll);
         timers.every(REFRESH_REPORTS_EVERY_MS, "reports", data.shards()::refresh);
         timers.every(NOTICE_SILENCE_EVERY_MS, NOTICE_SILENCE_EVERY_MS, "notices", membership::noticeSilence);
-        reconciler.every(RECONCILE_EVERY_MS, "reconcile", this::reconcile);
+        timers.every(RECONCILE_EVERY_MS, "reconcile-due", reconcileSoon);
+        copy.listen((_, _) -> reconcileSoon.run());
     }
 
     private void beat() {
@@ -218,7 +223,8 @@ public final class Node implements Closeable {
         }
         ClusterState state = copy.get();
         stateKeeper.saveIfDue(state);
-        if (membership.mayHost(state)) {
+        boolean mayHost = membership.mayHost(state);
+        if (mayHost) {
             hosting.startMissing(state.topology());
         }
         if (informed && state.version() > 0 && state.version() == copy.get().version()) {
@@ -227,6 +233,12 @@ public final class Node implements Closeable {
         if (membership.isRemoved()) {
             mayServe.complete(null);
             removed.complete(null);
+        }
+        // These wait for heartbeats and for logs, which announce nothing.
+        if (!informed
+                || !mayHost
+                || !state.topology().groups().values().stream().allMatch(Placement::settled)) {
+            reconcileSoon.run();
         }
     }
 

@@ -27,7 +27,7 @@ import java.util.List;
 final class Worker {
     private static final long IDLE_TICK_MS = 250;
     // A shard with no tracks only marks time. A reader who wants it sooner asks for a barrier.
-    private static final long RESTING_TICK_MS = 1_000;
+    private static final long RESTING_TICK_MS = 2_000;
     private static final long REST_AFTER_MS = 10_000;
     private static final int MAX_PENDING_RECORDS = 3;
     private static final double COMMIT_TIME_WEIGHT = 0.1;

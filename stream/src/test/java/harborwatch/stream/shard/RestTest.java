@@ -20,7 +20,7 @@ class RestTest {
 
     @Test
     void anEmptyShardSlowsDownAndABarrierRousesItAtOnce() {
-        assertThat(commitsIn(20)).isEqualTo(20);
+        assertThat(commitsIn(20)).isEqualTo(10);
 
         rig.submit(1, new Observations(0));
         rig.tick();
@@ -30,7 +30,7 @@ class RestTest {
 
     @Test
     void aShardDoesNotSlowDownUntilItsLastTrackHasEnded() {
-        assertThat(commitsIn(5)).isEqualTo(5);
+        assertThat(commitsIn(6)).isEqualTo(3);
         for (int seq = 0; seq < 20; seq++) {
             var report = new Observations();
             report.setIdentity(report.add("ais", seq, rig.nowMs, 390_000_000, seq * 500), "mmsi:240000123");
@@ -39,13 +39,17 @@ class RestTest {
         }
 
         int seconds = 0;
-        for (; rig.replica.snapshot().tracks().size() > 0; seconds++) {
-            assertThat(commitsIn(1))
-                    .isGreaterThanOrEqualTo(rig.replica.snapshot().tracks().size() > 0 ? 4 : 1);
+        for (int commits = commitsIn(1); hasTracks(); commits = commitsIn(1)) {
+            assertThat(commits).isGreaterThanOrEqualTo(4);
+            seconds++;
         }
         assertThat(seconds).isGreaterThan(20);
         commitsIn(1);
-        assertThat(commitsIn(5)).isEqualTo(5);
+        assertThat(commitsIn(6)).isEqualTo(3);
+    }
+
+    private boolean hasTracks() {
+        return rig.replica.snapshot().tracks().size() > 0;
     }
 
     private int commitsIn(int seconds) {
