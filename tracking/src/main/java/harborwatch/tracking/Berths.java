@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 final class Berths {
     private static final double CLEARANCE_M = 37;
     private static final double AMPLE_M = 50;
+    private static final double AROUND_M = 65;
+    private static final int LEAST_AROUND = 5;
     private static final double ANCHORAGE = 0.6;
     private static final double MISFIT_SQUARED = 4;
     private static final double LARGEST_ERROR_M = 70;
@@ -72,7 +74,7 @@ final class Berths {
 
     private void listNeighbours(Report plot) {
         double sigmas = STEPS * STEP_SIGMAS;
-        double variance = square(sigmas * Math.sqrt(plot.error.ee + plot.error.nn) + AMPLE_M);
+        double variance = square(sigmas * Math.sqrt(plot.error.ee + plot.error.nn) + AROUND_M);
         IntArrayList slots = tracks.index.near(plot.position, plot.timeMs, reach.spread(variance, 0, variance), 1);
         neighbours.clear();
         for (int i = 0; i < slots.size(); i++) {
@@ -85,13 +87,16 @@ final class Berths {
         }
     }
 
+    /** Zero for a place in open water, where a ship's plots would start a track. */
     private double clearance(Offset place) {
         double least = square(AMPLE_M);
+        int around = 0;
         for (int at = 0; at < neighbours.size(); at += 2) {
             double east = neighbours.getDouble(at) - place.east;
             double north = neighbours.getDouble(at + 1) - place.north;
             least = Numbers.clamp(square(east) + square(north), 0, least);
+            around += square(east) + square(north) < square(AROUND_M) ? 1 : 0;
         }
-        return Math.sqrt(least);
+        return around < LEAST_AROUND ? 0 : Math.sqrt(least);
     }
 }
