@@ -26,3 +26,33 @@ addresses can change and a node found at another's address is refused.
 peer that it has not heard of. That makes adding a node one file and one command, and it also lets a node with an empty disk
 find a cluster whose founders have all been replaced. The alternative, a join token redeemed over HTTP, needs the authority's
 key on the nodes; this way it stays with the operator.
+
+**Messages lost on a dying link.** `faults one-way-out --objects 1000` had a p99 of 4.06 s. A node goes on writing to a dead
+connection until it has heard nothing there for 1.3 s, and only then uses the one that its peer dialled. The router sent a batch
+again only to a newer worker, so what was lost in that time waited out the 4 s deadline. Answers are lost in the same way, and
+then the router's own connection is sound.
+
+| when to resend | why not |
+| --- | --- |
+| When the route to the worker changes | misses lost answers, a relay's second hop and a full queue |
+| After a silence | doubles an overloaded worker's queue, and turns its refusals into 503s, since a resent batch is in doubt |
+| **When the worker says that it does not have the batch** | chosen |
+
+Five times a second, the router sends each worker the ids of the batches that have waited over 0.4 s. The worker answers
+`Dropped` for those that are neither queued nor in a pending record. The question travels behind the batch and the reply behind
+the answer, so on a sound link nothing is resent. If they do pass each other, the copy is a repeat, which `Admission` counts as
+saved. Nodes of 0.1.0 ignore the question's channel, so their workers still cost 4 s.
+
+| case | before | after |
+| --- | --- | --- |
+| `one-way-out`, p99 of the run | 4,063 ms | 1,375, 1,375 and 1,399 ms |
+| `one-way-in`, slowest observation | about 4 s in some runs | 1,679, 1,647 and 2,479 ms |
+| `overload` with `--flood 1500000`, one run each: p99 of the run | 2,079 ms | 2,039 ms |
+| the same: worst 10 s p99, and reports of the flood saved | 2,559 ms, 8.5 million | 2,223 ms, 9.2 million |
+
+The overload runs had `--objects 12000 --warm-up 30 --hold 10 --no-score --seed 732`. The second also had the change that lets
+idle nodes rest, and the machine was busy, so they show only that asking does no harm. The default flood was just 1.2 times
+what the cluster took.
+
+What remains is the time to notice the dead connection. By the code it is up to 2.3 s, when only one direction is cut and a last
+ping still arrives. That would explain the 2,479 ms. A shorter limit needs more frequent pings, which older nodes do not send.
