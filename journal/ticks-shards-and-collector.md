@@ -26,6 +26,50 @@ separate 8-core machines with four coasts, two a node topped out at 1.2 to 1.3 m
 Four a node, with ZGC, took 1.6 million on 5 to 6 cores each. No one number suits 2 cores and 8, so it became the setting
 `shards_per_node`. The default stays at 2, with which all the fault tests were run.
 
+We later thought of making a new cluster's default follow the cores, which means four a node on 8 cores. At 0c1a634, four
+8-core AMD EPYC virtual machines each held three nodes and the checker, and ran both settings, two of them in each order:
+`harbor-watch check --rate N --seconds 70 --warm-up 40 --no-score --scrutiny stream`, with seeds 1500 to 1503.
+
+| load | cores: 2 a node | cores: 4 a node | p99 ms: 2 | p99 ms: 4 |
+| --- | --- | --- | --- | --- |
+| idle | 0.257, 0.187, 0.155, 0.256 | 0.314, 0.223, 0.158, 0.355 | | |
+| 150,000/s | 2.02, 1.71, 1.67, 2.17 | 2.41, 2.01, 2.22, 2.87 | 47, 40, 40, 53 | 42, 41, 42, 54 |
+| 400,000/s | 3.11, 2.57, 2.59, 3.27 | 3.43, 3.42, 2.91, 4.21 | 88, 62, 54, 85 | 62, 71, 54, 95 |
+
+Four cost 18 to 33% more CPU at 150,000/s and 10 to 33% at 400,000/s, and about 0.3 GiB more a node, for the same p99.
+That is too much to charge everyone for a ceiling that few reach, so the default is still 2.
+
+**An idle cluster.** It woke threads 2,700 times a second. Of its 0.31 cores in one profile, the logs took 0.14, the compiler
+0.07, links between nodes 0.03, and polls by the router, the picture and the reconciler 0.045. Three things changed:
+
+- A shard with no tracks, and no message for 10 s, commits every 2 s. A longer tick for all would have slowed the picture's
+  own test for a silent replica. So a node with a reader rouses a shard that has been silent for 300 ms, with a barrier, and a
+  cluster that is watched ticks as before.
+- The router polls only while a request is open, and the picture a quarter as often while it has no readers.
+- The reconciler runs on a change, while something is unsettled, and otherwise once a second.
+
+Each figure is a new cluster's three nodes, over 15 s that began 25 s after `ready`, on 6 cores of a busy 32-core virtual
+machine. The versions took turns.
+
+| version | cores: before (e0bb7d9) | cores: after | wake-ups a second, after |
+| --- | --- | --- | --- |
+| a 1 s tick, and the reconciler as it was | 0.387, 0.411, 0.353 | 0.274, 0.260, 0.249 | 1,400 |
+| the same, as the machine grew quieter | 0.338, 0.258, 0.390 | 0.221, 0.217, 0.225 | 1,400 |
+| 0c1a634 | 0.332, 0.277, 0.292 | 0.234, 0.205, 0.179 | 1,290 |
+
+That is a third less, but the machine matters as much: two of the four machines above were just over the target of 0.25. What is
+left is the logs' heartbeats, gossip, and the compiler, which is still a quarter at that age. The first two are the failure
+detectors, and were left alone. An open reader brings the idle commits back; that case was not measured.
+
+| on an empty cluster that had been left alone for over 12 s | before, ms | after, ms |
+| --- | --- | --- |
+| A request to all shards is answered | 24, 18, 15 | 23, 15, 20 |
+| The same just after a node freezes, three times running (each false alarm adds patience) | 538, 835, 1,205 | 564, 1,004, 1,304 |
+| The same in another run, with the 1 s tick | 551, 1,003, 1,113 | 475, 839, 1,172 |
+| An update stream opens | 53 | 36 |
+| Longest gap between cursors, and oldest frame of a view, in 25 s | 255, and 257 | 259, and 254 |
+| A silent aircraft's track ends | 75,119 | 75,156 |
+
 **The collector.** The row above looked decisive, and was mostly a noisy machine. We ran it again at 4032358 on nine machines,
 swapping the order:
 
