@@ -45,8 +45,8 @@ saved. Nodes of 0.1.0 ignore the question's channel, so their workers still cost
 
 | case | before | after |
 | --- | --- | --- |
-| `one-way-out`, p99 of the run | 4,063 ms | 1,375, 1,375 and 1,399 ms |
-| `one-way-in`, slowest observation | about 4 s in some runs | 1,679, 1,647 and 2,479 ms |
+| `one-way-out`, p99 of the run | 4,063 ms | 1,375, 1,375, 1,399 and 1,335 ms |
+| `one-way-in`, slowest observation | about 4 s in some runs | 1,679, 1,647, 2,479 and 1,679 ms |
 | `overload` with `--flood 1500000`, one run each: p99 of the run | 2,079 ms | 2,039 ms |
 | the same: worst 10 s p99, and reports of the flood saved | 2,559 ms, 8.5 million | 2,223 ms, 9.2 million |
 
