@@ -86,22 +86,48 @@ Three nodes and the checker on one 8-core machine, with the full storm for 120 s
 The last three differ little offline, so read their spread as the noise of 20 runs. Some constants were moved until the small
 scenarios `crowd-appears`, `edges` and `north-pole` passed, and those pass narrowly.
 
-## Unsolved: fast cameras over the harbor
+## The second model: a track against its neighbours
 
-All the tuning used Tessaly. `hot-cell` adds cameras that report each harbor ship about 30 times a second. There, both 0.1.0 and
-0.2.0 lose most of the harbor on a cluster, and 0.2.0 is the worse on doubles, blinks and throughput.
+**The problem.** Counting the harbor's missing ships every 5 s showed what the means had hidden. In a storm that left one
+distant radar, a quarter of the harbor was hidden, mostly ships at anchor whose tracks lay within 5 m of them. With one poor
+radar *every* track has weak evidence, and `Suspicion` knew only the absolute figure.
 
-| four runs on a cluster, at 400,000, 400,000, 300,000 and 250,000 a second | long spells | blinks an hour | saved a second, thousands |
-| --- | --- | --- | --- |
-| 0.1.0 | 6, 9, 22, 13 | 13 to 16 | 368, 359, 254, 232 |
-| 0.2.0 | 18, 35, 34, 13 | 39 to 42 | 240, 287, 254, 252 |
-| d9c7491 | 41, 188, 35, 25 | 36 to 48 | 213, 298, 226, 235 |
+**Method.** As before, but with 52 signs, among them each track's figures less the mean of those within 130 m. There were about
+670 runs with hiding off: a harbor with storms, open sea, failovers, fast sensors and ten small scenarios. A track-second was
+positive if the track was to blame in the first 9 s of a spell of 5 s or more, with a weight that grew with the spell and was
+tripled at sea. Signs were dropped, least useful first, until 26 were left, and the fitted odds were tripled in closed loop.
+The result is `DoubleOdds`. The table is from an early part of the data, on harbor runs that were held out.
 
-One cause is known. With a single tracker, a camera's learnt bias for a tile reached 1.6 km within a second. With tile biases
-switched off, 30,000 objects had no long spell on four seeds, against 37 on the first of them. Commit d9c7491 has three guards: a
-look's lesson is not learnt again from each of its plots, the gain falls with the sensor's period, and vague tracks teach
-nothing. With a single tracker at full size they gave 11 long spells a run (three runs), against 69 (one run). On the cluster
-they gave nothing, so they were taken out again.
+| model | of 130 spells of 8 s or more, missed at 1,000 false track-seconds a run | at 3,000 |
+| --- | --- | --- |
+| The first model | 100 | 81 |
+| Its 16 signs, fitted again | 91 | 69 |
+| 52 signs, two logistic models | 70 | 43 |
+| 52 signs, four | 70 | 42 |
+| Boosted trees | 63 | 36 |
 
-I guessed each of the three in turn to be the whole cause, and none was. Residuals of 2 km pass the gate, and why is not known.
-A single tracker shows 91% of the harbor and a cluster 30%, so there is a second cause, perhaps in the split cells' ghosts.
+The useful new signs were evidence and plots against the neighbours', the rival's own evidence, and the neighbours' misfit.
+At sea nothing did better than the first model.
+
+**Gaps.** The rest of the harbor's loss was ships that never got a track after a cold start. A third of an anchorage's ships are
+missed by each look, so a plot of an unknown ship nearly always finds a free neighbour, and starts nothing. Cheaper births had
+failed because a plot is 40 m off across the beam, so the new track began on top of a neighbour. `Berths` begins it in the widest
+gap under the plot's ellipse.
+
+| a harbor of 5,000 with storms, 56 to 112 runs each | cost | harbor, % |
+| --- | --- | --- |
+| No hiding | 136 | 97.9 |
+| No hiding, with `Berths` and an easier score in crowds | 151 | 98.6 |
+| The first model | 23 | 96.8 |
+| 52 signs, no `Berths` | 15, or 31 with less hiding | 97.1, or 97.6 |
+| As kept | 26 | 98.2 |
+
+So the frontier moved by about 1.3 points, and we spent all of that on completeness, since the long spells had stopped following
+the cost: 16 variants of 112 runs each had costs of 24 to 33, and all had 0.09 to 0.21 long spells a run. Among them were a
+stricter exemption for transponders, no drift for a ship with a fresh fix, and keeping suspicion across a hide. Most spells that
+remain have odds of 0.02 to 0.15 throughout, as hundreds of real tracks do. Suspecting late-born tracks 20 times more cut the cost
+by a third for 0.8 points, which is on the frontier again.
+
+It has a price on traffic that it was not fitted to. On New York's real courses, four seeds gave 99.1% complete before, 98.2%
+with `Berths` as first written, and 98.6% once a gap had to have five tracks around it. The `edges` scenario went from 99.1% to 98.9%,
+and from 1.8 blinks an hour to 3.5.
