@@ -131,3 +131,12 @@ by a third for 0.8 points, which is on the frontier again.
 It has a price on traffic that it was not fitted to. On New York's real courses, four seeds gave 99.1% complete before, 98.2%
 with `Berths` as first written, and 98.6% once a gap had to have five tracks around it. The `edges` scenario went from 99.1% to 98.9%,
 and from 1.8 blinks an hour to 3.5.
+
+On a cluster, as in the table above:
+
+| build | seeds | long spells a run | harbor, % | blinks an hour |
+| --- | --- | --- | --- | --- |
+| d7fe3f1, with `Berths` as first written | 1401 to 1420 | 0.25 | 98.5 | 1.6 |
+| 78e3cb8 | 1601 to 1620 | 0.15 | 97.9 | 1.7 |
+
+The harbor's two figures differ by their seeds' storms. Offline, on the same seeds, the two forms of `Berths` gave 98.35% and 98.38%.
