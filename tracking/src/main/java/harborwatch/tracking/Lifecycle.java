@@ -179,7 +179,9 @@ final class Lifecycle {
         if (isLoneFix(track)) {
             return tracks.identities.namesake(track) == null && !shouldHaveBeenSeen(track);
         }
-        if (!track.wasEverLive && mayRestOnWildFixes(track)) {
+        // A wild fix can land on a track of clutter, or on one that was lost long ago.
+        boolean restsOnOneFix = track.identityIntervalS == 0 && Identities.hadAFixLast(track);
+        if (restsOnOneFix || (!track.wasEverLive && mayRestOnWildFixes(track))) {
             return false;
         }
         if (track.identityIntervalS > 0
@@ -195,11 +197,8 @@ final class Lifecycle {
                         || track.identityIntervalS > 0);
     }
 
-    /** A wild fix can land on a track of clutter, and two can lie as if one object had made them. */
+    /** Two wild fixes can lie as if one object had made them. */
     private boolean mayRestOnWildFixes(Track track) {
-        if (track.identityIntervalS == 0 && Identities.hadAFixLast(track)) {
-            return true;
-        }
         if (track.hasIdentity() && tracks.identities.namesake(track) != null) {
             return track.lastFixWasFarOff || (track.repeats == 0 && track.hits < HITS_TO_SHOW_NAMESAKE);
         }

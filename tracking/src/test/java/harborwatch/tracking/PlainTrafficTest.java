@@ -142,6 +142,23 @@ class PlainTrafficTest {
         desk.assertAllApplied();
     }
 
+    @Test
+    void oneFixDoesNotBringALostTrackBack() {
+        desk.play(0, 6, second -> desk.report("radar", 8.0 * second, 0));
+        desk.play(6, 30, _ -> {});
+        assertThat(desk.everLive).hasSize(1);
+        assertThat(desk.liveRows()).isEmpty();
+
+        desk.fix("ais", "mmsi:240000123", 240, 0, 8, 90);
+        desk.play(30, 33, _ -> {});
+        assertThat(desk.liveRows()).isEmpty();
+
+        desk.fix("ais", "mmsi:240000123", 264, 0, 8, 90);
+        desk.play(33, 34, _ -> {});
+        assertThat(desk.liveRows()).hasSize(1);
+        assertThat(desk.everLive).hasSize(1);
+    }
+
     @ParameterizedTest
     @CsvSource({"1,30,50", "2,250,3", "10,250,3"})
     void anIdentityChainsPoorFixesAndHardTurns(int periodS, double speedMps, double errorM) {
