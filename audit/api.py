@@ -1,5 +1,6 @@
 """Plain HTTP to a cluster's nodes."""
 
+import socket
 import ssl
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
@@ -8,6 +9,7 @@ from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnec
 from urllib.parse import urlsplit
 
 NO_REPLY = 0
+KEEPALIVE_S = 5
 BROKEN = (OSError, HTTPException)
 
 
@@ -23,6 +25,7 @@ class Api:
     def open(self, node: int, path: str, timeout_s: float, body: bytes | None = None) -> Iterator[HTTPResponse]:
         with closing(self._connect(self.urls[node % len(self.urls)], timeout_s)) as connection:
             connection.request("GET" if body is None else "POST", path, body, {"Authorization": f"Bearer {self.token}"})
+            _keep_alive(connection.sock)
             with connection.getresponse() as response:
                 yield response
 
@@ -38,6 +41,13 @@ class Api:
         if address.scheme == "http":
             return HTTPConnection(address.netloc, timeout=timeout_s)
         return HTTPSConnection(address.netloc, timeout=timeout_s, context=ssl.create_default_context(cafile=self.ca_file))
+
+
+def _keep_alive(link: socket.socket) -> None:
+    """A machine that loses power closes nothing, so a reader would wait on. A frozen node's kernel still answers."""
+    link.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    link.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, KEEPALIVE_S)
+    link.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, KEEPALIVE_S)
 
 
 def line_blocks(response: HTTPResponse) -> Iterator[list[bytes]]:

@@ -46,3 +46,21 @@ killed and one emptied. In minutes that were still open, a track's last point on
 **Revoking during a freeze, again.** At a534d43 a node frozen for under 1.5 s did not notice, and honoured the token in 8 wakings
 of 14. At 4ff5777, where revoking waits 3 s, it did so in none of 24. But a stream that was already open still carried a report
 sent after the revocation, just before it was cut: in 5 wakings of 34, and then in 1 of 24.
+
+**Before 0.2.0** (ceb987a, three nodes, the full storm). Times with no majority, and 15 s after them, are left out.
+
+| run | saved | p99 | verdict |
+| --- | --- | --- | --- |
+| One machine, every fault (seed 138570) | 439,770 | 1.28 s | All kept. |
+| Upgrade from 0.1.0 (138596) | 357,737 | 0.06 s | All kept. |
+| Separate machines with TLS: partitions, also one-way, a freeze, power cuts of one and of all (139122) | 375,406 | 2.64 s | **The first promise was judged broken**, by the audit's own fault. |
+| The same, with that fault corrected | 375,452 | 8.66 s | **The third promise was broken:** 12% took over 3 s. |
+
+In the third run, two readers waited on dead connections from the last power cut to the end, and so lacked all that followed.
+The other streams had everything. Readers now use TCP keepalive.
+
+In the fourth, while one node was frozen, the streams from a second fell up to 10.6 s behind. Answers and the third node's stream
+stayed within 2.5 s. The same node's streams had lagged by 3.4 s in the third run. The likely cause, not proven, is the tunnel
+between those machines: the node was sending two or three JSON streams of about 280 Mbit/s each. On loopback with TLS, one node kept up with four.
+
+A revoked token got nothing in 96 wakings, on open streams too, nor from a node that was cut off, frozen or restarted in ten tries on separate machines.
