@@ -138,5 +138,10 @@ On a cluster, as in the table above:
 | --- | --- | --- | --- | --- |
 | d7fe3f1, with `Berths` as first written | 1401 to 1420 | 0.25 | 98.5 | 1.6 |
 | 78e3cb8 | 1601 to 1620 | 0.15 | 97.9 | 1.7 |
+| 7cbe549, below | 1801 to 1820 | 0.15 | 97.9 | 1.7 |
 
-The harbor's two figures differ by their seeds' storms. Offline, on the same seeds, the two forms of `Berths` gave 98.35% and 98.38%.
+The harbor's figures most likely differ by their seeds' storms. Offline, on the same seeds, the two forms of `Berths` gave 98.35% and 98.38%.
+
+Two of the second row's three long spells were drones with a second track 3 to 5 km away. One came back offline, and was a plain bug.
+A phantom had been shown once and hidden. A wild fix then landed in its wide gate, and the guard against wild fixes applied only to
+tracks that had never been shown. It now applies to all. The third row has no spell of that kind, and three of the old kinds.

@@ -62,5 +62,6 @@ The other streams had everything. Readers now use TCP keepalive.
 In the fourth, while one node was frozen, the streams from a second fell up to 10.6 s behind. Answers and the third node's stream
 stayed within 2.5 s. The same node's streams had lagged by 3.4 s in the third run. The likely cause, not proven, is the tunnel
 between those machines: the node was sending two or three JSON streams of about 280 Mbit/s each. On loopback with TLS, one node kept up with four.
+Two other pairs of such machines later carried 1,096 and 4,700 Mbit/s over three plain TCP connections, so a slow link is plausible.
 
 A revoked token got nothing in 96 wakings, on open streams too, nor from a node that was cut off, frozen or restarted in ten tries on separate machines.
