@@ -57,7 +57,7 @@ sent after the revocation, just before it was cut: in 5 wakings of 34, and then 
 | The same, with that fault corrected | 375,452 | 8.66 s | **The third promise was broken:** 12% took over 3 s. |
 
 In the third run, two readers waited on dead connections from the last power cut to the end, and so lacked all that followed.
-The other streams had everything. Readers now use TCP keepalive.
+A third had hung in the same way after the earlier cut. The steady and roaming streams had everything. Readers now use TCP keepalive.
 
 In the fourth, while one node was frozen, the streams from a second fell up to 10.6 s behind. Answers and the third node's stream
 stayed within 2.5 s. The same node's streams had lagged by 3.4 s in the third run. The likely cause, not proven, is the tunnel
@@ -65,3 +65,6 @@ between those machines: the node was sending two or three JSON streams of about 
 Two other pairs of such machines later carried 1,096 and 4,700 Mbit/s over three plain TCP connections, so a slow link is plausible.
 
 A revoked token got nothing in 96 wakings, on open streams too, nor from a node that was cut off, frozen or restarted in ten tries on separate machines.
+
+After one more fix to the tracker (7cbe549), the run on one machine was repeated with seed 140199. All promises were kept, with 416,433
+reports saved and a p99 of 1.28 s.
