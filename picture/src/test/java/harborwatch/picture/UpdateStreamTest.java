@@ -1,5 +1,6 @@
 package harborwatch.picture;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +13,7 @@ import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.Position;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -253,6 +255,21 @@ class UpdateStreamTest {
 
         assertThat(connection.endedFor).isEqualTo(Reason.UNAVAILABLE);
         assertRefused(resumed, Reason.UNAVAILABLE);
+    }
+
+    @Test
+    void aReaderThatIsBehindIsToldHowFarUntilItHasCaughtUp() {
+        openAndClose();
+        cluster.run(8_000);
+        var cursors = new ArrayList<String>();
+        var connection = new FakeSubscriber(
+                bytes -> cursors.add(new String(bytes, UTF_8).lines().toList().getLast()));
+
+        cluster.node(1).picture.subscribe(new UpdateQuery(false, true, new TreeSet<>(), client.cursor), connection);
+        cluster.run(3_000);
+
+        assertThat(cursors).anyMatch(line -> line.matches("\\{\"cursor\":\"[^\"]+\",\"behind_ms\":[1-8]\\d{3}}"));
+        assertThat(cursors.getLast()).startsWith("{\"cursor\":").doesNotContain("behind_ms");
     }
 
     @Test

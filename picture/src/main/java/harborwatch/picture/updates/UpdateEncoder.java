@@ -14,6 +14,8 @@ import java.util.LinkedHashMap;
 final class UpdateEncoder {
     private static final long CACHE_BYTES = 8 << 20;
     private static final byte[] CURSOR = JsonBytes.literal("{\"cursor\":");
+    private static final byte[] BEHIND = JsonBytes.literal(",\"behind_ms\":");
+    private static final long LEAST_TOLD_LAG_MS = 1_000;
     private static final ByteBuffer NO_LINEAGE = new Lineage().encode();
 
     private record Key(int shard, long sequence, boolean binary, boolean lineage) {}
@@ -42,10 +44,15 @@ final class UpdateEncoder {
         return bytes;
     }
 
-    byte[] cursor(Cursor cursor, UpdateQuery query) {
-        return query.binary()
-                ? new UpdateFrame.Cursor(cursor.text()).toBytes()
-                : json.put(CURSOR).putString(cursor.text()).put('}').put('\n').take();
+    byte[] cursor(Cursor cursor, long behindMs, UpdateQuery query) {
+        if (query.binary()) {
+            return new UpdateFrame.Cursor(cursor.text()).toBytes();
+        }
+        json.put(CURSOR).putString(cursor.text());
+        if (behindMs >= LEAST_TOLD_LAG_MS) {
+            json.put(BEHIND).putNumber(behindMs);
+        }
+        return json.put('}').put('\n').take();
     }
 
     private byte[] encode(Commit commit, UpdateQuery query) {

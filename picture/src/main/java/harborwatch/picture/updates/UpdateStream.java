@@ -29,6 +29,8 @@ final class UpdateStream {
     private boolean hasSent;
     private boolean cursorIsChecked;
     private long cursorDueAtMs;
+    /** How much older the last commit sent was than its shard's newest. */
+    private long behindMs;
 
     UpdateStream(Feeds feeds, UpdateEncoder encoder, UpdateQuery query, Subscriber subscriber) {
         this.feeds = feeds;
@@ -109,6 +111,7 @@ final class UpdateStream {
         }
         var pieces = new ArrayList<byte[]>();
         for (Commit commit = merge.next(); commit != null; commit = room > 0 ? merge.next() : null) {
+            behindMs = feeds.tail(commit.shard()).logTime() - commit.logTime();
             if (commit.tracks().size() > 0) {
                 pieces.add(encoder.updates(commit, query));
                 room -= pieces.getLast().length;
@@ -120,7 +123,7 @@ final class UpdateStream {
     }
 
     private void sendWithCursor(List<byte[]> pieces, Merge merge, long nowMs) {
-        pieces.add(encoder.cursor(merge.cursor(), query));
+        pieces.add(encoder.cursor(merge.cursor(), behindMs, query));
         subscriber.send(pieces);
         cursorDueAtMs = nowMs + CURSOR_INTERVAL_MS;
     }
