@@ -90,7 +90,8 @@ public final class HarborClient implements AutoCloseable {
 
     /** Like {@link #get}, for an endless reply. A read fails when the reply ends, or after 15 s of silence. */
     public InputStream open(String pathAndQuery) throws IOException {
-        return nodes.firstToAnswer(node -> nodes.open(node, pathAndQuery, CALL_TIMEOUT));
+        return nodes.firstToAnswer(
+                node -> nodes.open(node, pathAndQuery, CALL_TIMEOUT).body());
     }
 
     /** Like {@link #get}. A node that fails to answer may have acted all the same. */
@@ -110,7 +111,7 @@ public final class HarborClient implements AutoCloseable {
 
     private byte[] call(String method, String path, BodyPublisher body) throws IOException {
         return nodes.firstToAnswer(node -> {
-            HttpRequest request = nodes.request(node, path)
+            HttpRequest request = Gzip.askIfRemote(node, nodes.request(node, path))
                     .method(method, body)
                     .timeout(CALL_TIMEOUT)
                     .build();

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import harborwatch.model.UpdateFrame.Updates;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,14 +19,15 @@ final class JsonBatches implements UpdateReader.Batches {
     private static final byte[] CURSOR_START = "{\"cursor\"".getBytes(UTF_8);
     private static final int PIECE_BYTES = 64 << 10;
 
-    private final ImpatientStream stream;
+    private final InputStream stream;
     private byte[] buffer = new byte[4 * PIECE_BYTES];
     // Whole lines lie from pieceStart to lineStart, and then what has come of the next ones, up to end.
     private int pieceStart;
     private int lineStart;
     private int end;
 
-    JsonBatches(ImpatientStream stream) {
+    /** {@code stream} must fail when it ends. */
+    JsonBatches(InputStream stream) {
         this.stream = stream;
     }
 

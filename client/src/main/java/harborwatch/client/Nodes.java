@@ -1,6 +1,7 @@
 package harborwatch.client;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -33,6 +34,9 @@ final class Nodes {
     interface Call<T> {
         T on(URI node) throws IOException, InterruptedException;
     }
+
+    /** An endless reply: its bytes as they come, and the same decoded. Closing the latter closes both. */
+    record Endless(ImpatientStream wire, InputStream body) {}
 
     private final HttpClient http;
     private final String token;
@@ -97,7 +101,7 @@ final class Nodes {
     }
 
     /** Opens an endless reply. */
-    ImpatientStream open(URI node, String pathAndQuery, Duration patience) throws IOException, InterruptedException {
+    Endless open(URI node, String pathAndQuery, Duration patience) throws IOException, InterruptedException {
         var stream = new ImpatientStream(patience);
         BodyHandler<byte[]> handler = head -> head.statusCode() == 200
                 ? BodySubscribers.mapping(BodySubscribers.ofPublisher(), body -> {
@@ -105,18 +109,32 @@ final class Nodes {
                     return new byte[0];
                 })
                 : BodySubscribers.ofByteArray();
-        bodyOf(http.send(request(node, pathAndQuery).timeout(patience).build(), handler));
-        return stream;
+        HttpRequest request = Gzip.askIfRemote(node, request(node, pathAndQuery))
+                .timeout(patience)
+                .build();
+        HttpResponse<byte[]> reply = http.send(request, handler);
+        requireSuccess(reply);
+        try {
+            return new Endless(stream, Gzip.decode(reply.headers(), stream));
+        } catch (IOException e) {
+            stream.close();
+            throw e;
+        }
     }
 
     /** Throws unless the reply is a success. */
     static byte[] bodyOf(HttpResponse<byte[]> reply) throws IOException {
-        if (reply.statusCode() / 100 == 2) {
-            return reply.body();
+        requireSuccess(reply);
+        return Gzip.decode(reply.headers(), reply.body());
+    }
+
+    private static void requireSuccess(HttpResponse<byte[]> reply) throws IOException {
+        if (reply.statusCode() / 100 != 2) {
+            byte[] body = Gzip.decode(reply.headers(), reply.body());
+            throw RefusedException.isFinal(reply.statusCode())
+                    ? new RefusedException(reply.statusCode(), body)
+                    : new IOException(RefusedException.explanation(body));
         }
-        throw RefusedException.isFinal(reply.statusCode())
-                ? new RefusedException(reply.statusCode(), reply.body())
-                : new IOException(RefusedException.explanation(reply.body()));
     }
 
     /** Forgets the members that have left, since their keys still pass for nodes and must get no token. */

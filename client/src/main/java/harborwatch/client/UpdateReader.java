@@ -96,11 +96,12 @@ public final class UpdateReader implements AutoCloseable {
     }
 
     private Connection connect(URI node) throws IOException, InterruptedException {
-        ImpatientStream stream = nodes.open(node, query.toPath(), OPENING_PATIENCE);
+        Nodes.Endless reply = nodes.open(node, query.toPath(), OPENING_PATIENCE);
+        InputStream stream = reply.body();
         try {
             Batches batches = query.format() == Format.JSON ? new JsonBatches(stream) : () -> nextBinary(stream);
             UpdateBatch first = batches.next();
-            stream.setPatience(PATIENCE);
+            reply.wire().setPatience(PATIENCE);
             return new Connection(node, stream, batches, first);
         } catch (IOException | RuntimeException e) {
             stream.close();

@@ -3,11 +3,7 @@ package harborwatch.api.picture;
 import harborwatch.api.http.Outlet;
 import harborwatch.picture.port.PictureException;
 import harborwatch.picture.port.Subscriber;
-import io.netty.buffer.Unpooled;
 import io.vertx.core.Context;
-import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpServerResponse;
-import io.vertx.core.internal.buffer.BufferInternal;
 import io.vertx.core.net.impl.ConnectionBase;
 import io.vertx.ext.web.RoutingContext;
 import java.util.ArrayDeque;
@@ -21,13 +17,11 @@ import java.util.concurrent.atomic.AtomicLong;
  * Pieces stay shared with other subscribers until their turn comes, so only one slice at a time is copied.
  */
 final class HttpSubscriber implements Subscriber {
-    private static final int SLICE_BYTES = 256 << 10;
-
     private final RoutingContext request;
     private final Outlet outlet;
     private final Context eventLoop;
     private final Backlog backlog;
-    private final String contentType;
+    private final ChunkedReply reply;
     private final AtomicLong unsentBytes = new AtomicLong();
     private volatile boolean closed;
     // The rest belongs to the event loop.
@@ -35,12 +29,12 @@ final class HttpSubscriber implements Subscriber {
     private boolean isWriting;
     private boolean isEnding;
 
-    HttpSubscriber(RoutingContext request, Outlet outlet, boolean binary, Backlog backlog) {
+    HttpSubscriber(RoutingContext request, Outlet outlet, ChunkedReply reply, Backlog backlog) {
         this.request = request;
         this.outlet = outlet;
+        this.reply = reply;
         this.backlog = backlog;
         eventLoop = request.vertx().getOrCreateContext();
-        contentType = binary ? "application/octet-stream" : "application/x-ndjson";
         request.addEndHandler(_ -> close());
     }
 
@@ -71,7 +65,7 @@ final class HttpSubscriber implements Subscriber {
     public void end(PictureException reason) {
         eventLoop.runOnContext(_ -> {
             isEnding = true;
-            if (request.response().headWritten()) {
+            if (isWriting || request.response().headWritten()) {
                 writeNext();
             } else {
                 request.fail(reason);
@@ -91,32 +85,24 @@ final class HttpSubscriber implements Subscriber {
     }
 
     private void writeNext() {
-        HttpServerResponse response = request.response();
         if (isWriting || closed) {
             return;
         }
         if (waiting.isEmpty()) {
             if (isEnding) {
-                response.end();
+                reply.end();
             }
             return;
         }
-        if (!response.headWritten()) {
-            response.setChunked(true).putHeader(HttpHeaders.CONTENT_TYPE, contentType);
-            // Asks a reverse proxy not to hold lines back.
-            response.putHeader("X-Accel-Buffering", "no");
-        }
         var slice = new ArrayList<byte[]>();
         int bytes = 0;
-        while (bytes < SLICE_BYTES && !waiting.isEmpty()) {
+        while (bytes < reply.sliceBytes() && !waiting.isEmpty()) {
             slice.add(waiting.remove());
             bytes += slice.getLast().length;
         }
         int written = bytes;
         isWriting = true;
-        // Buffer's public factories would copy the pieces once more.
-        response.write(BufferInternal.buffer(Unpooled.wrappedBuffer(slice.toArray(byte[][]::new))))
-                .onComplete(_ -> eventLoop.runOnContext(_ -> onWritten(written)), _ -> close());
+        reply.write(slice).onComplete(_ -> eventLoop.runOnContext(_ -> onWritten(written)), _ -> close());
     }
 
     private void onWritten(int bytes) {

@@ -25,7 +25,8 @@ public final class PictureEndpoints implements Endpoints {
 
     private final Picture picture;
     private final Backlog backlog;
-    private final TrackReplies replies = new TrackReplies();
+    private final Compressor compressor = new Compressor();
+    private final TrackReplies replies = new TrackReplies(compressor);
 
     public PictureEndpoints(Picture picture) {
         this(picture, MAX_UNREAD_BYTES);
@@ -51,12 +52,24 @@ public final class PictureEndpoints implements Endpoints {
                 Params.flag(request, "lineage"),
                 shards(request),
                 after == null ? null : Cursor.parse(after.strip()));
-        picture.subscribe(query, new HttpSubscriber(request, outlet, query.binary(), backlog));
+        picture.subscribe(query, subscriber(request, outlet, query.binary()));
     }
 
     private void view(RoutingContext request, Outlet outlet) {
         var query = new ViewQuery(Params.bbox(request), Params.flag(request, "plots"), isBinary(request));
-        picture.subscribe(query, new HttpSubscriber(request, outlet, query.binary(), backlog));
+        picture.subscribe(query, subscriber(request, outlet, query.binary()));
+    }
+
+    /**
+     * Many libraries accept gzip unasked, and some then hold a quiet stream's lines back, so the header is not enough.
+     * The binary forms would shrink by only a third.
+     */
+    private HttpSubscriber subscriber(RoutingContext request, Outlet outlet, boolean binary) {
+        String type = binary ? "application/octet-stream" : "application/x-ndjson";
+        ChunkedReply reply = Params.flag(request, "compress") && !binary
+                ? ChunkedReply.negotiated(request, type, compressor)
+                : ChunkedReply.plain(request, type);
+        return new HttpSubscriber(request, outlet, reply, backlog);
     }
 
     private void tracks(RoutingContext request) {

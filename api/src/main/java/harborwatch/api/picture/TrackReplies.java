@@ -7,9 +7,8 @@ import harborwatch.api.http.Replies;
 import harborwatch.model.JsonBytes;
 import harborwatch.model.TrackRows;
 import harborwatch.picture.view.TrackList;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpHeaders;
 import io.vertx.ext.web.RoutingContext;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 
 /** Sends lists of tracks. A long one goes a slice at a time, as the client takes it, so it stalls no event loop. */
@@ -24,6 +23,11 @@ public final class TrackReplies {
     private static final byte[] PROPERTIES = literal("]},\"properties\":");
 
     private final Semaphore rowsInFlight = new Semaphore(MAX_ROWS_IN_FLIGHT);
+    private final Compressor compressor;
+
+    TrackReplies(Compressor compressor) {
+        this.compressor = compressor;
+    }
 
     void geoJson(RoutingContext request, TrackList tracks) {
         int rows = Math.min(tracks.size(), MAX_ROWS_IN_FLIGHT);
@@ -34,9 +38,9 @@ public final class TrackReplies {
             throw new ApiException(429, "this node is sending too many large pictures; use a bbox, or /v1/view");
         }
         request.addEndHandler(_ -> rowsInFlight.release(rows));
-        request.response().setChunked(true).putHeader(HttpHeaders.CONTENT_TYPE, "application/geo+json");
+        var reply = ChunkedReply.negotiated(request, "application/geo+json", compressor);
         var out = new JsonBytes().put(literal("{\"type\":\"FeatureCollection\"," + about(tracks) + ",\"features\":["));
-        sendFeatures(request, tracks, 0, out);
+        sendFeatures(request, reply, tracks, 0, out);
     }
 
     static void matches(RoutingContext request, TrackList tracks) {
@@ -53,18 +57,18 @@ public final class TrackReplies {
         return "\"log_time\":" + tracks.logTime() + missing;
     }
 
-    private static void sendFeatures(RoutingContext request, TrackList tracks, int from, JsonBytes out) {
+    private static void sendFeatures(
+            RoutingContext request, ChunkedReply reply, TrackList tracks, int from, JsonBytes out) {
         int row = from;
         while (row < tracks.size() && out.size() < SLICE_BYTES) {
             writeFeature(row == 0 ? out : out.put(','), tracks, row++);
         }
         int next = row;
         if (next == tracks.size()) {
-            request.response().end(Buffer.buffer(out.put(']').put('}').take()));
+            reply.write(List.of(out.put(']').put('}').take())).onSuccess(_ -> reply.end());
         } else {
-            request.response()
-                    .write(Buffer.buffer(out.take()))
-                    .onSuccess(_ -> request.vertx().runOnContext(_ -> sendFeatures(request, tracks, next, out)));
+            reply.write(List.of(out.take()))
+                    .onSuccess(_ -> request.vertx().runOnContext(_ -> sendFeatures(request, reply, tracks, next, out)));
         }
     }
 

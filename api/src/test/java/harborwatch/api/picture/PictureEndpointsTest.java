@@ -34,9 +34,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 @Timeout(120)
@@ -100,6 +103,58 @@ class PictureEndpointsTest {
     }
 
     @Test
+    void aCompressedStreamEndsWithItsChecksum() throws IOException {
+        OneShard shard = start(500);
+        Iterator<JsonNode> lines =
+                lines(inflated("/v1/updates?lineage=true&compress=true")).iterator();
+
+        assertThat(lines.next().has("cursor")).isTrue();
+        assertThat(Stream.generate(lines::next).limit(5_000))
+                .allMatch(line -> line.has("cursor") || line.has("applied"));
+        shard.hasQuorum = false;
+        JsonNode last = lines.next();
+        while (lines.hasNext()) {
+            last = lines.next();
+        }
+        assertThat(last.has("cursor")).isTrue();
+    }
+
+    @Test
+    void viewsAndSnapshotsAreCompressedToo() throws IOException {
+        start(3_000);
+
+        assertThat(lines(inflated("/v1/view?compress=true")).takeWhile(line -> !line.has("frame")))
+                .hasSize(3_000);
+        assertThat(Replies.JSON
+                        .readTree(inflated("/v1/tracks").readAllBytes())
+                        .get("features")
+                        .size())
+                .isEqualTo(3_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            /v1/updates?compress=true               | br, GZIP;q=0.5 | gzip
+            /v1/updates?compress=true               | gzip;q=0       | none
+            /v1/updates?compress=true               | identity       | none
+            /v1/updates?compress=true               | br;q=x,,;      | none
+            /v1/updates?compress=true&format=binary | gzip           | none
+            /v1/updates?compress=true&shards=7      | gzip           | none
+            /v1/updates                             | gzip           | none
+            /v1/view                                | gzip           | none
+            """)
+    void aStreamIsCompressedOnlyIfItIsJsonAndTheClientAsks(String path, String accepted, String encoding)
+            throws IOException {
+        start(1);
+
+        HttpResponse<InputStream> reply = get(path, accepted);
+
+        assertThat(reply.statusCode()).isEqualTo(path.contains("shards") ? 400 : 200);
+        assertThat(reply.headers().firstValue("Content-Encoding").orElse("none"))
+                .isEqualTo(encoding);
+    }
+
+    @Test
     void badRequestsAreRefusedWithTheirCause() throws IOException {
         start(1);
         String lostCursor = new Cursor(true, new TreeMap<>(Map.of(0, new Position(1L << 40, 1L << 40)))).text();
@@ -138,8 +193,13 @@ class PictureEndpointsTest {
         return shard;
     }
 
-    private HttpResponse<InputStream> get(String path) {
+    private InputStream inflated(String path) throws IOException {
+        return new GZIPInputStream(get(path, "gzip").body());
+    }
+
+    private HttpResponse<InputStream> get(String path, String... acceptedEncodings) {
         var request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path));
+        List.of(acceptedEncodings).forEach(encodings -> request.header("Accept-Encoding", encodings));
         return http.sendAsync(
                         request.header("Authorization", "Bearer " + TOKEN).build(),
                         HttpResponse.BodyHandlers.ofInputStream())
@@ -157,9 +217,11 @@ class PictureEndpointsTest {
     }
 
     private Stream<JsonNode> lines(String path) {
-        return new BufferedReader(new InputStreamReader(get(path).body(), UTF_8))
-                .lines()
-                .map(Replies.JSON::readTree);
+        return lines(get(path).body());
+    }
+
+    private static Stream<JsonNode> lines(InputStream body) {
+        return new BufferedReader(new InputStreamReader(body, UTF_8)).lines().map(Replies.JSON::readTree);
     }
 
     private void assertRefused(String path, int status, String cause) {
