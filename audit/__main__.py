@@ -29,6 +29,7 @@ def parse() -> Namespace:
     remote.add_argument("--url", required=True, help="every node, with commas between")
     remote.add_argument("--token-file", type=Path, required=True)
     remote.add_argument("--ca")
+    remote.add_argument("--plain", action="store_true", help="do not ask for compressed update streams")
     remote.add_argument("--seconds", type=int, default=300)
     for mode in (local, remote):
         mode.add_argument("--seed", type=int, default=int(time.time()) % 1_000_000)
@@ -73,7 +74,7 @@ def audit_local(options: Namespace) -> None:
 
 
 def audit_remote(options: Namespace) -> None:
-    api = Api(tuple(options.url.split(",")), options.token_file.read_text().strip(), options.ca)
+    api = Api(tuple(options.url.split(",")), options.token_file.read_text().strip(), options.ca, not options.plain)
     access = ["--url", options.url, "--token-file", str(options.token_file), *(["--ca", options.ca] if options.ca else [])]
     with recording(api, options.folder, options.seed), storm(options, *access):
         time.sleep(options.seconds)

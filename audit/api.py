@@ -2,6 +2,7 @@
 
 import socket
 import ssl
+import zlib
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
@@ -10,6 +11,7 @@ from urllib.parse import urlsplit
 
 NO_REPLY = 0
 KEEPALIVE_S = 5
+GZIP_FORMAT = 16 + zlib.MAX_WBITS
 BROKEN = (OSError, HTTPException)
 
 
@@ -20,11 +22,15 @@ class Api:
     urls: tuple[str, ...]
     token: str
     ca_file: str | None = None
+    compress_updates: bool = False
 
     @contextmanager
-    def open(self, node: int, path: str, timeout_s: float, body: bytes | None = None) -> Iterator[HTTPResponse]:
+    def open(
+        self, node: int, path: str, timeout_s: float, body: bytes | None = None, gzip: bool = False
+    ) -> Iterator[HTTPResponse]:
+        headers = {"Authorization": f"Bearer {self.token}", "Accept-Encoding": "gzip" if gzip else "identity"}
         with closing(self._connect(self.urls[node % len(self.urls)], timeout_s)) as connection:
-            connection.request("GET" if body is None else "POST", path, body, {"Authorization": f"Bearer {self.token}"})
+            connection.request("GET" if body is None else "POST", path, body, headers)
             _keep_alive(connection.sock)
             with connection.getresponse() as response:
                 yield response
@@ -53,6 +59,8 @@ def _keep_alive(link: socket.socket) -> None:
 def line_blocks(response: HTTPResponse) -> Iterator[list[bytes]]:
     """The whole lines of an endless reply, as many at a time as have arrived."""
     rest = b""
+    # Damaged data raises zlib.error, which is not in BROKEN, and so fails the audit.
+    gzip = zlib.decompressobj(GZIP_FORMAT) if response.getheader("Content-Encoding") == "gzip" else None
     while block := response.read1(1 << 20):
-        *lines, rest = (rest + block).split(b"\n")
+        *lines, rest = (rest + (gzip.decompress(block) if gzip else block)).split(b"\n")
         yield lines

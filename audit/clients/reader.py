@@ -70,8 +70,10 @@ class Reader:
         path = "/v1/updates?lineage=true" + (f"&after={quote(self._cursor, safe='')}" if self._cursor else "")
         if self._shards:
             path += "&shards=" + ",".join(map(str, self._shards))
+        if self._api.compress_updates:
+            path += "&compress=true"
         try:
-            with self._api.open(node, path, timeout_s) as response:
+            with self._api.open(node, path, timeout_s, gzip=self._api.compress_updates) as response:
                 if response.status == 410:
                     self._log.write("expired", age_s=time.time() - self._cursor_at, held=held)
                     self._cursor = None
