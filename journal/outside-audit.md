@@ -68,3 +68,23 @@ A revoked token got nothing in 96 wakings, on open streams too, nor from a node 
 
 After one more fix to the tracker (7cbe549), the run on one machine was repeated with seed 140199. All promises were kept, with 416,433
 reports saved and a p99 of 1.28 s.
+
+**The slow streams were the links.** The same audit (seed 139122, TLS, four machines of 8 cores) was repeated while sampling threads and
+sockets. The fault plan was rebuilt from the earlier run's record. From the client, plain TCP to two of the nodes carried 500 to
+600 Mbit/s on one connection and 545 to 1,100 on three; to the third, 2,600 and more. Each reader wants 290, and up to five meet at a node.
+
+The lagging streams had 3 to 4 MB in the node's send queue and next to nothing in the reader's, and their rates added up to the link's.
+During the freeze the node was about three-quarters idle, and neither its threads nor the readers used over 40% of a core. Over the fast link, one node
+fed eight plain readers (2,322 Mbit/s) without lag. So the audit asked these links for more than they carry, and the product had no way to
+send less JSON. Now it [has](update-stream.md#slow-links), and the remote audit's readers ask for it. Its limits, workload and judges are unchanged.
+
+| run | saved | p99 | verdict |
+| --- | --- | --- | --- |
+| 0.2.0, plain | 375,339 | 27.45 s | **The third promise was broken:** 33% took over 3 s. Every full stream had every saved report. |
+| Compressed, on the same machines | 375,445 | 1.29 s | All kept; the slowest took 2.16 s. |
+| The same, with each link to the client held to 500 Mbit/s and a 5 ms round trip | 375,233 | 1.31 s | All kept; 2.06 s. |
+| As the last, with each node also held to 1,000 Mbit/s in all; 130 s, and only the freeze | 110,575 | 1.32 s | All kept; 2.04 s. |
+
+As before, the power cut of all nodes is left out: 28 s from the cut, in which service returned after 14 to 18 s. With it left in, the
+second and third runs have 3% over 3 s. The fourth asked whether traffic between nodes starves the streams. The woken node's catching
+up filled both peers' links for 6 s, and their streams stayed within 2.1 s. The machines ran no systemd, so the unit was not tried.

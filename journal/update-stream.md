@@ -33,3 +33,28 @@ is counted only while the process runs, so that a long pause of its own does not
 barrier. A reader that was catching up from a peer's log passed the barrier and got a false 410: 2 of 500 simulated
 fault runs showed it. And closing the connection of a client that has stopped reading does nothing in Vert.x, which first
 waits for the pending writes; the test of the unread limit hung until the channel itself was closed.
+
+## Slow links
+
+Plain JSON [filled the links](outside-audit.md) between machines. The fastest level of deflate makes it 5.5 times smaller, at 135 to
+245 MB/s a core, and loses almost nothing if each commit is compressed alone. The binary form shrinks only 1.5 times, at 60 MB/s.
+
+| option | why not |
+| --- | --- |
+| Vert.x's own compression | It runs for each reader, on the event loops that take observations. By the rates above, that is 0.4 to 0.7 of a core each at peak. Not tried. |
+| One gzip member for each commit | Many clients stop after the first. |
+| Compress whenever `Accept-Encoding` allows | Many libraries send it unasked, and a Java `Reader` over `GZIPInputStream` then holds a quiet stream's lines until its buffer is full. |
+| **One member of independent blocks, shared by the readers, and asked for with `compress=true`** | chosen |
+
+**Round trips.** At 5 ms, three readers kept up either way. At 20 ms, new connections often stuck at 23 Mbit/s for seconds, compressed
+or not, and fell up to 6.7 s behind. That is one packet a round trip on a network with 60,000-byte packets, and `ss` showed the
+reader's window as the limit. With `tcp_rmem` starting at 4 MB on the reader's machine, none did. Two measurements at 400,000 a second
+were spoilt, because the cluster already held earlier coasts and refused 9% and 62% as overload. We did not look into that. A new cluster refused none.
+
+**A more patient client did not help starved nodes.** We let the sender wait four times a node's slowest recent probe, up to 2 s, in
+place of 0.7 s. Each figure is the p99 of one `faults overload --objects 12000` run, on unequal machines. The change was dropped.
+
+| nodes ran for | 0.7 s | more patient |
+| --- | --- | --- |
+| 55% of every 10 ms | 2.4 and 1.9 s | 3.1 and 5.3 s |
+| 30% | 6.8 and 57 s | 29 and 29 s |

@@ -11,6 +11,10 @@ paths:
         - {name: lineage, in: query, description: Adds `applied`., schema: {type: boolean, default: false}}
         - {name: shards, in: query, description: 'Only these shards, as in `1,4`.', schema: {type: string}}
         - {name: format, in: query, schema: {type: string, enum: [json, binary], default: json}}
+        - name: compress
+          in: query
+          description: 'Compresses JSON, if the request has `Accept-Encoding: gzip`.'
+          schema: {type: boolean, default: false}
       responses:
         '200':
           description: Lines that are each an update or a cursor.
@@ -19,7 +23,14 @@ paths:
               schema:
                 oneOf:
                   - $ref: '#/components/schemas/Update'
-                  - {type: object, required: [cursor], properties: {cursor: {type: string}}}
+                  - type: object
+                    required: [cursor]
+                    properties:
+                      cursor: {type: string}
+                      behind_ms:
+                        type: integer
+                        format: int64
+                        description: How far this stream is behind what the node has, if by a second or more.
             application/octet-stream:
               schema: {type: string, format: binary}
         '410': {$ref: '#/components/responses/Error'}
@@ -32,6 +43,10 @@ paths:
         - {name: bbox, in: query, description: 'west,south,east,north; else the world.', schema: {type: string}}
         - {name: plots, in: query, description: Adds tentative tracks., schema: {type: boolean, default: false}}
         - {name: format, in: query, schema: {type: string, enum: [json, binary], default: json}}
+        - name: compress
+          in: query
+          description: 'Compresses JSON, if the request has `Accept-Encoding: gzip`.'
+          schema: {type: boolean, default: false}
       responses:
         '200':
           description: Lines that are each an update, a track that is gone, or the end of a frame.
@@ -63,7 +78,7 @@ paths:
           schema: {type: boolean, default: false}
       responses:
         '200':
-          description: A GeoJSON FeatureCollection of points.
+          description: A GeoJSON FeatureCollection of points, compressed if the request accepts gzip.
           content:
             application/geo+json:
               schema:
