@@ -20,6 +20,8 @@ record Run(Scenario scenario, int warmUpS, int steadyS, int faultS, Fault fault,
     private static final long CONNECT_MS = 4_000;
     /** What is sent just before a fault is held up by it. */
     private static final int GUARD_S = 2;
+    /** The peer refuses nothing, so it may be far behind when sending ends. That is delay, and not loss. */
+    private static final long DRAIN_MS = 300_000;
 
     enum Fault {
         KILL,
@@ -51,7 +53,7 @@ record Run(Scenario scenario, int warmUpS, int steadyS, int faultS, Fault fault,
             }
             IntPredicate steady = second -> second >= warmUpS && second < steadyEndS;
             IntPredicate failing = second -> second >= steadyEndS;
-            Report report = trial.finish(steady);
+            Report report = trial.finish(steady, DRAIN_MS);
             Files.writeString(processes.log("report"), report.text(warmUpS) + report.timeline());
             Latency latency = report.latency();
             return new Result(

@@ -84,13 +84,18 @@ public final class Trial implements AutoCloseable {
      * @param healthy the seconds of the run in which a majority of nodes was healthy
      */
     public Report finish(IntPredicate healthy) throws InterruptedException {
+        return finish(healthy, UPDATES_DUE_MS);
+    }
+
+    /** What is saved, and still not listed {@code drainMs} after the last answer, counts as lost. */
+    public Report finish(IntPredicate healthy, long drainMs) throws InterruptedException {
         timer.shutdownNow();
         coasts.forEach(LiveSimulation::close);
         long lengthMs = elapsedMs();
         if (!await(() -> unanswered.get() == 0, ANSWERS_DUE_MS)) {
             clerk.breach(Breach.NO_SERVICE, unanswered + " packets were never answered");
         }
-        await(() -> judge.ask(Judge::allSavedAreSeen), UPDATES_DUE_MS);
+        await(() -> judge.ask(Judge::allSavedAreSeen), drainMs);
         // An observation that is applied twice, or despite its refusal, needs time to show.
         Thread.sleep(1_500);
         clerk.excuseTiedStreamsSilentFor(UPDATES_DUE_MS / 2);

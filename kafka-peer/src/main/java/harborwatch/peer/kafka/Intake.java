@@ -10,17 +10,13 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
-import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
-import org.apache.kafka.common.serialization.IntegerSerializer;
 import org.jspecify.annotations.Nullable;
 
 /** Does a gateway's work inside the client, where the peer is not charged for it: judges times, routes and batches. */
@@ -32,6 +28,7 @@ final class Intake implements AutoCloseable {
     private final Producer<Integer, byte[]> producer;
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
     private final ByteWriter scratch = new ByteWriter();
+    private final SavedIds savedIds = new SavedIds();
     private Batch open;
 
     private record Part(int partition, Observations rows) {}
@@ -53,12 +50,11 @@ final class Intake implements AutoCloseable {
         }
     }
 
-    Intake(Properties settings, CellMap cells, InstantSource clock) {
+    Intake(Producer<Integer, byte[]> producer, long batchMs, CellMap cells, InstantSource clock) {
+        this.producer = producer;
         this.cells = cells;
         this.clock = clock;
         open = new Batch();
-        producer = new KafkaProducer<>(settings, new IntegerSerializer(), new ByteArraySerializer());
-        long batchMs = Long.parseLong(settings.getProperty("job.batch.ms"));
         var _ = timer.scheduleAtFixedRate(this::flush, batchMs, batchMs, TimeUnit.MILLISECONDS);
     }
 
@@ -71,7 +67,11 @@ final class Intake implements AutoCloseable {
                 open.add(rows, row);
             }
         }
-        return open.saved.thenApply(saved -> row -> saved || verdicts[row] != Verdict.SAVED ? verdicts[row] : null);
+        return open.saved.thenApply(saved -> row -> switch (verdicts[row]) {
+            case SAVED -> saved ? Verdict.SAVED : null;
+            case LATE -> savedIds.contains(rows, row) ? Verdict.SAVED : Verdict.LATE;
+            default -> verdicts[row];
+        });
     }
 
     @Override
@@ -104,7 +104,12 @@ final class Intake implements AutoCloseable {
         byte[] value = new Input.Reports(part.rows).toBytes(scratch);
         var record = new ProducerRecord<>(TrackingApp.OBSERVATIONS, part.partition, part.partition, value);
         var _ = producer.send(record, (_, failure) -> {
-            var _ = failure == null ? acknowledged.complete(true) : acknowledged.completeExceptionally(failure);
+            if (failure == null) {
+                savedIds.add(part.rows, clock.millis());
+                acknowledged.complete(true);
+            } else {
+                acknowledged.completeExceptionally(failure);
+            }
         });
         return acknowledged;
     }

@@ -22,10 +22,13 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.WakeupException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.serialization.IntegerSerializer;
 import org.jspecify.annotations.Nullable;
 
 /** The peer as its clients meet it: one producer, and one consumer of committed updates. */
@@ -48,7 +51,11 @@ final class KafkaClients implements Subject {
             }
             heard.addAll(records.partitions());
         }
-        intake = new Intake(settings, cells, InstantSource.system());
+        intake = new Intake(
+                new KafkaProducer<>(settings, new IntegerSerializer(), new ByteArraySerializer()),
+                Long.parseLong(settings.getProperty("job.batch.ms")),
+                cells,
+                InstantSource.system());
     }
 
     /** Partitions are read in no common order, so the peer is not held to rising versions across a handoff. */

@@ -18,7 +18,6 @@ import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.Uuid;
@@ -108,9 +107,12 @@ public final class KafkaPeer implements Contender {
             while (admin.describeCluster().nodes().get().size() < MACHINES) {
                 Thread.sleep(200);
             }
-            List<NewTopic> topics = Stream.of(TrackingApp.OBSERVATIONS, TrackingApp.HANDOFFS, TrackingApp.UPDATES)
-                    .map(name -> new NewTopic(name, partitions, (short) MACHINES))
-                    .toList();
+            // Input must outlast any backlog: Kafka deletes by age, read or not.
+            Map<String, String> kept = Map.of("retention.ms", "-1");
+            List<NewTopic> topics = List.of(
+                    new NewTopic(TrackingApp.OBSERVATIONS, partitions, (short) MACHINES).configs(kept),
+                    new NewTopic(TrackingApp.HANDOFFS, partitions, (short) MACHINES).configs(kept),
+                    new NewTopic(TrackingApp.UPDATES, partitions, (short) MACHINES));
             admin.createTopics(topics).all().get();
         } catch (ExecutionException e) {
             throw new IOException("the brokers did not start; see their logs", e);
