@@ -16,6 +16,9 @@ import org.apache.kafka.streams.state.KeyValueStore;
 /**
  * One partition's tracker. It gathers input and steps once for each commit. Streams may also commit between steps,
  * so the input waits in a store, whose cache normally absorbs both the write and the delete.
+ *
+ * <p>The tracker's clock trails the wall's by as much as the task trails its input. Otherwise a backlog would look like
+ * late reports, which cost several times as much, and a task that fell behind would never catch up.
  */
 final class CellTask {
     private static final int PARTITION_BITS = 16;
@@ -35,6 +38,8 @@ final class CellTask {
     private long waitingCount;
     private long waitingBytes;
     private long firstInputMs;
+    private long steppedAtMs;
+    private long lagMs;
 
     private record Share(CellMap cells, int self) implements Territory {
         @Override
@@ -63,10 +68,14 @@ final class CellTask {
         repeats = new Repeats(context.getStateStore(TrackingApp.IDS));
         store = new TrackStore(context.getStateStore(TrackingApp.TRACKS));
         tracker = new Tracker(new Share(cells, partition), () -> store.nextTrackNumber() << PARTITION_BITS | partition);
-        tracker.restore(store.tracks().copy(), new byte[0], store.lastStepMs());
+        tracker.restore(store.tracks().copy(), store.lessons(), store.lastStepMs());
+        lagMs = store.lastStepMs() == 0 ? 0 : context.currentSystemTimeMs() - store.lastStepMs();
     }
 
-    void take(byte[] input) {
+    void take(byte[] input, long sentMs) {
+        if (context.recordMetadata().orElseThrow().topic().equals(TrackingApp.OBSERVATIONS)) {
+            lagMs = context.currentSystemTimeMs() - sentMs;
+        }
         if (waitingCount == 0) {
             firstInputMs = context.currentSystemTimeMs();
         }
@@ -82,13 +91,14 @@ final class CellTask {
      * commit once for each record, and never catch up.
      */
     void stepIfDue(long clockMs) {
-        if (waitingCount > 0 ? clockMs - firstInputMs >= MIN_GATHER_MS : clockMs - store.lastStepMs() >= IDLE_STEP_MS) {
+        if (waitingCount > 0 ? clockMs - firstInputMs >= MIN_GATHER_MS : clockMs - steppedAtMs >= IDLE_STEP_MS) {
             step(clockMs);
         }
     }
 
     private void step(long clockMs) {
-        long nowMs = Math.max(clockMs, store.lastStepMs() + 1);
+        steppedAtMs = clockMs;
+        long nowMs = Math.max(clockMs - lagMs, store.lastStepMs() + 1);
         admitted.clear();
         for (long key = 0; key < waitingCount; key++) {
             switch (Input.of(waiting.delete(key))) {

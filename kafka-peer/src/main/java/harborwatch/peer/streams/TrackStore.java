@@ -6,6 +6,7 @@ import harborwatch.model.TrackRows;
 import harborwatch.model.TrackTable;
 import harborwatch.tracking.Step;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Objects;
 import org.apache.kafka.streams.state.KeyValueStore;
 
 /**
@@ -14,6 +15,8 @@ import org.apache.kafka.streams.state.KeyValueStore;
  */
 final class TrackStore {
     private static final long SNAPSHOT_EVERY_MS = 10_000;
+    /** What the tracker has learnt about its sensors lies under a time that no step has. */
+    private static final long LESSONS = 0;
 
     private final KeyValueStore<Long, byte[]> stepsByTime;
     private final LongArrayList storedTimes = new LongArrayList();
@@ -23,7 +26,7 @@ final class TrackStore {
 
     TrackStore(KeyValueStore<Long, byte[]> stepsByTime) {
         this.stepsByTime = stepsByTime;
-        try (var steps = stepsByTime.all()) {
+        try (var steps = stepsByTime.range(LESSONS + 1, Long.MAX_VALUE)) {
             steps.forEachRemaining(step -> {
                 var in = new ByteReader(step.value);
                 tracksBorn = in.getVarint();
@@ -38,6 +41,10 @@ final class TrackStore {
 
     TrackRows tracks() {
         return tracks.rows();
+    }
+
+    byte[] lessons() {
+        return Objects.requireNonNullElse(stepsByTime.get(LESSONS), new byte[0]);
     }
 
     long lastStepMs() {
@@ -67,6 +74,9 @@ final class TrackStore {
         out.putVarint(released.size()).putLongs(released.elements(), released.size());
         stepsByTime.put(timeMs, out.toBytes());
         storedTimes.add(timeMs);
+        if (step.lessons().length > 0) {
+            stepsByTime.put(LESSONS, step.lessons());
+        }
     }
 
     private void apply(TrackRows changes, LongArrayList released) {

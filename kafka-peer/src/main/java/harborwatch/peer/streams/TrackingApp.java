@@ -103,7 +103,7 @@ public final class TrackingApp {
 
         @Override
         public void process(Record<Integer, byte[]> record) {
-            Objects.requireNonNull(task).take(record.value());
+            Objects.requireNonNull(task).take(record.value(), record.timestamp());
         }
     }
 }

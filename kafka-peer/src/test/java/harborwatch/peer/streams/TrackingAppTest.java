@@ -4,15 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.ByteWriter;
 import harborwatch.model.CellMap;
+import harborwatch.model.Lineage;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
 import harborwatch.model.UpdateFrame;
 import harborwatch.model.UpdateFrame.Updates;
+import harborwatch.tracking.Step;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
@@ -28,13 +31,12 @@ class TrackingAppTest {
     private static final int SECONDS = 25;
 
     @AutoClose
-    private final TopologyTestDriver driver =
-            new TopologyTestDriver(TrackingApp.topology(new CellMap(9, 1), STEP), Instant.ofEpochMilli(START_MS));
+    private final TopologyTestDriver driver = startedAt(START_MS);
 
     @Test
     void appliesEachReportOnceThoughItIsSentTwice() {
         var applied = new ArrayList<Long>();
-        for (Updates updates : sail()) {
+        for (Updates updates : sail(driver)) {
             for (int entry = 0; entry < updates.lineage().size(); entry++) {
                 applied.add(updates.lineage().seq(entry));
             }
@@ -45,7 +47,7 @@ class TrackingAppTest {
 
     @Test
     void aStandbyRebuildsTracksAndIdsFromTheStores() {
-        TrackRows published = sail().getLast().tracks();
+        TrackRows published = sail(driver).getLast().tracks();
 
         var store = new TrackStore(driver.getKeyValueStore(TrackingApp.TRACKS));
         var fresh = new Observations();
@@ -63,13 +65,38 @@ class TrackingAppTest {
                 .isLessThan(SECONDS / 2);
     }
 
+    @Test
+    void aBacklogIsTrackedAsIfItWereLive() {
+        try (var behind = startedAt(START_MS + 120_000)) {
+            assertThat(sail(behind))
+                    .map(Updates::toBytes)
+                    .containsExactlyElementsOf(
+                            sail(driver).stream().map(Updates::toBytes).toList());
+        }
+    }
+
+    @Test
+    void aStandbyKnowsWhatWasLearntAboutSensors() {
+        byte[] lessons = {1, 2, 3};
+        var step = new Step(new TrackRows(), new Lineage(), new TreeMap<>(), new TreeMap<>(), lessons);
+        new TrackStore(driver.getKeyValueStore(TrackingApp.TRACKS)).save(step, START_MS);
+
+        assertThat(new TrackStore(driver.getKeyValueStore(TrackingApp.TRACKS)).lessons())
+                .isEqualTo(lessons);
+    }
+
+    private static TopologyTestDriver startedAt(long timeMs) {
+        return new TopologyTestDriver(TrackingApp.topology(new CellMap(9, 1), STEP), Instant.ofEpochMilli(timeMs));
+    }
+
     /** One vessel reports each second, and repeats its last report too. */
-    private List<Updates> sail() {
+    private static List<Updates> sail(TopologyTestDriver driver) {
         var input =
                 driver.createInputTopic(TrackingApp.OBSERVATIONS, new IntegerSerializer(), new ByteArraySerializer());
         for (int second = 0; second < SECONDS; second++) {
-            input.pipeInput(0, new Input.Reports(report(second)).toBytes(new ByteWriter()));
-            input.pipeInput(0, new Input.Reports(report(Math.max(0, second - 1))).toBytes(new ByteWriter()));
+            long sentMs = START_MS + second * 1000L;
+            input.pipeInput(0, new Input.Reports(report(second)).toBytes(new ByteWriter()), sentMs);
+            input.pipeInput(0, new Input.Reports(report(Math.max(0, second - 1))).toBytes(new ByteWriter()), sentMs);
             driver.advanceWallClockTime(STEP);
         }
         return driver
