@@ -14,9 +14,6 @@ import org.apache.ratis.util.AwaitToRun;
 
 /** A running replica's entries, in Ratis's cache and files. */
 public final class Entries implements LogReader {
-    private static final RatisField CACHE_THREAD =
-            new RatisField("raftlog.segmented.SegmentedRaftLog", "cacheEviction");
-
     private final int group;
     private final RaftServer.Division division;
     private final Consumer<Throwable> onDamage;
@@ -90,7 +87,7 @@ public final class Entries implements LogReader {
 
     /** Ratis closes a log holding a lock that its cache thread may be waiting for, and then waits for that thread. */
     void stopCacheThread() {
-        ((AwaitToRun) CACHE_THREAD.get(log())).close();
+        ((AwaitToRun) RatisField.CACHE_THREAD.get(log())).close();
     }
 
     /** On the log's writing thread, with a file open. */

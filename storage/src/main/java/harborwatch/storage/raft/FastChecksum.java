@@ -7,18 +7,13 @@ import org.apache.ratis.util.PureJavaCrc32C;
 
 /** The same CRC-32C as Ratis's tables give, from the processor's own instruction. */
 final class FastChecksum extends PureJavaCrc32C {
-    private static final RatisField WRITER = new RatisField("raftlog.segmented.SegmentedRaftLog", "fileLogWorker");
-    private static final RatisField FILE = new RatisField("raftlog.segmented.SegmentedRaftLogWorker", "out");
-    private static final RatisField CHECKSUM =
-            new RatisField("raftlog.segmented.SegmentedRaftLogOutputStream", "checksum");
-
     private final CRC32C crc = new CRC32C();
 
     /** Each file begins with Ratis's own. Call this on the log's writing thread, between entries of an open file. */
     static void useInOpenFile(RaftLog log) {
-        Object file = FILE.get(WRITER.get(log));
-        if (!(CHECKSUM.get(file) instanceof FastChecksum)) {
-            CHECKSUM.set(file, new FastChecksum());
+        Object file = RatisField.OPEN_FILE.get(RatisField.LOG_WRITER.get(log));
+        if (!(RatisField.CHECKSUM.get(file) instanceof FastChecksum)) {
+            RatisField.CHECKSUM.set(file, new FastChecksum());
         }
     }
 

@@ -2,16 +2,31 @@ package harborwatch.storage.raft;
 
 import java.lang.reflect.Field;
 
-/** A private field of Ratis's, for what it has no setting for. The version is pinned, and any test would fail here. */
-final class RatisField {
+/** Every private field of Ratis's that the log reaches into, for what Ratis has no setting for. */
+enum RatisField {
+    CACHE_THREAD("raftlog.segmented.SegmentedRaftLog", "cacheEviction"),
+    LOG_WRITER("raftlog.segmented.SegmentedRaftLog", "fileLogWorker"),
+    OPEN_FILE("raftlog.segmented.SegmentedRaftLogWorker", "out"),
+    CHECKSUM("raftlog.segmented.SegmentedRaftLogOutputStream", "checksum"),
+    REPLY_POOL("impl.RaftServerImpl", "serverExecutor");
+
+    @SuppressWarnings("ImmutableEnumChecker") // Only made accessible, once.
     private final Field field;
 
     RatisField(String className, String name) {
+        field = find(className, name);
+    }
+
+    static Field find(String className, String name) {
         try {
-            field = Class.forName("org.apache.ratis.server." + className).getDeclaredField(name);
-            field.setAccessible(true);
+            Field found = Class.forName("org.apache.ratis.server." + className).getDeclaredField(name);
+            found.setAccessible(true);
+            return found;
         } catch (ReflectiveOperationException e) {
-            throw mismatch(e);
+            throw new LinkageError(
+                    "this Ratis has no field %s.%s; find what replaced it, and change RatisField"
+                            .formatted(className, name),
+                    e);
         }
     }
 
@@ -19,7 +34,7 @@ final class RatisField {
         try {
             return field.get(owner);
         } catch (IllegalAccessException e) {
-            throw mismatch(e);
+            throw new LinkageError("cannot read " + field, e);
         }
     }
 
@@ -27,11 +42,7 @@ final class RatisField {
         try {
             field.set(owner, value);
         } catch (IllegalAccessException e) {
-            throw mismatch(e);
+            throw new LinkageError("cannot set " + field, e);
         }
-    }
-
-    private static LinkageError mismatch(ReflectiveOperationException cause) {
-        return new LinkageError("this is not the Ratis that the log was written for", cause);
     }
 }

@@ -16,8 +16,6 @@ import org.jspecify.annotations.Nullable;
  * lets that thread do the pool's work, and saves waking two threads in turn.
  */
 final class ReplyPool extends AbstractExecutorService {
-    private static final RatisField POOL = new RatisField("impl.RaftServerImpl", "serverExecutor");
-
     private final ExecutorService pool;
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private int lent;
@@ -28,8 +26,8 @@ final class ReplyPool extends AbstractExecutorService {
 
     /** Before the server starts. */
     static ReplyPool installIn(RaftServer.Division division) {
-        ReplyPool replies = new ReplyPool((ExecutorService) POOL.get(division));
-        POOL.set(division, replies);
+        ReplyPool replies = new ReplyPool((ExecutorService) RatisField.REPLY_POOL.get(division));
+        RatisField.REPLY_POOL.set(division, replies);
         return replies;
     }
 
