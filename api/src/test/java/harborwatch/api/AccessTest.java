@@ -47,9 +47,10 @@ class AccessTest {
         assertThat(server.send(server.request("/v1/tokens", ADMIN)).body())
                 .contains("Night shift")
                 .doesNotContain(token);
-        assertThat(server.tables.toString()).doesNotContain(token);
+        assertThat(server.node.tables.toString()).doesNotContain(token);
         assertThat(status(
-                        "/v1/whoami", server.table("tokens").keySet().iterator().next()))
+                        "/v1/whoami",
+                        server.node.table("tokens").keySet().iterator().next()))
                 .isEqualTo(401);
     }
 
@@ -70,12 +71,12 @@ class AccessTest {
     @Test
     void aWokenNodeHearsOfARevocationBeforeItAnswers() {
         JsonNode sensor = server.issue("{\"name\":\"cape\",\"role\":\"sensor\",\"sensors\":[\"r\"]}");
-        server.catchingUpForMs = 2000;
+        server.node.catchingUpForMs = 2000;
         var revoked = server.sendAsync(server.post("/v1/observations", tokenOf(sensor), TestServer.line("r", 1)));
         var valid = server.sendAsync(server.post("/v1/observations", ADMIN, TestServer.line("r", 2)));
         assertThatThrownBy(() -> revoked.get(500, TimeUnit.MILLISECONDS)).isInstanceOf(TimeoutException.class);
-        server.tables.remove("tokens");
-        server.catchingUpForMs = 0;
+        server.node.tables.remove("tokens");
+        server.node.catchingUpForMs = 0;
 
         assertThat(revoked.join().statusCode()).isEqualTo(401);
         assertThat(valid.join().statusCode()).isEqualTo(200);
@@ -85,7 +86,7 @@ class AccessTest {
     /** A request that it took now would be carried out when its links return. */
     @Test
     void aNodeThatIsCutOffOnlyTellsOfItsState() {
-        server.cutOff = true;
+        server.node.cutOff = true;
         assertThat(writeReadManage(ADMIN)).containsExactly(503, 200, 503);
         assertThat(status("/v1/stream", ADMIN)).isEqualTo(503);
         assertThat(server.submitted).isEmpty();
@@ -118,7 +119,7 @@ class AccessTest {
 
     @Test
     void aNodeThatCannotCatchUpRefusesInTheEnd() {
-        server.catchingUpForMs = 400;
+        server.node.catchingUpForMs = 400;
         assertThat(status("/v1/whoami", ADMIN)).isEqualTo(503);
     }
 

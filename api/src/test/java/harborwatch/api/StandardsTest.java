@@ -55,7 +55,8 @@ final class StandardsTest {
     private static final String ITEMS = "/v1/ogc/collections/tracks/items";
     private static final long START_MS = Instant.parse("2027-01-04T22:00:00Z").toEpochMilli();
 
-    private final TestServer registry = new TestServer(TestServer.ROOMY);
+    private final TestServer server = new TestServer(TestServer.ROOMY);
+    private final FakeNode registry = server.node;
     private final Vertx vertx = Vertx.vertx();
     private final AtomicLong nowMs = new AtomicLong(START_MS);
     private final NameDirectory names = new NameDirectory(registry, () -> Instant.ofEpochMilli(nowMs.get()));
@@ -77,7 +78,7 @@ final class StandardsTest {
 
     @AfterEach
     void stop() {
-        registry.close();
+        server.close();
         vertx.close().await();
     }
 
@@ -221,7 +222,7 @@ final class StandardsTest {
         assertThat(ids(get(origin + ITEMS + "?datetime=../2027-01-04T22:00:03.000000000123Z")))
                 .containsExactly("1", "3");
         assertThat(get(origin + ITEMS + "/7").at("/properties/time").asString()).isEqualTo("2027-01-04T22:00:07.000Z");
-        assertThat(registry.send(request(origin + ITEMS + "/8")).statusCode()).isEqualTo(404);
+        assertThat(server.send(request(origin + ITEMS + "/8")).statusCode()).isEqualTo(404);
         assertThat(get(origin + ITEMS + "?colour=red").path("error").asString()).contains("colour");
     }
 
@@ -229,7 +230,7 @@ final class StandardsTest {
     void takIsToldOfChangesAndRemovalsAndAnUnchangedTrackNeverGoesStale() throws Exception {
         postNames("{\"identity\":\"mmsi:000000003\",\"name\":\"<A & \\\"B\\\">\"}");
         live = List.of(3, 5);
-        try (Stream<String> lines = registry.http
+        try (Stream<String> lines = server.http
                 .send(request(origin + "/v1/cot?interval_s=1").build(), HttpResponse.BodyHandlers.ofLines())
                 .body()) {
             Iterator<String> events = lines.iterator();
@@ -276,14 +277,14 @@ final class StandardsTest {
     }
 
     private HttpResponse<String> postNames(String entries) {
-        return registry.send(request(origin + "/v1/names")
+        return server.send(request(origin + "/v1/names")
                 .POST(HttpRequest.BodyPublishers.ofString("{\"names\":[" + entries + "]}")));
     }
 
     private JsonNode postNames(String token, String entries) {
-        HttpRequest.Builder post = registry.post("/", token, "{\"names\":[" + entries + "]}");
+        HttpRequest.Builder post = server.post("/", token, "{\"names\":[" + entries + "]}");
         return Replies.JSON.readTree(
-                registry.send(post.uri(URI.create(origin + "/v1/names"))).body());
+                server.send(post.uri(URI.create(origin + "/v1/names"))).body());
     }
 
     /** Whether it was saved. */
@@ -312,11 +313,11 @@ final class StandardsTest {
     }
 
     private JsonNode get(String url) {
-        return Replies.JSON.readTree(registry.send(request(url)).body());
+        return Replies.JSON.readTree(server.send(request(url)).body());
     }
 
     private HttpRequest.Builder request(String url) {
-        return registry.request("/", TestServer.ADMIN).uri(URI.create(url));
+        return server.request("/", TestServer.ADMIN).uri(URI.create(url));
     }
 
     private static String link(JsonNode document, String rel) {

@@ -1,7 +1,6 @@
 package harborwatch.api;
 
 import harborwatch.api.access.Access;
-import harborwatch.api.access.Freshness;
 import harborwatch.api.access.Tokens;
 import harborwatch.api.http.ApiConfig;
 import harborwatch.api.http.ApiServer;
@@ -12,7 +11,6 @@ import harborwatch.api.ingest.IngestEndpoints;
 import harborwatch.api.monitoring.MonitoringEndpoints;
 import harborwatch.api.sensors.SensorLedger;
 import harborwatch.api.tokens.TokenEndpoints;
-import harborwatch.control.registry.Registry;
 import harborwatch.model.Observations;
 import harborwatch.stream.gateway.Outcome;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -24,36 +22,28 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
 
 /** The real server on a free port, with workers that the test plays. */
-final class TestServer implements AutoCloseable, Registry, Freshness {
+final class TestServer implements AutoCloseable {
     static final String ADMIN = Tokens.mint();
     static final String OTHER_NODE = "http://127.0.0.1:9";
     static final Limits ROOMY = Limits.forHeap(1L << 30);
 
     final BlockingQueue<Observations> submitted = new LinkedBlockingQueue<>();
     final HttpClient http = HttpClient.newHttpClient();
-    final Map<String, Map<String, String>> tables = new ConcurrentHashMap<>();
+    final FakeNode node = new FakeNode();
     final int port;
-    volatile long catchingUpForMs;
-    volatile boolean cutOff;
     volatile Function<Observations, CompletableFuture<Outcome>> workers =
             batch -> CompletableFuture.completedFuture(new Outcome(List.of()));
 
     private final Vertx vertx = Vertx.vertx();
-    private final List<Runnable> watchers = new CopyOnWriteArrayList<>();
 
     TestServer(Limits limits) throws IOException {
         this("127.0.0.1", limits);
@@ -61,7 +51,7 @@ final class TestServer implements AutoCloseable, Registry, Freshness {
 
     TestServer(String host, Limits limits) throws IOException {
         var metrics = new PrometheusRegistry();
-        var tokens = new Tokens(Tokens.hash(ADMIN), this, this);
+        var tokens = new Tokens(Tokens.hash(ADMIN), node, node);
         IngestEndpoints.Workers recorded = (_, batch) -> {
             CompletableFuture<Outcome> outcome = workers.apply(batch);
             submitted.add(batch);
@@ -114,36 +104,6 @@ final class TestServer implements AutoCloseable, Registry, Freshness {
     static String line(String sensor, int seq) {
         return "{\"sensor\":\"%s\",\"seq\":%d,\"time\":1799100903120,\"lat\":39.1,\"lon\":23.2}\n"
                 .formatted(sensor, seq);
-    }
-
-    @Override
-    public Map<String, String> table(String name) {
-        return tables.getOrDefault(name, Map.of());
-    }
-
-    @Override
-    public CompletableFuture<Void> update(String table, Map<String, String> puts, Set<String> removals) {
-        var changed = new HashMap<>(table(table));
-        changed.keySet().removeAll(removals);
-        changed.putAll(puts);
-        tables.put(table, changed);
-        watchers.forEach(Runnable::run);
-        return CompletableFuture.allOf();
-    }
-
-    @Override
-    public void watch(String table, Runnable listener) {
-        watchers.add(listener);
-    }
-
-    @Override
-    public boolean isCutOff() {
-        return cutOff;
-    }
-
-    @Override
-    public long catchingUpForMs() {
-        return catchingUpForMs;
     }
 
     @Override

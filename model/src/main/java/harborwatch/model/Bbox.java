@@ -1,5 +1,7 @@
 package harborwatch.model;
 
+import java.util.Locale;
+
 /** A box of latitude and longitude in 1e-7 degrees, edges included. West beyond east crosses the antimeridian. */
 public record Bbox(int westE7, int southE7, int eastE7, int northE7) {
     public static final Bbox WORLD = ofDegrees(-180, -90, 180, 90);
@@ -24,6 +26,17 @@ public record Bbox(int westE7, int southE7, int eastE7, int northE7) {
                     "bbox has its south edge north of its north edge; the order is west,south,east,north");
         }
         return box;
+    }
+
+    /** As {@link #parse} reads it. */
+    public String text() {
+        return String.format(
+                Locale.ROOT,
+                "%.7f,%.7f,%.7f,%.7f",
+                Degrees.fromE7(westE7),
+                Degrees.fromE7(southE7),
+                Degrees.fromE7(eastE7),
+                Degrees.fromE7(northE7));
     }
 
     public boolean crossesAntimeridian() {

@@ -32,6 +32,17 @@ public final class TrackTable {
         }
     }
 
+    /** Takes in changed rows. A track that has ended or merged leaves the table. */
+    public void apply(TrackRows changes) {
+        for (int row = 0; row < changes.size(); row++) {
+            if (changes.status(row).isFinal()) {
+                remove(changes.id(row));
+            } else {
+                put(changes, row);
+            }
+        }
+    }
+
     public void remove(long id) {
         int row = rowById.remove(id);
         if (row != ABSENT) {

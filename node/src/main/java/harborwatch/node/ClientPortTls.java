@@ -23,7 +23,7 @@ final class ClientPortTls {
         if (config.https().isPresent()) {
             return operators(config.https().get(), vertx);
         }
-        if (config.self().url().startsWith("http://")) {
+        if (!config.advertisesTls()) {
             return null;
         }
         return new PemKeyCertOptions()

@@ -167,8 +167,7 @@ public final class Node implements Closeable {
     /** Debian and Ubuntu give a machine's own name the address 127.0.1.1. */
     private static void warnIfOnlyOnLoopback(NodeConfig config) {
         Address peers = config.listen().peers();
-        if (config.self().url().startsWith("https://")
-                && peers.resolve().getAddress().isLoopbackAddress()) {
+        if (config.advertisesTls() && peers.resolve().getAddress().isLoopbackAddress()) {
             log.warn(
                     "listening-on-loopback host={} fix=\"if other machines must reach it, use 0.0.0.0 under listen\"",
                     peers.host());

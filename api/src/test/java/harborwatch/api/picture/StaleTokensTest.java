@@ -3,7 +3,8 @@ package harborwatch.api.picture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harborwatch.api.access.Freshness;
+import com.google.common.collect.Maps;
+import harborwatch.api.FakeNode;
 import harborwatch.api.access.Grant;
 import harborwatch.api.access.Role;
 import harborwatch.api.access.Tokens;
@@ -11,7 +12,6 @@ import harborwatch.api.http.ApiConfig;
 import harborwatch.api.http.ApiServer;
 import harborwatch.api.http.Limits;
 import harborwatch.api.standards.CotEndpoints;
-import harborwatch.control.registry.Registry;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.vertx.core.Vertx;
 import java.io.IOException;
@@ -21,10 +21,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.InstantSource;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -41,7 +38,7 @@ final class StaleTokensTest {
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final Vertx vertx = Vertx.vertx();
     private final OneShard shard = new OneShard(1);
-    private final Node node = new Node();
+    private final FakeNode node = new FakeNode();
     private final Tokens tokens = new Tokens(Tokens.hash(Tokens.mint()), node, node);
     private final int port;
 
@@ -71,7 +68,7 @@ final class StaleTokensTest {
         forget(valid);
         Thread.sleep(1200);
         assertSilent(valid);
-        node.grants.remove(Tokens.hash("revoked"));
+        node.tables.put("tokens", Maps.filterKeys(node.table("tokens"), hash -> !hash.equals(Tokens.hash("revoked"))));
         node.catchingUpForMs = 0;
 
         for (Reader reader : valid) {
@@ -129,37 +126,6 @@ final class StaleTokensTest {
                     .as(reader.path)
                     .succeedsWithin(10, SECONDS)
                     .isEqualTo(true);
-        }
-    }
-
-    /** It tells no watcher of a change, as when news overtakes that call. */
-    private static final class Node implements Registry, Freshness {
-        final Map<String, String> grants = new ConcurrentHashMap<>();
-        volatile long catchingUpForMs;
-        volatile boolean cutOff;
-
-        @Override
-        public Map<String, String> table(String name) {
-            return name.equals("tokens") ? grants : Map.of();
-        }
-
-        @Override
-        public CompletableFuture<Void> update(String table, Map<String, String> puts, Set<String> removals) {
-            grants.putAll(puts);
-            return CompletableFuture.allOf();
-        }
-
-        @Override
-        public void watch(String table, Runnable listener) {}
-
-        @Override
-        public boolean isCutOff() {
-            return cutOff;
-        }
-
-        @Override
-        public long catchingUpForMs() {
-            return catchingUpForMs;
         }
     }
 }

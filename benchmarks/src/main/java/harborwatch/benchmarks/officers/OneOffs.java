@@ -18,7 +18,7 @@ final class OneOffs {
 
     static void timeReads(Target target, Bbox smallBox) throws IOException {
         time(target, "all tracks", "/v1/tracks");
-        time(target, "one officer's tracks", "/v1/tracks?" + Target.bbox(smallBox));
+        time(target, "one officer's tracks", "/v1/tracks?bbox=" + smallBox.text());
         time(target, "search", "/v1/search?q=2400");
     }
 

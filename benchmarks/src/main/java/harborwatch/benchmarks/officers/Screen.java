@@ -36,7 +36,7 @@ final class Screen {
     Screen watch(Target target, int turn, Bbox box, boolean json) throws IOException {
         long openedMs = System.currentTimeMillis();
         long bytes = 0;
-        String path = "/v1/view?format=" + (json ? "json&" : "binary&") + Target.bbox(box);
+        String path = "/v1/view?format=" + (json ? "json" : "binary") + "&bbox=" + box.text();
         try (var in = new DataInputStream(target.open(turn, path))) {
             for (long nowMs = openedMs; nowMs < untilMs; nowMs = System.currentTimeMillis()) {
                 int length = json ? in.readNBytes(buffer, 0, buffer.length) : readFrame(in, openedMs);

@@ -4,13 +4,11 @@ import harborwatch.checker.promise.Breach;
 import harborwatch.checker.promise.Extent;
 import harborwatch.checker.run.Clerk;
 import harborwatch.model.Bbox;
-import harborwatch.model.Degrees;
 import harborwatch.model.TrackRows;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.Locale;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.exc.JacksonIOException;
@@ -42,13 +40,7 @@ final class Reader implements Watchers.Round {
     }
 
     static String viewPath(Bbox box) {
-        return String.format(
-                Locale.ROOT,
-                "/v1/view?bbox=%.7f,%.7f,%.7f,%.7f",
-                Degrees.fromE7(box.westE7()),
-                Degrees.fromE7(box.southE7()),
-                Degrees.fromE7(box.eastE7()),
-                Degrees.fromE7(box.northE7()));
+        return "/v1/view?bbox=" + box.text();
     }
 
     @Override

@@ -2,7 +2,6 @@ package harborwatch.checker.offline;
 
 import harborwatch.model.CellMap;
 import harborwatch.model.Observations;
-import harborwatch.model.TrackRows;
 import harborwatch.model.TrackTable;
 import harborwatch.tracking.SensorEstimate;
 import harborwatch.tracking.Step;
@@ -101,7 +100,7 @@ public final class TrackerGroup {
             Step step = tracker.finishStep(nowMs);
             trackerNanos += System.nanoTime() - began;
             admitted.clear();
-            commit(step.changes());
+            committed.apply(step.changes());
             lessons = step.lessons().length > 0 ? step.lessons() : lessons;
             step.parcels().forEach((to, parcel) -> {
                 IntStream.range(0, parcel.tracks().size())
@@ -112,16 +111,6 @@ public final class TrackerGroup {
                     .forEach((to, ghosts) ->
                             send(nowMs, atMs -> members.get(to).tracker.acceptGhosts(number, ghosts, atMs)));
             return step;
-        }
-
-        private void commit(TrackRows rows) {
-            for (int row = 0; row < rows.size(); row++) {
-                if (rows.status(row).isFinal()) {
-                    committed.remove(rows.id(row));
-                } else {
-                    committed.put(rows, row);
-                }
-            }
         }
 
         private void send(long nowMs, LongConsumer arrive) {

@@ -80,13 +80,7 @@ final class TrackStore {
     }
 
     private void apply(TrackRows changes, LongArrayList released) {
-        for (int row = 0; row < changes.size(); row++) {
-            if (changes.status(row).isFinal()) {
-                tracks.remove(changes.id(row));
-            } else {
-                tracks.put(changes, row);
-            }
-        }
+        tracks.apply(changes);
         released.forEach(tracks::remove);
     }
 }

@@ -50,6 +50,11 @@ public record NodeConfig(
         return listed(id).orElseThrow();
     }
 
+    /** Whether clients are told to reach this node over TLS. */
+    public boolean advertisesTls() {
+        return self().url().startsWith("https://");
+    }
+
     public Optional<Member> listed(int node) {
         return nodes.stream().filter(member -> member.id() == node).findAny();
     }

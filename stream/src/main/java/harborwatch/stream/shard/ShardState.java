@@ -96,25 +96,15 @@ final class ShardState {
         state.epoch = in.getVarint();
         state.logTime = in.getLong();
         state.dependencies = ShardCounters.read(in);
-        state.applyRows(TrackRows.read(in));
+        state.tracks.apply(TrackRows.read(in));
         state.applyLedger(Ledger.read(in));
         return state;
     }
 
     private void applyTracks(Commit commit) {
-        applyRows(commit.tracks());
+        tracks.apply(commit.tracks());
         for (long id : commit.released()) {
             tracks.remove(id);
-        }
-    }
-
-    private void applyRows(TrackRows rows) {
-        for (int row = 0; row < rows.size(); row++) {
-            if (rows.status(row).isFinal()) {
-                tracks.remove(rows.id(row));
-            } else {
-                tracks.put(rows, row);
-            }
         }
     }
 

@@ -1,0 +1,52 @@
+package harborwatch.api;
+
+import harborwatch.api.access.Freshness;
+import harborwatch.control.registry.Registry;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** A node's tables and its touch with the others, as the test sets them. */
+public final class FakeNode implements Registry, Freshness {
+    /** A change made here directly reaches no watcher, as when news overtakes that call. */
+    public final Map<String, Map<String, String>> tables = new ConcurrentHashMap<>();
+
+    public volatile long catchingUpForMs;
+    public volatile boolean cutOff;
+
+    private final List<Runnable> watchers = new CopyOnWriteArrayList<>();
+
+    @Override
+    public Map<String, String> table(String name) {
+        return tables.getOrDefault(name, Map.of());
+    }
+
+    @Override
+    public CompletableFuture<Void> update(String table, Map<String, String> puts, Set<String> removals) {
+        var changed = new HashMap<>(table(table));
+        changed.keySet().removeAll(removals);
+        changed.putAll(puts);
+        tables.put(table, changed);
+        watchers.forEach(Runnable::run);
+        return CompletableFuture.allOf();
+    }
+
+    @Override
+    public void watch(String table, Runnable listener) {
+        watchers.add(listener);
+    }
+
+    @Override
+    public boolean isCutOff() {
+        return cutOff;
+    }
+
+    @Override
+    public long catchingUpForMs() {
+        return catchingUpForMs;
+    }
+}
