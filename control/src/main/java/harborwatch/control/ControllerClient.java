@@ -13,12 +13,14 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 
 /** Takes requests from any node to the controller's leader, through elections. */
 public final class ControllerClient implements Registry {
     private static final String CHANNEL = "controller";
+    private static final String NO_ANSWER = "the controller does not answer; most of its nodes must be up";
     private static final int VERSION = 1;
     private static final long TIMEOUT_MS = 2000;
     private static final long RETRY_AFTER_MS = 250;
@@ -27,8 +29,11 @@ public final class ControllerClient implements Registry {
     private final Peers peers;
     private final StateCopy copy;
     private final IntSupplier leader;
+    private final BooleanSupplier mayAsk;
 
-    public ControllerClient(Peers peers, StateCopy copy, IntSupplier leader) {
+    /** A request that comes while {@code mayAsk} is false fails at once, so it cannot land when the links return. */
+    public ControllerClient(Peers peers, StateCopy copy, IntSupplier leader, BooleanSupplier mayAsk) {
+        this.mayAsk = mayAsk;
         this.peers = peers;
         this.copy = copy;
         this.leader = leader;
@@ -51,6 +56,9 @@ public final class ControllerClient implements Registry {
      * Any failure but a {@link Refusal} leaves it unknown.
      */
     public CompletableFuture<Void> submit(Request request) {
+        if (!mayAsk.getAsBoolean()) {
+            return CompletableFuture.failedFuture(new IOException(NO_ANSWER));
+        }
         var out = new ByteWriter().putByte(VERSION);
         request.write(out);
         var timeIsUp =
@@ -84,8 +92,7 @@ public final class ControllerClient implements Registry {
                 .exceptionallyComposeAsync(
                         failure -> {
                             if (timeIsUp.isDone()) {
-                                throw new CompletionException(new IOException(
-                                        "the controller does not answer; most of its nodes must be up", failure));
+                                throw new CompletionException(new IOException(NO_ANSWER, failure));
                             }
                             return attempt(request, timeIsUp);
                         },

@@ -96,8 +96,10 @@ public final class Node implements Closeable {
         contact = new Contact(
                 gossip, copy, Timers::monotonicMs, ms -> CompletableFuture.delayedExecutor(ms, TimeUnit.MILLISECONDS));
         warmUp = new WarmUp(gossip::health, Timers::monotonicMs, Compilation.ofThisJvm());
-        var controller = new ControllerClient(peers, copy, this::controllerLeader);
-        membership = new Membership(config, links, copy, gossip, controller);
+        var controller = new ControllerClient(peers, copy, this::controllerLeader, contact::mayAskForChanges);
+        // A node joins on the strength of its certificate, and not of a token.
+        membership = new Membership(
+                config, links, copy, gossip, new ControllerClient(peers, copy, this::controllerLeader, () -> true));
 
         var shards = new HostedShards(Executors.newFixedThreadPool(
                 DISK_READ_THREADS,

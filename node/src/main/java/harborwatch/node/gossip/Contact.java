@@ -6,6 +6,7 @@ import static harborwatch.node.gossip.Gossip.DOWN_AFTER_MS;
 import harborwatch.api.access.Freshness;
 import harborwatch.control.state.StateCopy;
 import harborwatch.control.topology.Placement;
+import harborwatch.control.topology.Topology;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -17,7 +18,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Notices when this node may have missed a decision, because it was paused or cut off. It is cut off while it hears a
- * majority of no log, so it gives up nothing by refusing work then. Thread-safe.
+ * majority of no log, so it gives up nothing by refusing work then. If it hears a shard's majority but not the
+ * controller's, it cannot tell a split from an outage: it keeps the picture live, and asks for no change. Thread-safe.
  */
 public final class Contact implements Freshness {
     private static final Logger log = LoggerFactory.getLogger(Contact.class);
@@ -31,6 +33,7 @@ public final class Contact implements Freshness {
     private volatile long reviewedAtMs;
     private volatile long caughtUpAtMs;
     private volatile boolean cutOff = true;
+    private volatile boolean withoutController = true;
 
     /** {@code afterMs} gives an executor that runs its tasks that much later. */
     public Contact(Gossip gossip, StateCopy copy, LongSupplier monotonicMs, LongFunction<Executor> afterMs) {
@@ -46,7 +49,8 @@ public final class Contact implements Freshness {
     public synchronized void review() {
         long nowMs = monotonicMs.getAsLong();
         boolean inTouch = isInTouch();
-        if (nowMs - reviewedAtMs >= DOWN_AFTER_MS || (cutOff && inTouch)) {
+        boolean withController = hearsController();
+        if (nowMs - reviewedAtMs >= DOWN_AFTER_MS || (cutOff && inTouch) || (withoutController && withController)) {
             caughtUpAtMs = nowMs + CATCH_UP_MS;
         } else if (nowMs < caughtUpAtMs && gossip.isBehind()) {
             caughtUpAtMs = Math.max(caughtUpAtMs, nowMs + 2 * BEAT_EVERY_MS);
@@ -55,6 +59,7 @@ public final class Contact implements Freshness {
             log.warn("cut-off");
         }
         cutOff = !inTouch;
+        withoutController = !withController;
         reviewedAtMs = nowMs;
     }
 
@@ -67,7 +72,8 @@ public final class Contact implements Freshness {
     public long catchingUpForMs() {
         long lastMs = reviewedAtMs;
         long nowMs = monotonicMs.getAsLong();
-        boolean backSinceReview = nowMs - lastMs >= DOWN_AFTER_MS || (cutOff && isInTouch());
+        boolean backSinceReview =
+                nowMs - lastMs >= DOWN_AFTER_MS || (cutOff && isInTouch()) || (withoutController && hearsController());
         return backSinceReview ? CATCH_UP_MS : Math.max(0, caughtUpAtMs - nowMs);
     }
 
@@ -80,6 +86,11 @@ public final class Contact implements Freshness {
                         : CompletableFuture.runAsync(() -> {}, afterMs.apply(DOWN_AFTER_MS + CATCH_UP_MS)));
     }
 
+    /** Whether no revocation can have passed this node by. Else a change that it asks for may be a revoked token's. */
+    public boolean mayAskForChanges() {
+        return hearsController() && catchingUpForMs() == 0;
+    }
+
     public Optional<String> whyNotReady() {
         if (isCutOff()) {
             return Optional.of("this node hears too few of the others");
@@ -89,6 +100,11 @@ public final class Contact implements Freshness {
 
     private boolean isInTouch() {
         return copy.get().topology().groups().values().stream().anyMatch(this::hearsMajority);
+    }
+
+    private boolean hearsController() {
+        Placement controller = copy.get().topology().groups().get(Topology.CONTROLLER);
+        return controller != null && hearsMajority(controller);
     }
 
     private boolean hearsMajority(Placement placement) {

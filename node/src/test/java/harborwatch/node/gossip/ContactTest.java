@@ -2,13 +2,17 @@ package harborwatch.node.gossip;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.control.ControllerClient;
+import harborwatch.control.Request;
 import harborwatch.control.plan.Placer;
 import harborwatch.control.state.Change;
 import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.Entry;
 import harborwatch.control.state.StateCopy;
 import harborwatch.control.topology.Member;
+import harborwatch.control.topology.Topology;
 import harborwatch.node.FakeNetwork;
+import harborwatch.stream.cluster.Peers;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -17,12 +21,13 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class ContactTest {
-    private record Node(StateCopy copy, Gossip gossip, Contact contact) {}
+    private record Node(Peers peers, StateCopy copy, Gossip gossip, Contact contact) {}
 
     private final List<Node> nodes = new ArrayList<>();
     private final Set<Node> paused = new HashSet<>();
@@ -89,6 +94,39 @@ final class ContactTest {
         assertThat(node(replicas.getFirst()).contact.isCutOff()).isTrue();
     }
 
+    @Test
+    void thePartOfASplitThatLacksTheControllerServesButAsksForNoChangeUntilItHasCaughtUp() {
+        start(4);
+        Topology topology = node(1).copy.get().topology();
+        List<Integer> controller = topology.placement(Topology.CONTROLLER).replicas();
+        Node leader = node(controller.getFirst());
+        Node apart = node(controller.getLast());
+        var asked = new ArrayList<Request>();
+        ControllerClient.serve(leader.peers, request -> {
+            asked.add(request);
+            return CompletableFuture.completedFuture(0L);
+        });
+        var client = new ControllerClient(apart.peers, apart.copy, leader.peers::self, apart.contact::mayAskForChanges);
+        Supplier<CompletableFuture<Void>> issue = () -> client.update("tokens", Map.of("new", ""), Set.of());
+
+        cutOff(Set.copyOf(controller.subList(0, 2)));
+        var _ = revokeOn(controller.getFirst());
+        pass(3000);
+        assertThat(apart.contact.whyNotReady()).isEmpty();
+        assertThat(leader.contact.mayAskForChanges()).isTrue();
+        assertThat(issue.get()).isCompletedExceptionally();
+
+        reaches = (_, _) -> true;
+        pass(Gossip.BEAT_EVERY_MS);
+        assertThat(apart.contact.catchingUpForMs()).isPositive();
+        assertThat(issue.get()).isCompletedExceptionally();
+        assertThat(asked).isEmpty();
+
+        pass(1000);
+        assertThat(apart.copy.get().version()).isEqualTo(1);
+        assertThat(issue.get()).isCompleted();
+    }
+
     private CompletableFuture<Void> revokeOn(int id) {
         node(id).copy.apply(new Entry(0, new Change.TableEdit("tokens", Map.of(), Set.of("hash"))));
         return node(id).contact.reachAll();
@@ -129,7 +167,7 @@ final class ContactTest {
             var copy = new StateCopy(ClusterState.initial(Placer.found(members, 9, 2)), peers, Runnable::run);
             var gossip = new Gossip(peers, () -> others, copy, () -> nowMs, () -> nowMs);
             var contact = new Contact(gossip, copy, () -> nowMs, ms -> task -> timers.put(nowMs + ms, task));
-            nodes.add(new Node(copy, gossip, contact));
+            nodes.add(new Node(peers, copy, gossip, contact));
         }
         pass(2000);
     }
