@@ -201,7 +201,7 @@ final class ClusterLifeTest {
     }
 
     /** A node that is starting, or a shard between workers, answers with an error. */
-    private static void eventually(Callable<Boolean> condition) throws Exception {
+    static void eventually(Callable<Boolean> condition) throws Exception {
         while (true) {
             try {
                 if (condition.call()) {

@@ -1,8 +1,15 @@
 package harborwatch.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import harborwatch.client.Format;
 import harborwatch.client.HarborClient;
+import harborwatch.client.Receipt;
+import harborwatch.client.RefusedException;
+import harborwatch.client.Sender;
+import harborwatch.model.Observations;
+import harborwatch.model.Verdict;
 import harborwatch.node.config.ClusterFolder;
 import harborwatch.storage.LogServer;
 import harborwatch.storage.disk.DurableFiles;
@@ -32,7 +39,7 @@ final class ReleasedDataTest {
     @ParameterizedTest
     @ValueSource(strings = {"0.1.0", "0.2.0"})
     @Timeout(120)
-    void aNodeFindsTheTrackItsTrailItsNameAndATokenThatAReleaseSaved(String release) throws Exception {
+    void aNodeFindsAllThatAReleaseSaved(String release) throws Exception {
         ClusterFolder folder = unpack(release);
         // Every run on this machine has the fixture's cluster id. Another's progress marks would show this disk as old.
         Path marks = LogServer.markFolder(folder.config(1).clusterId(), 1);
@@ -41,18 +48,15 @@ final class ReleasedDataTest {
                 var _ = lock.lock()) {
             DurableFiles.delete(marks);
             try {
-                startAndFindEverything(folder);
+                startAndFindEverything(folder, release);
             } finally {
                 folder.delete();
             }
         }
     }
 
-    private static void startAndFindEverything(ClusterFolder folder) throws Exception {
+    private static void startAndFindEverything(ClusterFolder folder, String release) throws Exception {
         JsonNode saved = JSON.readTree(folder.path().resolve("track.json"));
-        String token = JSON.readTree(folder.path().resolve("issued.json"))
-                .required("token")
-                .asString();
         JsonNode trail = saved.required("trail");
         assertThat(trail).hasSizeGreaterThan(20);
 
@@ -60,7 +64,7 @@ final class ReleasedDataTest {
         try (cluster) {
             cluster.startAll();
             cluster.awaitReady();
-            try (var officer = new HarborClient(folder.urls(), token)) {
+            try (var officer = clientWith("issued.json", folder)) {
                 assertThat(JSON.readTree(officer.get("/v1/whoami"))
                                 .required("name")
                                 .asString())
@@ -75,8 +79,52 @@ final class ReleasedDataTest {
                         .isGreaterThanOrEqualTo(saved.required("version").asLong());
                 assertThat(found.required("identity").asString()).isEqualTo("mmsi:240000123");
                 assertThat(found.required("name").asString()).isEqualTo("ARGO");
+                if (!release.equals("0.1.0")) {
+                    assertThat(found.required("callsign").asString()).isEqualTo("SVAB");
+                    findTheRevocation(folder);
+                    findTheRadarsTokenAndBias(folder, officer);
+                }
             }
         }
+    }
+
+    private static void findTheRevocation(ClusterFolder folder) throws IOException {
+        try (var revoked = clientWith("revoked.json", folder)) {
+            assertThatThrownBy(() -> revoked.get("/v1/whoami"))
+                    .isInstanceOfSatisfying(
+                            RefusedException.class, e -> assertThat(e.status()).isEqualTo(401));
+        }
+    }
+
+    /** A sensor is listed only once it is heard again. One plot, far from any track, teaches nothing new. */
+    private static void findTheRadarsTokenAndBias(ClusterFolder folder, HarborClient officer) throws Exception {
+        var plots = new Observations();
+        plots.add("cape-radar", 1000, System.currentTimeMillis(), 410_000_000, 250_000_000);
+        plots.add("other-radar", 1000, System.currentTimeMillis(), 410_000_000, 250_000_000);
+        try (var cape = clientWith("sensor.json", folder);
+                Sender sender = cape.sender(Format.JSON)) {
+            Receipt receipt = sender.send(plots).join();
+            assertThat(receipt.verdict(0)).isEqualTo(Verdict.SAVED);
+            assertThat(receipt.verdict(1)).isEqualTo(Verdict.FORBIDDEN);
+        }
+        double learnt = rangeBiasIn(Files.readAllBytes(folder.path().resolve("sensors.json")));
+        assertThat(learnt).isGreaterThan(5);
+        ClusterLifeTest.eventually(() -> Math.abs(rangeBiasIn(officer.get("/v1/sensors")) - learnt) < 0.01);
+    }
+
+    private static double rangeBiasIn(byte[] sensors) {
+        return JSON.readTree(sensors).findValues("range_bias_m").stream()
+                .mapToDouble(JsonNode::asDouble)
+                .findAny()
+                .orElse(0);
+    }
+
+    private static HarborClient clientWith(String tokenFile, ClusterFolder folder) throws IOException {
+        return new HarborClient(
+                folder.urls(),
+                JSON.readTree(folder.path().resolve(tokenFile))
+                        .required("token")
+                        .asString());
     }
 
     private static ClusterFolder unpack(String release) throws IOException {
