@@ -56,3 +56,8 @@ what the cluster took.
 
 What remains is the time to notice the dead connection. By the code it is up to 2.3 s, when only one direction is cut and a last
 ping still arrives. That would explain the 2,479 ms. A shorter limit needs more frequent pings, which older nodes do not send.
+
+**Revoking across a split.** With four nodes, or six or more, a part can hold a shard's majority without the controller's. To make
+it stop honouring old tokens, it would have to stop serving whenever it cannot hear the controller, which it cannot tell from the
+controller's death. A few dead nodes would then blank the whole coast, so the picture wins. What that part gives up is changes:
+one asked for by a revoked admin token was retried for 5 s, and could have issued a new token as the links returned.
