@@ -15,8 +15,8 @@ Machines talk over mutual TLS and loopback clients use none, as in Harbor Watch.
 
 **What it is spared.** Its client judges lateness and routes, off the measured cores. It keeps no history, serves no views,
 validates nothing and never moves a cell. Its output is not checked for rising versions across a handoff, since partitions
-are read in no common order. Its client cannot know that a report over 30 s old repeats a saved one, which the checker
-counts as `FALSE_REFUSAL`. Harbor Watch keeps history during the runs, and is charged for it.
+are read in no common order.
+Harbor Watch keeps history during the runs, and is charged for it.
 
 **Tuning.** One run each at 409,000 a second: 30 s of warm-up and 18 s measured, servers on 24 cores of a quiet 32-core
 AMD EPYC, one disk for all. The first row was also the machine's first run, so it is probably too slow.
@@ -91,7 +91,7 @@ Harbor Watch now uses a little over half of the peer's CPU, which is still not a
 used more than before, perhaps because the warm-up was 10 s shorter. The command scores neither side's picture.
 
 **The peer's highest rate**, at the same commit and tuning, with `--systems kafka --rounds 1 --fault 0 --rate N`: one run each,
-35 s of warm-up and 15 s measured. All had `FALSE_REFUSAL`, as above.
+35 s of warm-up and 15 s measured. All had `FALSE_REFUSAL`; see below.
 
 | `--rate` | seed | seen a second | p50 ms | p99 ms | cores | |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -102,6 +102,23 @@ used more than before, perhaps because the warm-up was 10 s shorter. The command
 So 600,000 is the highest that passed, and it is a soft figure. The peer's p99 lies near 1 s at all of these rates, and was over
 it in two of the three rounds at 400,000. Nothing between 600,000 and 800,000 was tried, and the host was short of CPU at times
 in the run at 800,000. The peer used only a third of its 24 cores, so more partitions and threads may well carry more.
+
+**`FALSE_REFUSAL` and `LOST` were our doing, not Kafka's.** The checker judged rightly what it was shown. All the runs above had
+these faults, so their stalls and their figures for a peer that fell behind are unfair to it.
+
+| fault | effect | now |
+| --- | --- | --- |
+| The peer's client called every report over 30 s old late, also a repeat of a saved one. | `FALSE_REFUSAL`, with or without a kill | It remembers what was acknowledged. |
+| A task gave the tracker the wall's time, so a backlog looked like late reports. | They cost about 18 µs each in place of 4, so the backlog grew. Steps of 3 s then outlasted the transaction. | The tracker's clock trails as the task does. |
+| The comparison waited 30 s for the backlog. | `LOST` | It waits up to 5 minutes, for both systems. |
+| The brokers deleted input after 60 s, read or not. | A task a minute behind could really lose it. | Input is kept for the run. |
+| A takeover forgot the sensors' biases, which Harbor Watch keeps. | Probably the jump from 76,000 tracks to over 100,000 after a kill | They are in the store. |
+
+To isolate the clock, two peers ran side by side on 12 cores each, with seed 1701 and a kill. On the wall's time, one was 20 s behind
+before the kill and 110 s at the end, with 11 million observations unpublished. The other drained within 15 s of the last send.
+With all five changes, four rounds had no breach, and the stall after a kill was 4 to 8 s, where it had been 8 to 18.
+[Performance](../docs/performance.md#against-kafka-streams) has the table. The peer now keeps up at 800,000 a second, though its
+one run at 600,000 had a p99 of 1.4 s, and not 975 ms. The tuning was not done again.
 
 **The wrong guess** was that Kafka's CPU cost is inherent. With batches as records, most of it goes, and what is left is
 largely what we pay too: the tracker, TLS and three copies. No tuning that we tried brought its latency near ours.
