@@ -2,6 +2,7 @@ package harborwatch.storage.disk;
 
 import harborwatch.stream.log.KeyValueStore;
 import java.io.Closeable;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -45,6 +46,8 @@ public final class RocksStore implements KeyValueStore, Closeable {
             // A slowed write would stall the machine's thread, which is worse than slow scans.
             .setLevel0SlowdownWritesTrigger(200)
             .setLevel0StopWritesTrigger(400)
+            // History adds a file every 15 minutes, and all would otherwise stay open.
+            .setMaxOpenFiles(256)
             .setMaxManifestFileSize(8 << 20)
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setKeepLogFileNum(2)
@@ -76,6 +79,10 @@ public final class RocksStore implements KeyValueStore, Closeable {
                 close();
                 throw new DamageException("the store is older than the checkpoint");
             }
+            if (!hasWholeFiles(db)) {
+                close();
+                throw new DamageException("a file of the store is missing, or has changed its length");
+            }
         } catch (RocksDBException e) {
             boolean full = e.getStatus() != null && e.getStatus().getSubCode() == Status.SubCode.NoSpace;
             throw full
@@ -83,6 +90,17 @@ public final class RocksStore implements KeyValueStore, Closeable {
                     : new DamageException("the store is damaged: " + e.getMessage());
         } finally {
             lifetime.writeLock().unlock();
+        }
+    }
+
+    /** RocksDB notices only in the few files that it opens at once. */
+    private boolean hasWholeFiles(RocksDB opened) throws RocksDBException {
+        opened.disableFileDeletions();
+        try {
+            return opened.getLiveFilesMetaData().stream()
+                    .allMatch(file -> new File(folder.toFile(), file.fileName()).length() == file.size());
+        } finally {
+            opened.enableFileDeletions();
         }
     }
 

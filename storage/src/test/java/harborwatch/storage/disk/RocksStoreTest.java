@@ -1,0 +1,89 @@
+package harborwatch.storage.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** History's keys rise with time, so compaction never joins its files: there is one for each era. */
+@Timeout(120)
+final class RocksStoreTest {
+    private static final int ERAS = 500;
+
+    @Test
+    void aLongHistoryKeepsFewFilesOpen(@TempDir Path folder) throws IOException {
+        var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+        long before = system.getOpenFileDescriptorCount();
+        try (RocksStore store = filled(folder)) {
+            var keys = new ArrayList<byte[]>();
+            store.scan(key(0), key(ERAS), (key, _) -> keys.add(key));
+
+            assertThat(keys).hasSize(ERAS);
+            assertThat(tables(folder)).hasSizeGreaterThan(ERAS - 50);
+            assertThat(system.getOpenFileDescriptorCount() - before).isLessThan(300);
+        }
+    }
+
+    @Test
+    void aMissingFileOfALongHistoryIsDamage(@TempDir Path folder) throws IOException {
+        filled(folder).close();
+        Files.delete(tables(folder).get(ERAS / 2));
+
+        try (var store = new RocksStore(folder)) {
+            assertThatThrownBy(() -> store.open(0)).isInstanceOf(DamageException.class);
+        }
+    }
+
+    @Test
+    void deletedErasGiveTheirRoomBack(@TempDir Path folder) throws IOException, InterruptedException {
+        try (RocksStore store = filled(folder)) {
+            long full = store.bytesOnDisk();
+            store.deleteRange(key(0), key(ERAS));
+            for (int era = ERAS; era < ERAS + 10; era++) {
+                write(store, era);
+            }
+            while (store.bytesOnDisk() > full / 10) {
+                Thread.sleep(100);
+            }
+        }
+    }
+
+    private static RocksStore filled(Path folder) throws IOException {
+        var store = new RocksStore(folder);
+        store.open(0);
+        for (int era = 0; era < ERAS; era++) {
+            write(store, era);
+        }
+        return store;
+    }
+
+    private static void write(RocksStore store, int era) throws IOException {
+        byte[] value = new byte[4096];
+        new Random(era).nextBytes(value);
+        store.put(key(era), value);
+        store.flush();
+    }
+
+    private static byte[] key(int era) {
+        return ByteBuffer.allocate(Integer.BYTES).putInt(era).array();
+    }
+
+    private static List<Path> tables(Path folder) throws IOException {
+        try (var files = Files.list(folder)) {
+            return files.filter(file -> file.toString().endsWith(".sst"))
+                    .sorted()
+                    .toList();
+        }
+    }
+}
