@@ -66,12 +66,12 @@ class TrackingAppTest {
     }
 
     @Test
-    void aBacklogIsTrackedAsIfItWereLive() {
+    void aBacklogIsTrackedAtTheTimeWhenItWasSent() {
         try (var behind = startedAt(START_MS + 120_000)) {
-            assertThat(sail(behind))
-                    .map(Updates::toBytes)
-                    .containsExactlyElementsOf(
-                            sail(driver).stream().map(Updates::toBytes).toList());
+            sail(behind);
+
+            assertThat(new TrackStore(behind.getKeyValueStore(TrackingApp.TRACKS)).lastStepMs())
+                    .isEqualTo(START_MS + SECONDS * 1000L);
         }
     }
 
