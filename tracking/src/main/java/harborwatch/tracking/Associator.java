@@ -90,7 +90,10 @@ final class Associator {
         weighTracks();
         for (int row = 0; row < plots.size(); row++) {
             countRivals(row);
-            if (assignment.chosenEdge(row) == Assignment.NONE) {
+            int chosen = assignment.chosenEdge(row);
+            tracks.census.note(
+                    plots.get(row), chosen == Assignment.NONE ? null : columns.get(assignment.column(chosen)));
+            if (chosen == Assignment.NONE) {
                 births.start(plots.get(row), contest);
             } else {
                 applyChoice(row);
@@ -232,7 +235,6 @@ final class Associator {
         if (edges.wasForwarded(plot)) {
             contest.allowForForwarding();
         }
-        births.guessAtEmptyBerth(plot, track, contest);
         updater.apply(track, plot, contest);
     }
 

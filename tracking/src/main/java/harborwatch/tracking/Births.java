@@ -13,18 +13,13 @@ final class Births {
     private static final double STILL_SCALE = 2.5;
     private static final double MEASURED_STILLNESS = 0.95;
     private static final double ANCHORAGE_STILLNESS = 0.9;
-    private static final double BERTH_M = 10;
-    private static final double BERTH_MPS = 0.22;
-    private static final double BERTH_STILLNESS = 0.98;
-    private static final double BERTH_SCORE = 3;
-
+    private static final double UNDER_WAY_MPS = 2;
     private final Tracks tracks;
     private final Changes changes;
     private final Lifecycle lifecycle;
     private final Calibration calibration;
     private final FastStarter fastStarter;
     private final AwakeClock clock;
-    private final Berths berths;
     private final Measurement place = new Measurement();
     private final Gaussian belief = new Gaussian();
 
@@ -41,17 +36,22 @@ final class Births {
         this.calibration = calibration;
         this.fastStarter = fastStarter;
         this.clock = clock;
-        berths = new Berths(tracks);
     }
 
     void start(Report report, Contest contest) {
         calibration.learnFromStray(report);
-        Track track = add(contest);
+        Track track = tracks.add();
+        track.anchorage = (float) contest.anchorage;
+        track.crowding = (float) contest.crowding;
         double speedMps = Motion.birthSpeedMps(report.kind, report.isAirborne());
         Measurement velocity = report.velocity;
         place(track, report, velocity.east, velocity.north, report.hasVelocity() ? velocity.ee : square(speedMps));
         changes.describe(track, report);
         track.hits = 1;
+        if (report.hasIdentity() && velocity.length() > UNDER_WAY_MPS) {
+            // Its ship may already have a track, which has taken a neighbour's name.
+            track.correctedMs = report.timeMs;
+        }
         changes.apply(track, report);
         tracks.index.follow(track);
         if (report.isOvertaken() || tracks.size() > MOST_TRACKS) {
@@ -75,37 +75,11 @@ final class Births {
         if (guess != null) {
             Track track = tracks.add();
             place(track, report, guess.eastMps(), guess.northMps(), guess.variance());
-            keepAsGuess(track, report, 2, guess.score());
+            track.hits = 2;
+            track.score = (float) guess.score();
+            tracks.looks.recordHit(track, report);
+            tracks.index.follow(track);
         }
-    }
-
-    /** Starts a guess in a gap of an anchorage, if a plot that has gone to a neighbour points to one. */
-    void guessAtEmptyBerth(Report plot, Track winner, Contest contest) {
-        Position berth = berths.find(plot, winner, contest);
-        if (berth == null) {
-            return;
-        }
-        Track track = add(contest);
-        place(track, plot, 0, 0, 0);
-        track.latE7 = berth.latE7;
-        track.lonE7 = berth.lonE7;
-        belief.start(place.spread(square(BERTH_M), 0, square(BERTH_M)), 0, 0, square(BERTH_MPS));
-        tracks.filters.start(track, belief, Filters.USUAL_AGILITY, BERTH_STILLNESS);
-        keepAsGuess(track, plot, 1, BERTH_SCORE);
-    }
-
-    private Track add(Contest contest) {
-        Track track = tracks.add();
-        track.anchorage = (float) contest.anchorage;
-        track.crowding = (float) contest.crowding;
-        return track;
-    }
-
-    private void keepAsGuess(Track track, Report plot, int hits, double score) {
-        track.hits = hits;
-        track.score = (float) score;
-        tracks.looks.recordHit(track, plot);
-        tracks.index.follow(track);
     }
 
     private void place(Track track, Report report, double eastMps, double northMps, double velocityVariance) {

@@ -3,20 +3,22 @@ package harborwatch.tracking;
 import static harborwatch.tracking.Numbers.roughLog;
 
 /**
- * The odds that a ship's track is a second one on a neighbour's object. It can be that in three ways, and each has a
+ * The odds that a ship's track is a second one on a neighbour's object. It can be that in four ways, and each has a
  * logistic model, fitted to simulated traffic:
  *
  * <ul>
  *   <li><i>wedged</i>: it sits between the ships of an anchorage, and gets fewer plots than their tracks;
  *   <li><i>spare</i>: it lives on plots that its rival could have had, and looks seldom see both;
- *   <li><i>adrift</i>: the two are known so vaguely that nobody can say which shows which object.
+ *   <li><i>adrift</i>: the two are known so vaguely that nobody can say which shows which object;
+ *   <li><i>deserted</i>: its ship has left its berth, and it lives on the neighbours' plots.
  * </ul>
  */
 final class DoubleOdds {
     // The log odds of a track for which every sign is zero.
-    private static final double WEDGED = -13.83;
-    private static final double SPARE = -3.01;
-    private static final double ADRIFT = -2.34;
+    private static final double WEDGED = -14.43;
+    private static final double SPARE = -3.45;
+    private static final double ADRIFT = -3.7;
+    private static final double DESERTED = -12.7;
     private static final int COURSE_MS = 12_000;
 
     private final Tracks tracks;
@@ -25,6 +27,7 @@ final class DoubleOdds {
     private double wedged;
     private double spare;
     private double adrift;
+    private double deserted;
 
     DoubleOdds(Tracks tracks, AwakeClock clock) {
         this.tracks = tracks;
@@ -35,53 +38,61 @@ final class DoubleOdds {
         wedged = WEDGED;
         spare = SPARE;
         adrift = ADRIFT;
+        deserted = DESERTED;
         weighItsPlace(track, company);
         weighItsPlots(track, company, looks);
         weighItsMotion(track, vagueM, company);
         weighItsRival(track, rival, company.toRival);
-        return Math.exp(wedged) + Math.exp(spare) + Math.exp(adrift);
+        return Math.exp(wedged) + Math.exp(spare) + Math.exp(adrift) + Math.exp(deserted);
     }
 
     private void weighItsPlace(Track track, Company company) {
-        weigh(logShare(company.gapM, 50, 15, 300), -2.73, -1.48, -1.72);
-        weigh(logShare(track.nearestM, 50, 15, 300), -1.44, -1.68, -0.69);
-        weigh(logShare(company.secondGapM, 50, 15, 150), -4.38, -0.35, -0.63);
-        weigh(logShare(company.crowd, 1, 0, 20), 1.23, -1.88, -0.85);
-        weigh(Math.min(company.contenders, 4), -0.51, -0.55, -1.13);
-        weigh(track.anchorage, 1.55, -3.44, -1.95);
+        weigh(logShare(company.gapM, 50, 15, 300), -3.75, -2.73, -3.54, 1.23);
+        weigh(logShare(track.nearestM, 50, 15, 300), -0.96, -0.85, 0.31, 1.96);
+        weigh(logShare(company.secondGapM, 50, 15, 150), -6.64, -0.73, -0.79, 0.78);
+        weigh(logShare(company.crowd, 1, 0, 20), 1.25, -2.62, -0.46, -0.08);
+        weigh(Math.min(company.contenders, 4), -0.29, -2.82, -1.74, 0.88);
+        weigh(track.isMoored() ? 1 : 0, -0.94, 0.15, 0.18, 5.71);
+        weigh(track.mooring != null && track.isMoored() ? track.mooring.absence : 0, 0.37, -0.18, -0.63, 0.76);
     }
 
     private void weighItsPlots(Track track, Company company, Looks.Overlap looks) {
         double plots = Pace.recentPlots(track, clock.awakeMs());
-        weigh((looks.both() + 1) / (looks.either() + 1.3) - 0.75, -4.34, -7.85, 0.36);
-        weigh(logShare(looks.either(), 8, 0, 30), -0.45, 1.27, 0.74);
-        weigh(logShare(plots, 8, 0, 40), 0.62, -1.81, -2.21);
-        weigh(logShare(plots, company.plots, 0, Double.MAX_VALUE), -4.82, -1.85, -0.3);
-        weigh(track.certainty - 0.8, -2.65, -1.86, -3.17);
-        weigh(track.evidence - 3, -0.3, -0.58, -0.13);
-        weigh(track.evidence - company.evidence, -1.15, -0.61, -0.13);
-        weigh(track.lastingEvidence - 3, -0.82, 0.27, 0.2);
-        weigh(company.misfit - 2, 1.67, 1.59, 0.41);
+        weigh((looks.both() + 1) / (looks.either() + 1.3) - 0.75, -0.72, -7.5, -0.08, -1.52);
+        weigh(logShare(plots, 8, 0, 40), 0.29, -1.94, -1.51, -0.71);
+        weigh(logShare(plots, company.plots, 0, Double.MAX_VALUE), -4.93, -3.15, -0.06, -3.06);
+        weigh(logShare(company.plots, 8, 0, 30), 0.27, -0.67, 0.43, -0.69);
+        weigh(logShare((clock.nowMs() - track.timeMs) * 1e-3, 1, 0, 20), 0.26, 0.87, 1.73, 0.96);
+        weigh(track.score - 15, -0.11, -0.28, -0.21, 0.14);
+        weigh(track.certainty - 0.8, -5.68, -11.07, -1, 2.17);
+        weigh(track.evidence - 3, -0.77, -0.92, -0.14, -0.45);
+        weigh(track.evidence - company.evidence, -0.15, -0.64, -0.07, -1.65);
+        weigh(track.lastingEvidence - 3, -0.51, 0.41, 0.31, -0.31);
+        weigh(track.misfit - 2, 0.18, 1.14, -0.18, -0.26);
+        weigh(company.misfit - 2, -0.53, 2.31, 0.7, -0.33);
     }
 
     private void weighItsMotion(Track track, double vagueM, Company company) {
-        weigh(logShare(vagueM, 25, 0, 150), -0.29, 0.26, 1.97);
-        weigh(logShare(track.errM, 10, 0, 25), -0.19, 1.97, 1.68);
-        weigh(roughLog(track.errM / company.errM), 1.3, -1.63, -1.58);
-        weigh(logShare(track.errMps, 1, 0, 8), -2.43, -0.36, -0.65);
-        weigh(tracks.filters.agility(track) - 0.5, -0.43, 1.67, 1.96);
-        weigh(logShare(offCourseM(track), 5, 0, 60), 0.13, 0.25, 0.32);
-        weigh(logShare(track.spanMs() * 1e-3, 30, 0, 60), -0.02, -0.26, -1.22);
+        double stillness = tracks.filters.stillness(track);
+        weigh(logShare(vagueM, 25, 0, 150), -0.17, 0.91, 2.17, 0.05);
+        weigh(logShare(track.errM, 10, 0, 25), -0.23, 3.25, 3.09, 0.34);
+        weigh(roughLog(track.errM / company.errM), 2.36, -0.07, -2.01, -5.63);
+        weigh(logShare(track.errMps, 1, 0, 8), -2.18, -1.62, -0.64, 0.14);
+        weigh(stillness, -0.08, 0.78, -2.21, -0.3);
+        weigh(stillness * (1 - (track.patch == null ? 0.4 : track.patch.stillShare)), -0.06, -0.95, 7.24, 0.9);
+        weigh(logShare(offCourseM(track), 5, 0, 60), 0.44, 0.5, 0.63, 0.27);
+        weigh(logShare(track.spanMs() * 1e-3, 30, 0, 60), -0.6, -0.35, -1.18, -0.03);
     }
 
     private void weighItsRival(Track track, Track rival, Offset toRival) {
         double closingMps =
                 (toRival.east * (track.eastMps - rival.eastMps) + toRival.north * (track.northMps - rival.northMps))
                         / (1 + toRival.length());
-        weigh(Numbers.clamp(closingMps, -8, 8), -0.06, -0.07, -0.07);
-        weigh(rival.isGhost() ? 0 : rival.evidence - 3, -0.34, -0.5, -0.12);
-        weigh(tracks.filters.agility(rival) - 0.5, 1.11, 1.58, 1.57);
-        weigh(logShare(rival.spanMs() * 1e-3, 30, 0, 60), -0.45, -0.19, 1.09);
+        weigh(Numbers.clamp(closingMps, -8, 8), -0.17, -0.15, -0.19, 0.07);
+        weigh(rival.isGhost() ? 0 : rival.evidence - 3, -0.49, -0.43, -0.12, -0.14);
+        weigh(tracks.filters.agility(rival) - 0.5, 2.99, 2.12, 2.45, 0.02);
+        weigh(tracks.filters.stillness(rival), -0.11, -2.21, -1.97, -0.62);
+        weigh(logShare(rival.spanMs() * 1e-3, 30, 0, 60), -0.21, -0.7, 0.38, -0.26);
     }
 
     /** How far its trail lies from its present course, run backwards. */
@@ -92,10 +103,12 @@ final class DoubleOdds {
                 : 0;
     }
 
-    private void weigh(double sign, double wedgedWeight, double spareWeight, double adriftWeight) {
+    private void weigh(
+            double sign, double wedgedWeight, double spareWeight, double adriftWeight, double desertedWeight) {
         wedged += wedgedWeight * sign;
         spare += spareWeight * sign;
         adrift += adriftWeight * sign;
+        deserted += desertedWeight * sign;
     }
 
     /** Beyond the range that the weights were fitted on, a value counts as the end of that range. */

@@ -186,6 +186,7 @@ final class Duplicates {
 
     private static boolean areKnownApart(Track track, Track other) {
         return goByDifferentNames(track, other)
+                || (track.isMoored() && other.isMoored())
                 || track.differsInNatureFrom(other)
                 || overflies(track, other)
                 || overflies(other, track);

@@ -12,6 +12,10 @@ final class Pace {
     private static final int SETTLED_HITS = 6;
     private static final double USUAL_SHARE = 0.85;
     private static final double STARVED_SHARE = 0.3;
+    /** Over a harbor, a phantom flies from one ship's plot to another's. Radars see a real aircraft as often as a ship. */
+    private static final double STARVED_FLIGHT_SHARE = 0.55;
+
+    private static final long YOUTH_MS = 20_000;
     private static final double STARVED_PLOTS = 0.6;
 
     private Pace() {}
@@ -38,7 +42,8 @@ final class Pace {
     }
 
     static boolean isStarved(Track track, long awakeMs) {
-        return lacking(track, STARVED_SHARE, awakeMs) > STARVED_PLOTS;
+        double share = track.isFlying() && track.spanMs() < YOUTH_MS ? STARVED_FLIGHT_SHARE : STARVED_SHARE;
+        return !track.isMoored() && lacking(track, share, awakeMs) > STARVED_PLOTS;
     }
 
     /** How many plots its neighbours have had since its last. */

@@ -2,6 +2,7 @@ package harborwatch.tracking;
 
 /** A track's score: the log odds that its object exists. Reports raise it, and looks that miss it lower it. */
 final class Score {
+    static final double TOP = 16;
     static final double TO_SHOW = 10;
     static final double TO_HIDE = 3.5;
     static final double TO_HIDE_FLYING = 8;
@@ -10,7 +11,6 @@ final class Score {
 
     static final double IDENTITY_EVIDENCE = 5.5;
 
-    private static final double TOP = 16;
     private static final double TO_END = -13;
     private static final double TO_END_UNPROVEN = -4;
     private static final double MOST_EVIDENCE = 7;
@@ -18,6 +18,9 @@ final class Score {
     private static final double LATE_EVIDENCE_SHARE = 0.2;
     private static final double MISS_SCALE = 1.15;
     private static final double MERGED_PLOTS = 0.45;
+    /** The census counts a moored track's misses, and does it better. */
+    private static final double MOORED_EXCUSE = 0.9;
+
     private static final double BEYOND_DOUBT = 12;
     private static final double DOUBT_PER_POINT = 0.16;
     private static final double SHORTFALL_WEIGHT = 2;
@@ -34,7 +37,7 @@ final class Score {
 
     /** In an anchorage two hulls often give one plot, so a miss says less there. */
     static void charge(Track track, double misses) {
-        double excused = MERGED_PLOTS * track.anchorage * (1 - track.weaving());
+        double excused = track.isMoored() ? MOORED_EXCUSE : MERGED_PLOTS * track.anchorage * (1 - track.weaving());
         track.score -= (float) (MISS_SCALE * misses * (1 - excused));
     }
 
@@ -57,7 +60,8 @@ final class Score {
 
     /** In a crowd, any track finds plots. */
     static boolean isEnoughToShow(Track track, long awakeMs) {
-        return track.score - SHORTFALL_WEIGHT * Pace.shortfall(track, awakeMs)
-                >= TO_SHOW + CROWD_MARGIN * track.crowding;
+        double shortfall = track.isMoored() ? 0 : Pace.shortfall(track, awakeMs);
+        return (track.mooring == null || !track.mooring.isSpare)
+                && track.score - SHORTFALL_WEIGHT * shortfall >= TO_SHOW + CROWD_MARGIN * track.crowding;
     }
 }

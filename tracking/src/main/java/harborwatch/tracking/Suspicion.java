@@ -8,13 +8,13 @@ final class Suspicion {
     /** Below this, a track need not be weighed every second. */
     static final double SLIGHT = 0.01;
 
-    private static final double GAIN = 0.2;
+    private static final double GAIN = 0.3;
     /** No one second hides a track. */
     private static final double MOST_ODDS = 0.45;
 
     private static final double TO_HIDE = 0.2;
     private static final double TO_SHOW = 0.6;
-    private static final double TO_SHOW_AGAIN = 0.25;
+    private static final double TO_SHOW_AGAIN = 0.1;
     /** A track that is shown again within a look or two would only flicker. */
     private static final long SHORTEST_HIDE_MS = 3_000;
 
@@ -83,12 +83,15 @@ final class Suspicion {
 
     /** A tug and its tow, or ships moored side by side, give one plot, but each says where it is. */
     private boolean isPinnedByItsFix(Track track) {
-        if (track.hasIdentity() && !tracks.looks.hasAny(track)) {
+        boolean rafted = track.mooring != null && track.mooring.isRafted;
+        if (rafted || (track.hasIdentity() && !tracks.looks.hasAny(track))) {
             return true;
         }
         return Identities.isFresh(track, clock.nowMs())
                 && tracks.identities.namesake(track) == null
-                && !track.lastFixWasFarOff
-                && (clock.nowMs() - track.identityTimeMs < FIX_HOLDS_MS || tracks.filters.stillness(track) > 0.9);
+                && track.lastFixFitted
+                && (track.identityIntervalS > 0 || track.speedSquared() < 1)
+                && (clock.nowMs() - track.identityTimeMs < FIX_HOLDS_MS
+                        || (tracks.filters.stillness(track) > 0.9 && !track.isMoored()));
     }
 }

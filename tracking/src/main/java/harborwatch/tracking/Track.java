@@ -48,6 +48,10 @@ final class Track {
     @Nullable
     Patch patch;
 
+    /** Set while it is in a crowded anchorage. */
+    @Nullable
+    Mooring mooring;
+
     /** The fading count of its plots, as of the last, and since when they have been counted; see {@link Pace}. */
     float plots;
 
@@ -126,9 +130,10 @@ final class Track {
 
     int fixBefore;
     boolean lastFixWasFarOff;
+    boolean lastFixFitted = true;
     /** How far from its object the last fix may have been. */
     float fixReachM;
-    /** When its fixes last moved it off another object, and perhaps onto one that has a track. */
+    /** When its fixes last put it on an object that may have a track already. */
     long correctedMs;
 
     /** This step's row, and this scan's column in the assignment. */
@@ -162,6 +167,11 @@ final class Track {
 
     boolean isGuess() {
         return id == 0;
+    }
+
+    /** True while the {@link Census} vouches for its place and its ship. */
+    boolean isMoored() {
+        return mooring != null && mooring.holds;
     }
 
     boolean hasIdentity() {

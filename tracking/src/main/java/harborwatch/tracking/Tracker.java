@@ -94,6 +94,7 @@ public final class Tracker implements Tracking {
         enter(nowMs);
         reviewWhatIsDue();
         inbox.drain(associator::associate);
+        tracks.census.work();
         lifecycle.showProven();
         changes.seal();
         return new Step(changes.rows, changes.lineage, edges.takeParcels(), edges.takeGhosts(), lessonsIfDue());
@@ -129,6 +130,7 @@ public final class Tracker implements Tracking {
             return;
         }
         tracks.index.follow(track);
+        tracks.census.review(track);
         if (track.reviews % 2 == 1) {
             tracks.index.followTrail(track);
         }

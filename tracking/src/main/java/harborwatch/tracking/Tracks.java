@@ -17,6 +17,7 @@ final class Tracks {
     final Identities identities = new Identities();
 
     final RadarCover radarCover;
+    final Census census;
     final Prefetch prefetch = new Prefetch(this);
 
     private final Long2ObjectOpenHashMap<Track> byId = new Long2ObjectOpenHashMap<>();
@@ -28,6 +29,7 @@ final class Tracks {
 
     Tracks(AwakeClock clock) {
         index = new TrackIndex(trails, clock);
+        census = new Census(this, clock);
         radarCover = new RadarCover(clock);
     }
 

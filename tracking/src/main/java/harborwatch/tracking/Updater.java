@@ -14,6 +14,7 @@ final class Updater {
     private static final long FREQUENT_MS = 1_200;
     private static final double OUTRUN_SQUARED = 6;
     private static final double FAR_OFF_SQUARED = 30;
+    private static final double FITTING_SQUARED = 9;
     private static final double SURPRISE_SQUARED = 4;
 
     private final Tracks tracks;
@@ -130,6 +131,8 @@ final class Updater {
         }
         if (!report.hasIdentity()) {
             contest.noteOn(track);
+        } else if (track.mooring != null && !track.lastFixWasFarOff) {
+            track.mooring.hear(report);
         }
     }
 
@@ -139,6 +142,7 @@ final class Updater {
      */
     private double weighFix(Track track, Report report) {
         boolean wasFarOff = track.lastFixWasFarOff;
+        track.lastFixFitted = gate.distanceSquared < FITTING_SQUARED;
         track.lastFixWasFarOff = gate.distanceSquared > FAR_OFF_SQUARED;
         if (!track.lastFixWasFarOff) {
             return 1;

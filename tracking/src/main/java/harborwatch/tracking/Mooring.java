@@ -1,0 +1,76 @@
+package harborwatch.tracking;
+
+import org.jspecify.annotations.Nullable;
+
+/** What the {@link Census} knows of one track in a roadstead. Times in {@code AwakeMs} are when each was last so. */
+final class Mooring {
+    private static final long HOLDS_MS = 15_000;
+    private static final long SPARE_MS = 3_000;
+    private static final double AT_REST_MPS = 0.5;
+    private static final double SHARP_REACH_M = 50;
+
+    final Track track;
+    final Roadstead roadstead;
+
+    /** It has lately been put on a berth, and its ship is not known to have left. */
+    boolean holds;
+    /** It has lately had no berth. */
+    boolean isSpare;
+    /** As {@link Berth#absence}. */
+    double absence;
+
+    /** Its transponder's last fix at rest, and the berth there, which it may share with another that has one. */
+    final Position fix = new Position();
+
+    long stillFixMs = Long.MIN_VALUE;
+
+    @Nullable
+    Berth reportedBerth;
+
+    boolean isRafted;
+
+    boolean wasCalled;
+    boolean cameFromOpenWater;
+    long underWayAwakeMs = Long.MIN_VALUE;
+    long filmedAwakeMs = Long.MIN_VALUE;
+
+    private long judgedAwakeMs;
+    private long spareAwakeMs;
+
+    private Mooring(Track track, Roadstead roadstead) {
+        this.track = track;
+        this.roadstead = roadstead;
+    }
+
+    static Mooring enrol(Track track, Roadstead roadstead) {
+        var mooring = new Mooring(track, roadstead);
+        track.mooring = mooring;
+        roadstead.moorings.add(mooring);
+        return mooring;
+    }
+
+    void moor(Berth berth, AwakeClock clock) {
+        holds = true;
+        cameFromOpenWater = false;
+        absence = berth.absence();
+        judgedAwakeMs = clock.awakeMs();
+    }
+
+    void hear(Report report) {
+        fix.set(report.position.latE7, report.position.lonE7);
+        boolean atRest = report.hasVelocity() && report.velocity.length() < AT_REST_MPS;
+        stillFixMs = atRest && report.reachM() < SHARP_REACH_M ? report.timeMs : Long.MIN_VALUE;
+    }
+
+    void markSpare(long awakeMs) {
+        holds = false;
+        isSpare = true;
+        spareAwakeMs = awakeMs;
+    }
+
+    /** Lets verdicts lapse that no round has renewed. */
+    void age(long awakeMs) {
+        holds &= awakeMs - judgedAwakeMs < HOLDS_MS;
+        isSpare &= awakeMs - spareAwakeMs < SPARE_MS;
+    }
+}

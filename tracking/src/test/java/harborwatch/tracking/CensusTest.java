@@ -1,0 +1,207 @@
+package harborwatch.tracking;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.model.Observations;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.IntConsumer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A crowded anchorage, laid out and watched otherwise than in the simulator, and ships that move in and out of it. */
+class CensusTest {
+    private static final int SHIPS = 200;
+    private static final double SIDE_M = 760;
+    private static final double CLEARANCE_M = 40;
+    private static final double ALONG_M = 10;
+    private static final double ACROSS_M = 28;
+    private static final int RADARS = 6;
+    private static final int PERIOD_S = 2;
+
+    private final Desk desk = new Desk();
+    private final List<Ship> ships = new ArrayList<>();
+    private SplittableRandom random = new SplittableRandom(0);
+
+    private static final class Ship {
+        double east;
+        double north;
+
+        Ship(double east, double north) {
+            this.east = east;
+            this.north = north;
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void ninetyNinePercentHaveOneTrackHalfAMinuteAfterAColdStart(int seed) {
+        anchor(seed);
+
+        watch(0, 30, _ -> {});
+
+        assertThat(desk.liveRows()).hasSizeLessThanOrEqualTo(SHIPS);
+        assertThat(ships).filteredOn(ship -> tracksOn(ship, 15).size() != 1).hasSizeLessThanOrEqualTo(SHIPS / 100);
+        desk.assertAllApplied();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aShipThatVanishesLosesItsTrackWithinTenSeconds(int seed) {
+        anchor(seed);
+        watch(0, 40, _ -> {});
+        Ship gone = ships.removeFirst();
+
+        watch(40, 50, _ -> {});
+
+        assertThat(tracksOn(gone, 20)).isEmpty();
+        assertThat(desk.liveRows()).hasSizeBetween(SHIPS - 3, SHIPS - 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aNamelessBoatKeepsItsTrackThroughTheAnchorage(int seed) {
+        anchor(seed);
+        var boat = new Ship(-SIDE_M / 2 - 200, 0);
+        ships.add(boat);
+        watch(0, 30, _ -> boat.east += 5);
+        List<Long> track = tracksOn(boat, 30);
+        var shownAs = new ArrayList<Long>();
+
+        watch(30, 220, _ -> {
+            boat.east += 5;
+            shownAs.addAll(tracksOn(boat, 30));
+        });
+
+        assertThat(tracksOn(boat, 30)).hasSize(1).isEqualTo(track);
+        assertThat(shownAs).filteredOn(track::contains).hasSizeGreaterThan(170);
+        assertThat(desk.liveRows()).hasSize(SHIPS + 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aShipThatWeighsAnchorIsFollowedOut(int seed) {
+        anchor(seed);
+        var leaver = new Ship(100, 0);
+        ships.add(leaver);
+        watch(0, 40, _ -> {});
+        List<Long> track = tracksOn(leaver, 20);
+        var shownAs = new ArrayList<Long>();
+
+        watch(40, 160, second -> {
+            leaver.east += Math.min(4, 0.1 * (second - 40));
+            shownAs.addAll(tracksOn(leaver, 30));
+        });
+
+        assertThat(tracksOn(leaver, 30)).hasSize(1).isEqualTo(track);
+        assertThat(shownAs).filteredOn(track::contains).hasSizeGreaterThan(105);
+        assertThat(desk.liveRows()).hasSize(SHIPS + 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void shipsSideBySideStayShownIfEachReportsItself(int seed) {
+        anchor(seed);
+        Ship outer = ships.getFirst();
+
+        watch(0, 90, second -> {
+            if (second % 10 == 0) {
+                fixAtAnchor("mmsi:240000001", outer.east + 6, outer.north);
+                fixAtAnchor("mmsi:240000002", outer.east - 6, outer.north);
+            }
+        });
+
+        assertThat(tracksOn(outer, 20)).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aNewWorkersCensusKeepsTheTracksItWasLeft(int seed) {
+        anchor(seed);
+        watch(0, 50, _ -> {});
+        int before = desk.everLive.size();
+
+        desk.failOver(0);
+        watch(50, 90, _ -> {});
+
+        assertThat(desk.everLive).hasSizeLessThanOrEqualTo(before + SHIPS / 100);
+        assertThat(desk.liveRows()).hasSizeBetween(SHIPS - 2, SHIPS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void theNextShipAtABerthIsNotShownBesideTheLast(int seed) {
+        anchor(seed);
+        watch(0, 30, _ -> {});
+        Ship berth = ships.getFirst();
+        watch(30, 50, _ -> fixAtAnchor("mmsi:240000001", berth.east, berth.north));
+        ships.remove(berth);
+        watch(50, 90, _ -> {});
+
+        ships.add(berth);
+        watch(90, 150, _ -> fixAtAnchor("mmsi:240000002", berth.east, berth.north));
+
+        assertThat(tracksOn(berth, 20)).hasSize(1);
+    }
+
+    /** At random, but clear of each other and of a fairway along the middle. */
+    private void anchor(int seed) {
+        random = new SplittableRandom(seed);
+        ships.add(new Ship(0, 150));
+        while (ships.size() < SHIPS) {
+            var ship = new Ship(random.nextDouble(-SIDE_M / 2, SIDE_M / 2), random.nextDouble(-SIDE_M / 2, SIDE_M / 2));
+            if (Math.abs(ship.north) > CLEARANCE_M
+                    && ships.stream()
+                            .allMatch(other ->
+                                    Math.hypot(other.east - ship.east, other.north - ship.north) > CLEARANCE_M)) {
+                ships.add(ship);
+            }
+        }
+    }
+
+    private void watch(int fromS, int toS, IntConsumer world) {
+        desk.play(fromS, toS, second -> {
+            world.accept(second);
+            for (int radar = second % PERIOD_S; radar < RADARS; radar += PERIOD_S) {
+                scan(radar, second / PERIOD_S);
+            }
+        });
+    }
+
+    private void scan(int radar, int number) {
+        double axisDeg = 180.0 * radar / RADARS;
+        double sine = Math.sin(Math.toRadians(axisDeg));
+        double cosine = Math.cos(Math.toRadians(axisDeg));
+        for (Ship ship : ships) {
+            double across = ACROSS_M * random.nextGaussian();
+            double along = ALONG_M * random.nextGaussian();
+            if (random.nextDouble() < 0.8) {
+                Observations rows = desk.report(
+                        "radar-" + radar,
+                        ship.east + across * sine + along * cosine,
+                        ship.north + across * cosine - along * sine);
+                int row = rows.size() - 1;
+                rows.scan[row] = number;
+                rows.errM[row] = (float) ACROSS_M;
+                rows.errMinorM[row] = (float) ALONG_M;
+                rows.errAxisDeg[row] = (float) axisDeg;
+            }
+        }
+    }
+
+    private void fixAtAnchor(String identity, double east, double north) {
+        Observations rows = desk.report("ais", east + random.nextGaussian(), north + random.nextGaussian());
+        int row = rows.size() - 1;
+        rows.setIdentity(row, identity);
+        rows.speedMps[row] = 0;
+        rows.errM[row] = 5;
+    }
+
+    private List<Long> tracksOn(Ship ship, double withinM) {
+        return desk.liveRows().stream()
+                .filter(row -> desk.missM(row, ship.east, ship.north) < withinM)
+                .map(row -> desk.picture.rows().id(row))
+                .toList();
+    }
+}
