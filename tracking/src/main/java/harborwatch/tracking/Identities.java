@@ -41,7 +41,12 @@ final class Identities {
 
     /** True for a second reception of a transmission that the track already has. */
     static boolean isEcho(Track track, Report report) {
-        return (report.fix == track.lastFix || report.fix == track.fixBefore)
+        // A row does not hold the fingerprints, and a wild fix that came again must not seem to confirm itself.
+        boolean mayBeForgotten = track.lastFix == 0
+                && !track.isLive()
+                && track.identity == report.identity
+                && track.identityTimeMs - report.timeMs < ECHO_MS;
+        return (report.fix == track.lastFix || report.fix == track.fixBefore || mayBeForgotten)
                 && report.timeMs - Math.max(track.identityTimeMs, track.claimTimeMs) < ECHO_MS;
     }
 

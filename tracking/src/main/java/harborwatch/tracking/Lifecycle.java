@@ -181,7 +181,7 @@ final class Lifecycle {
         }
         // A wild fix can land on a track of clutter, or on one that was lost long ago.
         boolean restsOnOneFix = track.identityIntervalS == 0 && Identities.hadAFixLast(track);
-        if (restsOnOneFix || (!track.wasEverLive && mayRestOnWildFixes(track))) {
+        if (restsOnOneFix || (track.wasEverLive ? mayBeRevivedByAWildFix(track) : mayRestOnWildFixes(track))) {
             return false;
         }
         if (track.identityIntervalS > 0
@@ -203,7 +203,13 @@ final class Lifecycle {
             return track.lastFixWasFarOff || (track.repeats == 0 && track.hits < HITS_TO_SHOW_NAMESAKE);
         }
         boolean disagree = track.lastFixWasFarOff || (track.hits == 2 && Misfit.isNotable(track));
-        return disagree && !tracks.looks.hasAny(track) && shouldHaveBeenSeen(track);
+        return disagree && (Identities.hadAFixLast(track) || !tracks.looks.hasAny(track)) && shouldHaveBeenSeen(track);
+    }
+
+    private boolean mayBeRevivedByAWildFix(Track track) {
+        return track.lastFixWasFarOff
+                && Identities.hadAFixLast(track)
+                && (tracks.identities.namesake(track) != null || shouldHaveBeenSeen(track));
     }
 
     private static boolean isLoneFix(Track track) {

@@ -15,6 +15,9 @@ final class Updater {
     private static final double OUTRUN_SQUARED = 6;
     private static final double FAR_OFF_SQUARED = 30;
     private static final double FITTING_SQUARED = 9;
+    private static final double FITTING_M = 25;
+    private static final double OFF_COURSE_M = 60;
+    private static final double OFF_COURSE_SHARE = 0.25;
     private static final double SURPRISE_SQUARED = 4;
 
     private final Tracks tracks;
@@ -142,12 +145,18 @@ final class Updater {
      */
     private double weighFix(Track track, Report report) {
         boolean wasFarOff = track.lastFixWasFarOff;
-        track.lastFixFitted = gate.distanceSquared < FITTING_SQUARED;
-        track.lastFixWasFarOff = gate.distanceSquared > FAR_OFF_SQUARED;
-        if (!track.lastFixWasFarOff) {
+        double seconds = Math.max(1, (report.timeMs - track.timeMs) * 1e-3);
+        double missM = gate.residual.length();
+        track.lastFixFitted = gate.distanceSquared < FITTING_SQUARED && missM < FITTING_M;
+        // After a long silence the gate is so wide that a wild fix can fit it.
+        boolean offCourse = !track.isLive()
+                && missM
+                        > Math.max(3 * Math.sqrt(report.error.ee), OFF_COURSE_M)
+                                + OFF_COURSE_SHARE * track.speedMps() * seconds;
+        track.lastFixWasFarOff = gate.distanceSquared > FAR_OFF_SQUARED || offCourse;
+        if (gate.distanceSquared <= FAR_OFF_SQUARED) {
             return 1;
         }
-        double seconds = Math.max(1, (report.timeMs - track.timeMs) * 1e-3);
         if (!wasFarOff && track.hits > 2 && seconds < Gate.LONG_SILENCE_S / 3) {
             return gate.distanceSquared;
         }
