@@ -79,6 +79,21 @@ class EdgesTest {
     }
 
     @Test
+    void twoWildFixesAMinuteApartAreNotShown() {
+        desk.play(0, 130, second -> {
+            desk.report("radar", -2_000, 10 * second);
+            desk.report("radar", 4_000, 10 * second);
+            if (second == 50 || second == 110) {
+                desk.fix("ais", "mmsi:240000123", second == 50 ? 2_000 : 2_400, 10 * second, 10, 0);
+            } else if (second % 10 == 0) {
+                desk.fix("ais", "mmsi:240000123", -2_000, 10 * second, 10, 0);
+            }
+        });
+
+        assertThat(desk.everLive).hasSize(2);
+    }
+
+    @Test
     void anAircraftKeepsItsIdOverThePole() {
         var polar = new Desk(Earth.POLE_E7, 0, 2, (_, lonE7) -> lonE7 > 0 ? 0 : 1);
 
