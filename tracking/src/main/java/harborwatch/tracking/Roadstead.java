@@ -7,7 +7,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Crowded anchorages that lie close enough to share one flat chart, with their recent scans and their berths. */
 final class Roadstead {
+    /** Of each radar, unless that would be too few in all. */
     private static final int KEPT_SCANS = 10;
+
+    private static final int FEWEST_SCANS = 26;
     private static final int MOST_SCANS = 400;
     /** A silent radar's last scans still say where the ships lie. */
     private static final long LONGEST_KEPT_MS = 80_000;
@@ -107,7 +110,8 @@ final class Roadstead {
     }
 
     private boolean isOutdated(Scan scan) {
-        return scan.radar.progressMs() - scan.firstMs > KEPT_SCANS * scan.radar.rhythm.periodMs()
+        int kept = Math.max(KEPT_SCANS, FEWEST_SCANS / Math.max(1, radars.size()));
+        return scan.radar.progressMs() - scan.firstMs > kept * scan.radar.rhythm.periodMs()
                 || clock.nowMs() - scan.firstMs > LONGEST_KEPT_MS;
     }
 

@@ -26,6 +26,7 @@ final class RollCall {
     private static final double SPARE_PENALTY = 4;
 
     private static final double AMONG_SHIPS_AT_ANCHOR = 0.3;
+    private static final double SURELY_STILL = 0.8;
     private static final long SETTLING_MS = 10_000;
     /** A track whose plots no other could explain is no spare, once the other ships have their tracks. */
     private static final double NEEDED_EVIDENCE = 1.2;
@@ -166,7 +167,7 @@ final class RollCall {
         boolean knownBetter = clock.awakeMs() - FILMED_MS < mooring.filmedAwakeMs
                 && berth.distanceTo(place.east, place.north) < FILMED_REACH_M;
         if (!knownBetter
-                && (tracks.filters.stillness(track) > 0.8 || mayBeWeaving(track))
+                && (tracks.filters.stillness(track) > SURELY_STILL || mayBeWeaving(track))
                 && mooring.roadstead.berthing.isTelling(berth)) {
             moor(mooring, berth, mooring.roadstead.positionOf(berth, position));
         }
@@ -179,12 +180,19 @@ final class RollCall {
             seedBerth(mooring, place);
         }
         if (mooring.wasCalled
-                && track.evidence < NEEDED_EVIDENCE
+                && (track.evidence < NEEDED_EVIDENCE || liesOnABerth(mooring, place))
                 && clock.awakeMs() - SETTLING_MS > mooring.underWayAwakeMs
                 && mooring.roadstead.berthing.isWellKnown(place.east, place.north)) {
             mooring.markSpare(clock.awakeMs());
             track.score = (float) (Math.min(track.score, Score.TO_HIDE) - SPARE_PENALTY);
         }
+    }
+
+    private boolean liesOnABerth(Mooring mooring, Offset place) {
+        return !mooring.track.hasIdentity()
+                && tracks.filters.stillness(mooring.track) > SURELY_STILL
+                && mooring.roadstead.berths.within(place.east, place.north, RAFT_M).stream()
+                        .anyMatch(Berth::isOccupied);
     }
 
     /** A new census starts from the tracks that are shown, and after a failover those know more than it does. */
