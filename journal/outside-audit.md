@@ -88,3 +88,37 @@ send less JSON. Now it [has](update-stream.md#slow-links), and the remote audit'
 As before, the power cut of all nodes is left out: 28 s from the cut, in which service returned after 14 to 18 s. With it left in, the
 second and third runs have 3% over 3 s. The fourth asked whether traffic between nodes starves the streams. The woken node's catching
 up filled both peers' links for 6 s, and their streams stayed within 2.1 s. The machines ran no systemd, so the unit was not tried.
+
+**Before 0.3.0** (1fcc864, three nodes, the full storm). Each was run once.
+
+| run | saved | p99 | verdict |
+| --- | --- | --- | --- |
+| One machine, every fault (seed 148499) | 445,292 | 1.29 s | All kept. |
+| Upgrade from 0.2.0, with 35 s between nodes (149164) | 255,714 | 0.08 s | All kept. |
+| Separate machines with TLS, compressed, the same faults as above (149177) | 374,979 | 1.31 s | All kept, with the same 28 s left out. |
+
+With the power cut of all nodes left in, the last has a p99 of 13.73 s, and 3.9% over 3 s. All of those were sent between 1 s before
+the cut and 27 s after it. Saving resumed 19.5 s after the cut. The links to the client carried 530 to 790 Mbit/s.
+On that cluster, a compressed stream was 18% of its plain size. Two throttled readers got `behind_ms`, and two that kept up did not.
+
+**Compressed readers, reviewed** (cdbbc23). Limits, timing, workload and judges are unchanged, and a batch is timed after it is inflated.
+A stream cut at any byte gives only whole, correct lines. But `remote` now puts a fifth of the load on the links, and `local` never
+reads gzip. An endless stream never reaches its checksum, so about half of single flipped bits raised no `zlib.error`. A second gzip
+member would be dropped without an error. The audit does not judge `behind_ms`, or record whether a reply was compressed.
+
+**Anchorages, against 0.2.0.** `harbor-watch track` was given 300 s of 225 ships, 45 m apart, under three radars. Hulls never shared a plot.
+Half had transponders, which reported every 60 s at anchor. A ship counts as shown if a live track is within 25 m. An identity is
+misplaced if its live track is over 35 m from its ship for more than 11 s. The rows are for seeds 7301 to 7306.
+
+| case | figure | 0.2.0 | 0.3.0 |
+| --- | --- | --- | --- |
+| 20 ships leave between the rows, at 3 m/s | misplaced identities, in all | 4 | **23** |
+| The same, with no transponders | shown | 98.8 to 99.3% | **98.0 to 98.5%** |
+| 20 ships arrive | misplaced identities, in all | 4 | **11** |
+| Each yaws 12 m to either side | misplaced identities, in all | 10 | 9 |
+| All swing on a 30 m radius, once in 4 minutes | shown | 78 to 89% | 77 to 82% |
+
+So 0.3.0 is worse where ships move through a crowd. In one case, the identity of a ship at anchor left with a departing ship, and stayed
+wrong for 103 s. Other cases had only seed 7301. Both versions showed 100% of a still anchorage, also on the antimeridian and after one
+radar stopped. Both showed about 90% when two of the radars covered only half, 78% when each covered a different half, and 86% as the tide
+turned. 0.3.0 followed dragging ships better. In 48 runs of each version, no ship had two tracks by lineage for over 11 s, or over 9 s in 0.3.0.
