@@ -122,3 +122,6 @@ So 0.3.0 is worse where ships move through a crowd. In one case, the identity of
 wrong for 103 s. Other cases had only seed 7301. Both versions showed 100% of a still anchorage, also on the antimeridian and after one
 radar stopped. Both showed about 90% when two of the radars covered only half, 78% when each covered a different half, and 86% as the tide
 turned. 0.3.0 followed dragging ships better. In 48 runs of each version, no ship had two tracks by lineage for over 11 s, or over 9 s in 0.3.0.
+
+After one more change to the tracker (ce00b82), the run on one machine was repeated with seed 150164. All promises were kept, with 476,941
+reports saved and a p99 of 1.37 s. One cell move was refused with 409. The first three anchorage rows became 24, 98.0 to 98.5%, and 13.
