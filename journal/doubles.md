@@ -145,3 +145,5 @@ The harbor's figures most likely differ by their seeds' storms. Offline, on the 
 Two of the second row's three long spells were drones with a second track 3 to 5 km away. One came back offline, and was a plain bug.
 A phantom had been shown once and hidden. A wild fix then landed in its wide gate, and the guard against wild fixes applied only to
 tracks that had never been shown. It now applies to all that have no regular transponder. The third row has no spell of that kind, and three of the old kinds.
+
+[The census](census.md) then replaced `Berths`, and moved this frontier.
