@@ -57,6 +57,7 @@ final class Duplicates {
     private final Measurement gap = new Measurement();
     private final Position centre = new Position();
     private final Offset offset = new Offset();
+    private IntArrayList lastNeighbours = new IntArrayList();
 
     Duplicates(Tracks tracks, Sensors sensors, Changes changes, Edges edges, AwakeClock clock) {
         this.tracks = tracks;
@@ -177,7 +178,8 @@ final class Duplicates {
         double leastM = mayBeSplit ? NAMESAKE_NEAR_M : nearM(track);
         double radius = Math.max(Math.sqrt(variance * NEAR_SQUARED), leastM) + extraM;
         gap.spread(radius * radius, 0, radius * radius);
-        return tracks.index.near(centre.set(track.latE7, track.lonE7), track.timeMs, gap, 1);
+        lastNeighbours = tracks.index.near(centre.set(track.latE7, track.lonE7), track.timeMs, gap, 1);
+        return lastNeighbours;
     }
 
     private static boolean isLiveRival(Track track, Track other) {
@@ -254,8 +256,29 @@ final class Duplicates {
     }
 
     private boolean isNear(Track track, Track other) {
-        double nearM = track.hasIdentity() && track.identity == other.identity ? NAMESAKE_NEAR_M : nearM(track);
-        return gap.distanceSquared() < NEAR_SQUARED || square(gap.east) + square(gap.north) < square(nearM);
+        if (gap.distanceSquared() < NEAR_SQUARED) {
+            return true;
+        }
+        if (track.hasIdentity() && track.identity == other.identity) {
+            return gap.length() < NAMESAKE_NEAR_M;
+        }
+        return gap.length() < nearM(track) && !hasNeighbourWithin(track, other, gap.length() / 2);
+    }
+
+    /** Plots that are far enough off to split an object would have gone to such a neighbour first. */
+    private boolean hasNeighbourWithin(Track track, Track other, double radiusM) {
+        for (int i = 0; i < lastNeighbours.size(); i++) {
+            Track third = tracks.at(lastNeighbours.getInt(i));
+            if (third != null && third != track && third != other && third.isLive()) {
+                third.positionAt(track.timeMs, centre);
+                if (offset.between(track.latE7, track.lonE7, centre.latE7, centre.lonE7)
+                                .length()
+                        < radiusM) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     /** Sensors that see a nameless track would also see a ship beside it, so unseen fixes there are its own. */

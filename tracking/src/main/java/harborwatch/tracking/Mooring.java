@@ -23,6 +23,8 @@ final class Mooring {
     final Position fix = new Position();
 
     long stillFixMs = Long.MIN_VALUE;
+    /** The time of its last fix, if that said that it was moving. */
+    long movingFixMs = Long.MIN_VALUE;
 
     @Nullable
     Berth reportedBerth;
@@ -57,9 +59,14 @@ final class Mooring {
     }
 
     void hear(Report report) {
-        fix.set(report.position.latE7, report.position.lonE7);
         boolean atRest = report.hasVelocity() && report.velocity.length() < AT_REST_MPS;
-        stillFixMs = atRest && report.reachM() < SHARP_REACH_M ? report.timeMs : Long.MIN_VALUE;
+        movingFixMs = report.hasVelocity() && !atRest ? report.timeMs : Long.MIN_VALUE;
+        if (!atRest || report.reachM() > SHARP_REACH_M) {
+            stillFixMs = Long.MIN_VALUE;
+        } else if (!track.lastFixWasFarOff) {
+            stillFixMs = report.timeMs;
+            fix.set(report.position.latE7, report.position.lonE7);
+        }
     }
 
     void markSpare(long awakeMs) {

@@ -33,6 +33,8 @@ final class RollCall {
 
     private static final long YOUNG_MS = 30_000;
 
+    private static final long MOVING_FIX_MS = 70_000;
+    private static final double REPORTED_BONUS = 2;
     private static final double RAFT_M = 16;
     private static final long FIX_HOLDS_MS = 400_000;
     private static final long FILMED_MS = 3_000;
@@ -60,7 +62,10 @@ final class RollCall {
 
     boolean isUnderWay(Track track) {
         boolean moves = track.isLive() && track.speedSquared() > 1.5 && tracks.filters.stillness(track) < 0.3;
-        return track.isFlying() || (moves && !mayBeWeaving(track));
+        boolean saysSo = track.mooring != null
+                && track.hasIdentity()
+                && clock.nowMs() - MOVING_FIX_MS < track.mooring.movingFixMs;
+        return track.isFlying() || saysSo || (moves && !mayBeWeaving(track));
     }
 
     void hold(Roadstead roadstead) {
@@ -73,6 +78,7 @@ final class RollCall {
             mooring.isRafted = reported != null && reported.names > 1;
             if (isUnderWay(track)) {
                 mooring.underWayAwakeMs = clock.awakeMs();
+                mooring.holds = false;
                 mooring.cameFromOpenWater |=
                         track.anchorage < AMONG_SHIPS_AT_ANCHOR / 2 && track.spanMs() > SETTLING_MS;
             } else if (reported != null && mooring.isRafted) {
@@ -119,19 +125,26 @@ final class RollCall {
         for (Mooring mooring : roadstead.moorings) {
             if (isCurrent(mooring) && !mooring.track.isFlying()) {
                 rows.add(mooring);
-                addRow(mooring.track, roadstead);
                 findReportedBerth(mooring);
+                addRow(mooring);
             }
         }
         assignment.solve(columns.size());
     }
 
     /** Of two tracks on one berth, the one that officers know is kept. */
-    private void addRow(Track track, Roadstead roadstead) {
+    private void addRow(Mooring mooring) {
+        Track track = mooring.track;
+        Roadstead roadstead = mooring.roadstead;
         double lackOfStanding = (track.isLive() ? 0 : track.wasEverLive ? 0.5 : 1)
                 + (track.hasIdentity() ? 0 : 0.3)
                 + (isUnderWay(track) ? 1 : 0);
         assignment.addRow(UNPAIRED_COST - lackOfStanding);
+        if (mooring.reportedBerth != null) {
+            // A ship that passes close can carry the track off, and its name with it.
+            assignment.addEdge(mooring.reportedBerth.column, -REPORTED_BONUS);
+            return;
+        }
         track.positionAt(clock.nowMs(), position);
         Offset place = roadstead.placeOf(position.latE7, position.lonE7);
         for (Berth berth : roadstead.berths.within(place.east, place.north, REACH_M)) {

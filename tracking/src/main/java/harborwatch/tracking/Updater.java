@@ -134,7 +134,7 @@ final class Updater {
         }
         if (!report.hasIdentity()) {
             contest.noteOn(track);
-        } else if (track.mooring != null && !track.lastFixWasFarOff) {
+        } else if (track.mooring != null) {
             track.mooring.hear(report);
         }
     }
