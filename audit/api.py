@@ -59,7 +59,7 @@ def _keep_alive(link: socket.socket) -> None:
 def line_blocks(response: HTTPResponse) -> Iterator[list[bytes]]:
     """The whole lines of an endless reply, as many at a time as have arrived."""
     rest = b""
-    # Damaged data raises zlib.error, which is not in BROKEN, and so fails the audit.
+    # Data that cannot be inflated raises zlib.error, which is not in BROKEN, and so fails the audit.
     gzip = zlib.decompressobj(GZIP_FORMAT) if response.getheader("Content-Encoding") == "gzip" else None
     while block := response.read1(1 << 20):
         *lines, rest = (rest + (gzip.decompress(block) if gzip else block)).split(b"\n")

@@ -83,6 +83,10 @@ These open-loop counts are about twice the closed-loop ones. Four models with 32
 | After a failover, a wild fix from a second receiver confirmed itself (my reading of three traces) | It counts as an echo | Those three went |
 | A track that its fixes no longer fitted was still exempt from hiding | The last fix must lie within 25 m | `convoys`: 0.28 in 0.2.0, and 0.03 after all of this |
 
+An [outside check](outside-audit.md) then found six times as many misplaced identities as in 0.2.0 where ships leave between the rows. Tracks
+were paired with berths by their own position, which a passing ship can drag. Pairing by the last fix cured that. Three boats that pass 15 m
+off still take a ship's track in 10 layouts of 24, against 7 in 0.2.0.
+
 ## Where that leaves it
 
 Offline at full size, 0.2.0 had 12 long spells in 108 runs. Two late builds had 5 in 184 and 15 in 192. The first figure made me think

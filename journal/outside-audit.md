@@ -125,3 +125,9 @@ turned. 0.3.0 followed dragging ships better. In 48 runs of each version, no shi
 
 After one more change to the tracker (ce00b82), the run on one machine was repeated with seed 150164. All promises were kept, with 476,941
 reports saved and a p99 of 1.37 s. One cell move was refused with 409. The first three anchorage rows became 24, 98.0 to 98.5%, and 13.
+
+A second run of ce00b82 (seed 412471135, on a shared machine) **broke the fourth promise** once, and kept the others, at a p99 of 1.29 s.
+After every node was killed, a coasting track in the harbor was merged with a young one 200 m away, and kept its identity there for 23 s.
+The likely cause is the rule that joins a track split by a noisy sensor, which reached over nearer ships; a test of two ships side by side
+failed in the same way. Commit 289f019 bars that, and pairs a named ship with the berth of its last fix. Misplaced identities in the two
+anchorage cases are then 4 and 4, as in 0.2.0.
