@@ -131,3 +131,6 @@ After every node was killed, a coasting track in the harbor was merged with a yo
 The likely cause is the rule that joins a track split by a noisy sensor, which reached over nearer ships; a test of two ships side by side
 failed in the same way. Commit 289f019 bars that, and pairs a named ship with the berth of its last fix. Misplaced identities in the two
 anchorage cases are then 4 and 4, as in 0.2.0.
+
+On 289f019, that seed kept all five promises, with 430,366 reports saved and a p99 of 1.86 s. Timing differs between runs, so this is no exact
+replay. The slowest report took 15.8 s, while the test suite shared the machine; the cause was not traced.
