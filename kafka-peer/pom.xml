@@ -5,7 +5,7 @@
   <parent>
     <groupId>org.harborwatch</groupId>
     <artifactId>harbor-watch</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>harbor-watch-kafka-peer</artifactId>
   <description>The main job on Kafka Streams, to measure against. It is never shipped.</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>org.harborwatch</groupId>
     <artifactId>harbor-watch</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>harbor-watch-picture</artifactId>
   <description>The update stream and the views, made from committed records.</description>

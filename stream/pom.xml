@@ -5,7 +5,7 @@
   <parent>
     <groupId>org.harborwatch</groupId>
     <artifactId>harbor-watch</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>harbor-watch-stream</artifactId>
   <description>The stream processor: admission, commits, fencing, the outbox and routing.</description>
