@@ -61,3 +61,17 @@ ping still arrives. That would explain the 2,479 ms. A shorter limit needs more 
 it stop honouring old tokens, it would have to stop serving whenever it cannot hear the controller, which it cannot tell from the
 controller's death. A few dead nodes would then blank the whole coast, so the picture wins. What that part gives up is changes:
 one asked for by a revoked admin token was retried for 5 s, and could have issued a new token as the links returned.
+
+That gave away more than it had to. Promise 3 binds only while most nodes are healthy, so a part that has neither the controller nor
+most nodes can stop. That closes the leak for four and six nodes, and for every minority. The price is that the half of a cluster which
+survives without the controller shows nothing, where it showed some cells; `serve_in_minority` buys that back. With seven or more, the
+controller's three can be the minority, and the rest must serve. Refusing to revoke there would protect nobody, so the revocation is
+made, and says where it has not arrived. A controller with a replica on every node would close it, at the price of a Raft group of 48.
+
+`may_still_work` goes by the older, wider rule: the silent nodes hold some log's majority. Counting members would be wrong when the
+controller's side has added nodes that the other side does not know of, and beside nodes of 0.3.0. A single dead node leaves the exit
+status at 0, since scripts revoke while a node is down, and nothing leaks then.
+
+**A removed node's key.** A revocation list would not close it. Browsers do not fetch one for a private authority unless a policy tells them
+to, curl reads one only with `--crlfile`, and the authorities that exist may not sign one (their key usage is `keyCertSign` alone).
+Short-lived certificates need the authority's key on the nodes, where a removed one would keep it. Moving clients to a new authority stays the way.

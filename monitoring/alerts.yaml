@@ -117,7 +117,7 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: The controller has no leader. The picture is live, but cells cannot move and tokens cannot change.
+          summary: The controller has no leader. Cells cannot move and tokens cannot change. The picture is live if most nodes are up.
           action: Bring a majority of its replicas back. `harbor-watch status` names them.
       - alert: ClusterUnreachable
         expr: absent(up{job="harbor-watch"} == 1)

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import harborwatch.api.access.Confirmation;
 import harborwatch.api.http.Limits;
 import harborwatch.api.http.Replies;
 import java.io.BufferedReader;
@@ -81,6 +82,17 @@ class AccessTest {
         assertThat(revoked.join().statusCode()).isEqualTo(401);
         assertThat(valid.join().statusCode()).isEqualTo(200);
         assertThat(server.submitted).hasSize(1);
+    }
+
+    @Test
+    void aRevocationNamesTheNodesThatHaveNotConfirmedIt() {
+        String id = server.issue(OFFICER).path("id").asString();
+        server.node.confirmation = new Confirmation(List.of(4, 7), true);
+
+        assertThat(server.send(server.request("/v1/tokens/" + id, ADMIN).DELETE())
+                        .body())
+                .startsWith("{\"id\":\"" + id + "\",\"name\":\"Night shift\"")
+                .endsWith(",\"unconfirmed_nodes\":[4,7],\"may_still_work\":true}");
     }
 
     /** A request that it took now would be carried out when its links return. */

@@ -1,5 +1,6 @@
 package harborwatch.api;
 
+import harborwatch.api.access.Confirmation;
 import harborwatch.api.access.Freshness;
 import harborwatch.control.registry.Registry;
 import java.util.HashMap;
@@ -17,6 +18,7 @@ public final class FakeNode implements Registry, Freshness {
 
     public volatile long catchingUpForMs;
     public volatile boolean cutOff;
+    public volatile Confirmation confirmation = Confirmation.BY_ALL;
 
     private final List<Runnable> watchers = new CopyOnWriteArrayList<>();
 
@@ -38,6 +40,11 @@ public final class FakeNode implements Registry, Freshness {
     @Override
     public void watch(String table, Runnable listener) {
         watchers.add(listener);
+    }
+
+    @Override
+    public CompletableFuture<Confirmation> reachAll() {
+        return CompletableFuture.completedFuture(confirmation);
     }
 
     @Override

@@ -2,7 +2,6 @@ package harborwatch.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harborwatch.api.access.Freshness;
 import harborwatch.api.access.Grant;
 import harborwatch.api.access.Role;
 import harborwatch.api.access.Tokens;
@@ -60,7 +59,7 @@ final class StandardsTest {
     private final Vertx vertx = Vertx.vertx();
     private final AtomicLong nowMs = new AtomicLong(START_MS);
     private final NameDirectory names = new NameDirectory(registry, () -> Instant.ofEpochMilli(nowMs.get()));
-    private final Tokens tokens = new Tokens(Tokens.hash(TestServer.ADMIN), registry, Freshness.ALWAYS);
+    private final Tokens tokens = new Tokens(Tokens.hash(TestServer.ADMIN), registry, registry);
     private final String origin;
     private volatile List<Integer> live = List.of(5, 3, 9, 1, 7);
     private volatile List<Integer> missingShards = List.of();

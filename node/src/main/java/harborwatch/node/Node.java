@@ -94,7 +94,11 @@ public final class Node implements Closeable {
         copy = new StateCopy(saved, peers, ForkJoinPool.commonPool());
         gossip = new Gossip(peers, links::nodes, copy, System::currentTimeMillis, Timers::monotonicMs);
         contact = new Contact(
-                gossip, copy, Timers::monotonicMs, ms -> CompletableFuture.delayedExecutor(ms, TimeUnit.MILLISECONDS));
+                gossip,
+                copy,
+                config.servesInMinority(),
+                Timers::monotonicMs,
+                ms -> CompletableFuture.delayedExecutor(ms, TimeUnit.MILLISECONDS));
         warmUp = new WarmUp(gossip::health, Timers::monotonicMs, Compilation.ofThisJvm());
         var controller = new ControllerClient(peers, copy, this::controllerLeader, contact::mayAskForChanges);
         // A node joins on the strength of its certificate, and not of a token.

@@ -2,22 +2,14 @@ package harborwatch.api.access;
 
 import java.util.concurrent.CompletableFuture;
 
-/** Whether a node's list of tokens may lack a revocation. By default it never does, as on a node without peers. */
+/** Whether a node's list of tokens may lack a revocation. */
 public interface Freshness {
-    Freshness ALWAYS = new Freshness() {};
-
     /** Whether this node hears too few others to learn what they decide. */
-    default boolean isCutOff() {
-        return false;
-    }
+    boolean isCutOff();
 
     /** How long until this node, back from a pause or a cut, has had time to hear what it missed. Else 0. */
-    default long catchingUpForMs() {
-        return 0;
-    }
+    long catchingUpForMs();
 
-    /** Completes once every other node has this one's list, or knows that its own may be old. */
-    default CompletableFuture<Void> reachAll() {
-        return CompletableFuture.allOf();
-    }
+    /** Completes once every other node has this one's list, or has had time to find that it is cut off. */
+    CompletableFuture<Confirmation> reachAll();
 }

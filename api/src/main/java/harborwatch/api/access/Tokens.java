@@ -78,7 +78,7 @@ public final class Tokens {
         return registry.update(TABLE, Map.of(grant.hash(), grant.encode()), Set.of());
     }
 
-    public CompletableFuture<Void> revoke(Grant grant) {
+    public CompletableFuture<Confirmation> revoke(Grant grant) {
         CompletableFuture<Void> revoked = grant.equals(founder)
                 ? registry.update(REVOKED_FOUNDERS, Map.of(grant.hash(), ""), Set.of())
                 : registry.update(TABLE, Map.of(), Set.of(grant.hash()));

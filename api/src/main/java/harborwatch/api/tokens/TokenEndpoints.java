@@ -1,6 +1,8 @@
 package harborwatch.api.tokens;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import harborwatch.api.access.Access;
+import harborwatch.api.access.Confirmation;
 import harborwatch.api.access.Grant;
 import harborwatch.api.access.Role;
 import harborwatch.api.access.Tokens;
@@ -36,6 +38,9 @@ public final class TokenEndpoints implements Endpoints {
             return new Shown(grant.id(), grant.name(), grant.role().label(), grant.sensors(), issuedAt, token);
         }
     }
+
+    private record Revoked(
+            @JsonUnwrapped Shown token, @JsonUnwrapped Confirmation confirmation) {}
 
     private final Tokens tokens;
     private final InstantSource clock;
@@ -97,12 +102,13 @@ public final class TokenEndpoints implements Endpoints {
         if (grant.equals(Routes.caller(request))) {
             throw new ApiException(409, "a token cannot revoke itself; issue another admin token and use that");
         }
-        Replies.when(request, tokens.revoke(grant), revoked -> {
+        Replies.when(request, tokens.revoke(grant), confirmation -> {
             LOG.info(
-                    "token-revoked id={} by={}",
+                    "token-revoked id={} by={} unconfirmed=\"{}\"",
                     grant.id(),
-                    Routes.caller(request).id());
-            Replies.json(request, Shown.of(grant, null));
+                    Routes.caller(request).id(),
+                    confirmation.unconfirmedNodes());
+            Replies.json(request, new Revoked(Shown.of(grant, null), confirmation));
         });
     }
 

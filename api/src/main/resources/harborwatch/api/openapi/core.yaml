@@ -253,6 +253,13 @@ components:
         sensors: {type: array, items: {type: string}}
         issued_at: {type: integer, format: int64}
         token: {type: string, description: Only in the reply that issues it.}
+        unconfirmed_nodes:
+          description: Only in the reply that revokes it. The nodes that have not said that they know.
+          type: array
+          items: {type: integer}
+        may_still_work:
+          description: Only in the reply that revokes it. False if those nodes are dead, or too few to serve by themselves.
+          type: boolean
     Sensor:
       type: object
       required: [sensor, rate, received, refused]

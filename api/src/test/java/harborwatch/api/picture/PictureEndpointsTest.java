@@ -4,13 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import harborwatch.api.access.Freshness;
+import harborwatch.api.FakeNode;
 import harborwatch.api.access.Tokens;
 import harborwatch.api.http.ApiConfig;
 import harborwatch.api.http.ApiServer;
 import harborwatch.api.http.Limits;
 import harborwatch.api.http.Replies;
-import harborwatch.control.registry.Registry;
 import harborwatch.picture.updates.Cursor;
 import harborwatch.stream.commit.Position;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -30,9 +29,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AfterEach;
@@ -186,7 +183,8 @@ class PictureEndpointsTest {
         var shard = new OneShard(tracks);
         shards.add(shard);
         var config = new ApiConfig("127.0.0.1", 0, null, List::of, List.of(), Limits.forHeap(1L << 30));
-        var tokens = new Tokens(Tokens.hash(TOKEN), new NoTables(), Freshness.ALWAYS);
+        var node = new FakeNode();
+        var tokens = new Tokens(Tokens.hash(TOKEN), node, node);
         var endpoints = new PictureEndpoints(shard.picture, 1 << 20);
         port = ApiServer.start(vertx, config, tokens, metrics, List.of(endpoints))
                 .port();
@@ -228,20 +226,5 @@ class PictureEndpointsTest {
         HttpResponse<InputStream> reply = get(path);
         assertThat(reply.statusCode()).isEqualTo(status);
         assertThat(Replies.JSON.readTree(reply.body()).get("error").asString()).contains(cause);
-    }
-
-    private static final class NoTables implements Registry {
-        @Override
-        public Map<String, String> table(String name) {
-            return Map.of();
-        }
-
-        @Override
-        public CompletableFuture<Void> update(String table, Map<String, String> puts, Set<String> removals) {
-            throw new AssertionError("reading the picture changes nothing");
-        }
-
-        @Override
-        public void watch(String table, Runnable listener) {}
     }
 }

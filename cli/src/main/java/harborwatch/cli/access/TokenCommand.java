@@ -35,6 +35,7 @@ import tools.jackson.databind.json.JsonMapper;
 final class TokenCommand {
     private static final String PATH = "/v1/tokens";
     private static final String ROW = "%-12s  %-7s  %-20s  %-24s  %s%n";
+    private static final int MAY_STILL_WORK = 3;
 
     @Spec
     @SuppressWarnings("NullAway.Init")
@@ -85,15 +86,38 @@ final class TokenCommand {
         }
     }
 
-    @Command(description = "Revokes a token on all nodes, and cuts its open streams.")
-    void revoke(
+    @Command(
+            description = "Revokes a token on all nodes, and cuts its open streams.",
+            footer = {"", "Exits with 3 if the token is revoked, but may still work on nodes that have not heard of it."
+            })
+    int revoke(
             @Parameters(paramLabel = "ID", description = "As `token list` shows it.") String id,
             @Mixin ClientOptions cluster)
             throws IOException {
         try (HarborClient client = cluster.connect()) {
             JsonNode revoked = JsonMapper.shared().readTree(client.delete(PATH + "/" + URLEncoder.encode(id, UTF_8)));
             spec.commandLine().getOut().println("Revoked " + describe(revoked) + ".");
+            return reportUnconfirmed(revoked, spec.commandLine().getErr());
         }
+    }
+
+    /** Gives the exit status. A node of an earlier version names no nodes. */
+    static int reportUnconfirmed(JsonNode revoked, PrintWriter err) {
+        String nodes = revoked.path("unconfirmed_nodes")
+                .valueStream()
+                .map(node -> "node " + node.asInt())
+                .collect(Collectors.joining(", "));
+        if (revoked.path("may_still_work").asBoolean(false)) {
+            err.println(
+                    "Not confirmed by " + nodes + ". THE TOKEN MAY STILL WORK THERE until they hear from the others."
+                            + " Restore their links, or stop them.");
+            return MAY_STILL_WORK;
+        }
+        if (!nodes.isEmpty()) {
+            err.println("Not confirmed by " + nodes
+                    + ". Such a node is down or cut off, and hears of this before it serves again.");
+        }
+        return 0;
     }
 
     private static String describe(JsonNode token) {

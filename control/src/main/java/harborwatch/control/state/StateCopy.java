@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -80,12 +81,14 @@ public final class StateCopy {
                 : peers.request(node, PULL, ownVersion(), PULL_TIMEOUT_MS).thenAcceptAsync(this::take, executor);
     }
 
-    /** Has the other nodes catch up with this copy now, and says whether all did. Heartbeats reach the slow ones. */
-    public CompletableFuture<Boolean> spread() {
-        return CompletableFuture.allOf(state.topology().members().keySet().stream()
-                        .map(node -> peers.request(node, NEWS, ownVersion(), NEWS_TIMEOUT_MS))
+    /** Has the other nodes catch up with this copy now, and gives those that did not. Heartbeats reach them. */
+    public CompletableFuture<List<Integer>> spread() {
+        var behind = new ConcurrentSkipListSet<>(state.topology().members().keySet());
+        return CompletableFuture.allOf(List.copyOf(behind).stream()
+                        .map(node -> peers.request(node, NEWS, ownVersion(), NEWS_TIMEOUT_MS)
+                                .thenRun(() -> behind.remove(node)))
                         .toArray(CompletableFuture[]::new))
-                .handle((_, failure) -> failure == null);
+                .handle((_, _) -> List.copyOf(behind));
     }
 
     /** Takes a committed entry. */

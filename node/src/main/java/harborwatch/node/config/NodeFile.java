@@ -75,7 +75,7 @@ public final class NodeFile {
                 tree,
                 "",
                 "id data pid_file listen nodes founders replaces cell_level shards_per_node tick_ms"
-                        + " rebuild_after_s history_hours history_gib map https admin_token_sha256 tls");
+                        + " serve_in_minority rebuild_after_s history_hours history_gib map https admin_token_sha256 tls");
         int id = top.required("id", whole(1, MAX_NODE_ID));
         int founders = top.required("founders", whole(1, MAX_NODE_ID));
         Section listen = top.section("listen", "http peers log");
@@ -91,6 +91,10 @@ public final class NodeFile {
                 nodes(top, id, founders),
                 founders,
                 top.optional("replaces", whole(1, MAX_NODE_ID)).orElse(0),
+                top.optional(
+                                "serve_in_minority",
+                                matching("true|false", "true or false").andThen(Boolean::valueOf))
+                        .orElse(false),
                 tuning(top),
                 chart(top.section("map", "geojson tiles attribution"), path.andThen(NodeFile::readable)),
                 top.required("admin_token_sha256", matching("[0-9a-f]{64}", "64 hexadecimal digits")),

@@ -3,10 +3,9 @@ package harborwatch.node.gossip;
 import static harborwatch.node.gossip.Gossip.BEAT_EVERY_MS;
 import static harborwatch.node.gossip.Gossip.DOWN_AFTER_MS;
 
+import harborwatch.api.access.Confirmation;
 import harborwatch.api.access.Freshness;
 import harborwatch.control.state.StateCopy;
-import harborwatch.control.topology.Placement;
-import harborwatch.control.topology.Topology;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -17,9 +16,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Notices when this node may have missed a decision, because it was paused or cut off. It is cut off while it hears a
- * majority of no log, so it gives up nothing by refusing work then. If it hears a shard's majority but not the
- * controller's, it cannot tell a split from an outage: it keeps the picture live, and asks for no change. Thread-safe.
+ * Notices when this node may have missed a decision, because it was paused or cut off. It is in touch while it hears the
+ * controller's majority. It also is while it hears most nodes and some shard's majority, since the picture must then
+ * stay live, but it asks for no change. Thread-safe.
  */
 public final class Contact implements Freshness {
     private static final Logger log = LoggerFactory.getLogger(Contact.class);
@@ -28,6 +27,7 @@ public final class Contact implements Freshness {
 
     private final Gossip gossip;
     private final StateCopy copy;
+    private final boolean servesInMinority;
     private final LongSupplier monotonicMs;
     private final LongFunction<Executor> afterMs;
     private volatile long reviewedAtMs;
@@ -35,10 +35,19 @@ public final class Contact implements Freshness {
     private volatile boolean cutOff = true;
     private volatile boolean withoutController = true;
 
-    /** {@code afterMs} gives an executor that runs its tasks that much later. */
-    public Contact(Gossip gossip, StateCopy copy, LongSupplier monotonicMs, LongFunction<Executor> afterMs) {
+    /**
+     * @param servesInMinority whether any shard's majority is enough to be in touch
+     * @param afterMs gives an executor that runs its tasks that much later
+     */
+    public Contact(
+            Gossip gossip,
+            StateCopy copy,
+            boolean servesInMinority,
+            LongSupplier monotonicMs,
+            LongFunction<Executor> afterMs) {
         this.gossip = gossip;
         this.copy = copy;
+        this.servesInMinority = servesInMinority;
         this.monotonicMs = monotonicMs;
         this.afterMs = afterMs;
         reviewedAtMs = monotonicMs.getAsLong();
@@ -79,11 +88,13 @@ public final class Contact implements Freshness {
 
     /** A node that does not answer needs time to notice that it is cut off. */
     @Override
-    public CompletableFuture<Void> reachAll() {
+    public CompletableFuture<Confirmation> reachAll() {
+        long version = copy.get().version();
         return copy.spread()
-                .thenCompose(allHaveIt -> allHaveIt
-                        ? CompletableFuture.allOf()
-                        : CompletableFuture.runAsync(() -> {}, afterMs.apply(DOWN_AFTER_MS + CATCH_UP_MS)));
+                .thenCompose(silent -> silent.isEmpty()
+                        ? CompletableFuture.completedFuture(Confirmation.BY_ALL)
+                        : CompletableFuture.supplyAsync(
+                                () -> confirmation(silent, version), afterMs.apply(DOWN_AFTER_MS + CATCH_UP_MS)));
     }
 
     /** Whether no revocation can have passed this node by. Else a change that it asks for may be a revoked token's. */
@@ -98,20 +109,30 @@ public final class Contact implements Freshness {
         return catchingUpForMs() > 0 ? Optional.of("this node is catching up with the others") : Optional.empty();
     }
 
+    /**
+     * Any log's majority counts against the silent nodes, though most parts that hold no more stop serving. They may
+     * serve in a minority, or count the members by an older list. But no log can move without its majority.
+     */
+    private Confirmation confirmation(List<Integer> silent, long version) {
+        List<Integer> unconfirmed = silent.stream()
+                .filter(node ->
+                        gossip.current(node).map(Heartbeat::stateVersion).orElse(-1L) < version)
+                .toList();
+        var part = new Part(copy.get().topology(), unconfirmed::contains);
+        return new Confirmation(
+                unconfirmed, part.holdsSomeLog() || unconfirmed.stream().anyMatch(gossip::isUp));
+    }
+
     private boolean isInTouch() {
-        return copy.get().topology().groups().values().stream().anyMatch(this::hearsMajority);
+        Part heard = heard();
+        return heard.holdsController() || ((servesInMinority || heard.holdsMostNodes()) && heard.holdsSomeLog());
     }
 
     private boolean hearsController() {
-        Placement controller = copy.get().topology().groups().get(Topology.CONTROLLER);
-        return controller != null && hearsMajority(controller);
+        return heard().holdsController();
     }
 
-    private boolean hearsMajority(Placement placement) {
-        return hearsMajority(placement.replicas()) || hearsMajority(placement.target());
-    }
-
-    private boolean hearsMajority(List<Integer> nodes) {
-        return 2 * nodes.stream().filter(gossip::isUp).count() > nodes.size();
+    private Part heard() {
+        return new Part(copy.get().topology(), gossip::isUp);
     }
 }

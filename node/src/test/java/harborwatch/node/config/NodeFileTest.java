@@ -35,6 +35,7 @@ final class NodeFileTest {
                 .containsExactly("http://127.0.0.1:8401", "https://south.example:8402", "https://[fd00::3]:8403");
         assertThat(config.data()).isEqualTo(folder.path().resolve("node-2"));
         assertThat(config.tuning().historyAge()).isEqualTo(Duration.ofDays(2));
+        assertThat(config.servesInMinority()).isFalse();
         String token = Files.readString(folder.adminToken()).strip();
         assertThat(config.adminTokenSha256()).isEqualTo(Tokens.hash(token));
         assertThat(Files.readString(folder.nodeFile(2))).doesNotContain(token);
@@ -77,6 +78,7 @@ final class NodeFileTest {
             history_hours.*        | history_hours: 2 days  | history_hours: '2 days' is not a whole number
             history_hours.*        | map: {geojson: x.json} | map.geojson: cannot read
             history_hours.*        | https: {key_file: ca.pem} | https.certificate_file: is missing
+            history_hours.*        | serve_in_minority: 1   | serve_in_minority: must be true or false
             history_hours.*        | id: 1                  | is not valid YAML near line
             data: .*               | ''                     | data: is missing
             http: .*               | http: 8401             | listen.http: '8401' is not host:port

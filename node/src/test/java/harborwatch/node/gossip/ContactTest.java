@@ -2,6 +2,9 @@ package harborwatch.node.gossip;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.Sets;
+import harborwatch.api.access.Confirmation;
 import harborwatch.control.ControllerClient;
 import harborwatch.control.Request;
 import harborwatch.control.plan.Placer;
@@ -25,6 +28,8 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ContactTest {
     private record Node(Peers peers, StateCopy copy, Gossip gossip, Contact contact) {}
@@ -33,6 +38,7 @@ final class ContactTest {
     private final Set<Node> paused = new HashSet<>();
     private final TreeMap<Long, Runnable> timers = new TreeMap<>();
     private BiPredicate<Integer, Integer> reaches = (_, _) -> true;
+    private boolean servesInMinority;
     private long nowMs;
 
     @Test
@@ -54,10 +60,11 @@ final class ContactTest {
     void aNodeThatWasCutOffTrustsItsTokensOnlyOnceItHasTheRevocation() {
         start(3);
         cutOff(Set.of(3));
-        CompletableFuture<Void> revoked = revokeOn(1);
+        CompletableFuture<Confirmation> revoked = revokeOn(1);
         while (!revoked.isDone()) {
             pass(Gossip.BEAT_EVERY_MS);
         }
+        assertThat(revoked).isCompletedWithValue(new Confirmation(List.of(3), false));
         assertThat(node(3).contact.isCutOff()).isTrue();
         assertThat(node(1).contact.whyNotReady()).isEmpty();
 
@@ -78,11 +85,58 @@ final class ContactTest {
     @Test
     void revokingDoesNotWaitWhenAllNodesAnswer() {
         start(3);
-        assertThat(revokeOn(1)).isCompleted();
+        assertThat(revokeOn(1)).isCompletedWithValue(Confirmation.BY_ALL);
     }
 
     @Test
-    void nodesThatCanStillCommitOnSomeShardCarryOn() {
+    void aNodeThatIsHeardButCannotFetchIsNamedAndASlowOneIsNot() {
+        start(3);
+        reaches = (from, _) -> from != 1;
+        paused.add(node(2));
+        CompletableFuture<Confirmation> revoked = revokeOn(1);
+        node(2).copy.install(node(1).copy.get());
+        reaches = (_, to) -> to != 3;
+        paused.clear();
+        pass(3000);
+        assertThat(revoked).isCompletedWithValue(new Confirmation(List.of(3), true));
+    }
+
+    /** Tries every way to split the cluster in two, and revokes a token on the controller's side. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4, 5, 6, 7, 8, 9})
+    void aRevokedTokenOutlivesASplitOnlyAmongMostOfSevenOrMoreNodesAndTheRevocationSaysSo(int count) {
+        for (Set<Integer> apart : Sets.powerSet(ContiguousSet.closed(1, count))) {
+            start(count);
+            List<Integer> deciding = node(1).copy.get().topology().placement(Topology.CONTROLLER).replicas().stream()
+                    .filter(id -> !apart.contains(id))
+                    .toList();
+            if (2 * deciding.size() < Placer.copiesFor(count)) {
+                continue;
+            }
+            cutOff(apart);
+            CompletableFuture<Confirmation> revoked = revokeOn(deciding.getFirst());
+            pass(2600);
+
+            Confirmation confirmation = revoked.resultNow();
+            boolean hasMostNodes = 2 * apart.size() > count;
+            assertThat(confirmation.unconfirmedNodes()).containsExactlyInAnyOrderElementsOf(apart);
+            assertThat(!hasMostNodes || (count >= 7 && confirmation.mayStillWork()))
+                    .as("%s", apart)
+                    .isTrue();
+            assertThat(apart.size() > 2 || count < 5 || !confirmation.mayStillWork())
+                    .as("%s", apart)
+                    .isTrue();
+            for (int id = 1; id <= count; id++) {
+                assertThat(node(id).contact.isCutOff())
+                        .as("node %d, with %s apart", id, apart)
+                        .isEqualTo(apart.contains(id) && !hasMostNodes);
+            }
+        }
+    }
+
+    @Test
+    void nodesThatServeInAMinorityCarryOnWhileTheyCanCommitOnSomeShard() {
+        servesInMinority = true;
         start(9);
         List<Integer> replicas = node(1).copy.get().topology().placement(0).replicas();
         cutOff(Set.copyOf(replicas.subList(0, 3)));
@@ -96,7 +150,7 @@ final class ContactTest {
 
     @Test
     void thePartOfASplitThatLacksTheControllerServesButAsksForNoChangeUntilItHasCaughtUp() {
-        start(4);
+        start(7);
         Topology topology = node(1).copy.get().topology();
         List<Integer> controller = topology.placement(Topology.CONTROLLER).replicas();
         Node leader = node(controller.getFirst());
@@ -109,7 +163,7 @@ final class ContactTest {
         var client = new ControllerClient(apart.peers, apart.copy, leader.peers::self, apart.contact::mayAskForChanges);
         Supplier<CompletableFuture<Void>> issue = () -> client.update("tokens", Map.of("new", ""), Set.of());
 
-        cutOff(Set.copyOf(controller.subList(0, 2)));
+        cutOff(Set.copyOf(controller.subList(0, 3)));
         var _ = revokeOn(controller.getFirst());
         pass(3000);
         assertThat(apart.contact.whyNotReady()).isEmpty();
@@ -127,7 +181,7 @@ final class ContactTest {
         assertThat(issue.get()).isCompleted();
     }
 
-    private CompletableFuture<Void> revokeOn(int id) {
+    private CompletableFuture<Confirmation> revokeOn(int id) {
         node(id).copy.apply(new Entry(0, new Change.TableEdit("tokens", Map.of(), Set.of("hash"))));
         return node(id).contact.reachAll();
     }
@@ -154,19 +208,23 @@ final class ContactTest {
     }
 
     private void start(int count) {
+        nodes.clear();
+        reaches = (_, _) -> true;
         var network = new FakeNetwork((from, to) -> reaches.test(from, to));
         List<Member> members = IntStream.rangeClosed(1, count)
                 .mapToObj(id -> new Member(id, "", "", "", ""))
                 .toList();
+        ClusterState founding = ClusterState.initial(Placer.found(members, 9, 2));
         for (Member member : members) {
             var peers = network.peersOf(member.id());
             var others = members.stream()
                     .map(Member::id)
                     .filter(id -> id != member.id())
                     .collect(Collectors.toSet());
-            var copy = new StateCopy(ClusterState.initial(Placer.found(members, 9, 2)), peers, Runnable::run);
+            var copy = new StateCopy(founding, peers, Runnable::run);
             var gossip = new Gossip(peers, () -> others, copy, () -> nowMs, () -> nowMs);
-            var contact = new Contact(gossip, copy, () -> nowMs, ms -> task -> timers.put(nowMs + ms, task));
+            var contact = new Contact(
+                    gossip, copy, servesInMinority, () -> nowMs, ms -> task -> timers.put(nowMs + ms, task));
             nodes.add(new Node(peers, copy, gossip, contact));
         }
         pass(2000);

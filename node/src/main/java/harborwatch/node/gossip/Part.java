@@ -1,0 +1,30 @@
+package harborwatch.node.gossip;
+
+import harborwatch.control.topology.Placement;
+import harborwatch.control.topology.Topology;
+import java.util.Collection;
+import java.util.function.IntPredicate;
+
+/** Some of a cluster's nodes, such as one side of a split, and the majorities that they hold. */
+record Part(Topology topology, IntPredicate includes) {
+    boolean holdsSomeLog() {
+        return topology.groups().values().stream().anyMatch(this::holds);
+    }
+
+    boolean holdsController() {
+        Placement controller = topology.groups().get(Topology.CONTROLLER);
+        return controller != null && holds(controller);
+    }
+
+    boolean holdsMostNodes() {
+        return holdsMostOf(topology.members().keySet());
+    }
+
+    private boolean holds(Placement placement) {
+        return holdsMostOf(placement.replicas()) || holdsMostOf(placement.target());
+    }
+
+    private boolean holdsMostOf(Collection<Integer> nodes) {
+        return 2 * nodes.stream().filter(includes::test).count() > nodes.size();
+    }
+}
