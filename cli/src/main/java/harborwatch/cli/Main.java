@@ -6,6 +6,7 @@ import harborwatch.cli.feed.FeedCommands;
 import harborwatch.cli.quality.QualityCommand;
 import harborwatch.cli.trial.TrialCommands;
 import harborwatch.model.FormatException;
+import harborwatch.node.Release;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -79,7 +80,7 @@ public final class Main {
     static final class Version implements IVersionProvider {
         @Override
         public String[] getVersion() {
-            return new String[] {"Harbor Watch " + Main.class.getPackage().getImplementationVersion()};
+            return new String[] {"Harbor Watch " + Release.VERSION};
         }
     }
 }

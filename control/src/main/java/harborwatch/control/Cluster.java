@@ -14,6 +14,12 @@ public interface Cluster {
 
     boolean isUp(int node);
 
+    /** Whether a node is up but wants no work, because it is warming up or stopping. */
+    boolean isStandingBy(int node);
+
+    /** The release that a node runs, if it is up and says. */
+    Optional<String> release(int node);
+
     /** Why some of a node's replicas may not vote yet, if any may not. */
     Optional<String> waiting(int node);
 

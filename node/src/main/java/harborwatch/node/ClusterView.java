@@ -10,6 +10,7 @@ import harborwatch.control.topology.Topology;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.node.gossip.Gossip;
+import harborwatch.node.gossip.Heartbeat;
 import harborwatch.stream.cluster.Peers;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -48,6 +49,18 @@ record ClusterView(Peers peers, StateCopy copy, Gossip gossip, ControllerClient 
     @Override
     public boolean isUp(int node) {
         return gossip.isUp(node);
+    }
+
+    @Override
+    public boolean isStandingBy(int node) {
+        return gossip.current(node)
+                .filter(heartbeat -> heartbeat.condition().standingBy())
+                .isPresent();
+    }
+
+    @Override
+    public Optional<String> release(int node) {
+        return gossip.current(node).map(Heartbeat::release).filter(release -> !release.isEmpty());
     }
 
     @Override

@@ -147,7 +147,7 @@ public final class Node implements Closeable {
         }
         mayServe.join();
         http.open();
-        log.info("serving node={} url={}", config.id(), config.self().url());
+        log.info("serving node={} url={} version={}", config.id(), config.self().url(), Release.VERSION);
         var drill = new Drill(this::commitOnEachShardHere, Timers::monotonicMs);
         Thread.ofPlatform().name("warm-up").daemon().start(() -> warmUp.run(rehearsal, drill));
         removed.join();

@@ -19,7 +19,12 @@ import org.jspecify.annotations.Nullable;
  * @param node the one that answers
  */
 public record ClusterStatus(int node, List<Node> nodes, List<Shard> shards, Controller controller) {
-    /** One node. If it is {@code waiting}, that says why some of its replicas may not vote yet. */
+    /**
+     * One node.
+     *
+     * @param waiting why some of its replicas may not vote yet
+     * @param standingBy true while it is warming up or stopping; else absent, as from earlier releases
+     */
     public record Node(
             int id,
             boolean up,
@@ -27,7 +32,9 @@ public record ClusterStatus(int node, List<Node> nodes, List<Shard> shards, Cont
             String zone,
             String standing,
             long clockOffsetMs,
-            @Nullable String waiting) {}
+            @Nullable String waiting,
+            @Nullable Boolean standingBy,
+            @Nullable String version) {}
 
     /**
      * One shard.
@@ -120,7 +127,9 @@ public record ClusterStatus(int node, List<Node> nodes, List<Shard> shards, Cont
                 member.zone(),
                 String.valueOf(topology.standings().get(id)).toLowerCase(Locale.ROOT),
                 cluster.clockOffsetMs(id),
-                cluster.waiting(id).orElse(null));
+                cluster.waiting(id).orElse(null),
+                cluster.isStandingBy(id) ? true : null,
+                cluster.release(id).orElse(null));
     }
 
     private static Shard shard(Cluster cluster, int id, Placement placement) {

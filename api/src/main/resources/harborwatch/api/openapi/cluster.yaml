@@ -150,6 +150,8 @@ components:
               standing: {type: string, enum: [active, draining, leaving]}
               clock_offset_ms: {type: integer, format: int64, description: Its clock less the answering node's.}
               waiting: {type: string, description: Why some of its replicas may not vote yet.}
+              standing_by: {type: boolean, description: 'Present, and true, while it is warming up or stopping.'}
+              version: {type: string, description: 'Its release, if it is up and runs 0.4.0 or later.'}
         shards:
           type: array
           items:

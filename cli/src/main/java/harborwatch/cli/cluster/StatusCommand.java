@@ -25,10 +25,16 @@ final class StatusCommand extends AdminCommand {
     @Override
     void run(Admin admin, PrintWriter out) throws IOException {
         ClusterStatus status = admin.status();
-        print(out, "NODE STATE ZONE WORKERS COPIES URL", status.nodes(), node -> row(status, node));
+        print(out, "NODE STATE ZONE WORKERS COPIES URL VERSION", status.nodes(), node -> row(status, node));
         status.nodes().stream()
                 .filter(node -> node.waiting() != null)
                 .forEach(node -> out.printf("node %d is waiting: %s%n%n", node.id(), node.waiting()));
+        status.nodes().stream()
+                .filter(node -> node.standingBy() != null)
+                .forEach(node -> out.printf("node %d is standing by: it is warming up, or stopping%n%n", node.id()));
+        if (!status.nodes().stream().allMatch(ClusterStatus.Node::up)) {
+            out.printf("this is node %d's view; a node that it cannot hear may still be running%n%n", status.node());
+        }
         print(out, "SHARD WORKER EPOCH TRACKS OBS/S LAG_MS REPLICAS", status.shards(), StatusCommand::row);
         List<CellLoads.Cell> hottest =
                 admin.cells().stream().limit(HOTTEST_CELLS).toList();
@@ -46,7 +52,14 @@ final class StatusCommand extends AdminCommand {
         long workers = status.shards().stream()
                 .filter(shard -> shard.worker() == node.id())
                 .count();
-        return List.of(node.id(), state, node.zone(), workers, status.copiesOn(node.id()), node.url());
+        return List.of(
+                node.id(),
+                state,
+                node.zone(),
+                workers,
+                status.copiesOn(node.id()),
+                node.url(),
+                Objects.requireNonNullElse(node.version(), "-"));
     }
 
     private static List<Object> row(ClusterStatus.Shard shard) {

@@ -24,7 +24,15 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "feed", description = "Send live sensor feeds, or a recording shifted to the present, to a cluster.")
+@Command(
+        name = "feed",
+        description = "Send live sensor feeds, or a recording shifted to the present, to a cluster.",
+        footer = {
+            "",
+            "Examples:",
+            "  harbor-watch feed --data DIR tcp://receiver:10110",
+            "  harbor-watch feed --data DIR voyage.nmea"
+        })
 final class FeedCommand implements Callable<Integer> {
     @Parameters(
             paramLabel = "SOURCE",

@@ -14,7 +14,13 @@ import picocli.CommandLine.Option;
 @Command(
         name = "transmit",
         description = "Send a simulated coast as AIS sentences and ASTERIX radar plots, for a feed to receive.",
-        showDefaultValues = true)
+        showDefaultValues = true,
+        footer = {
+            "",
+            "Example:",
+            "  harbor-watch transmit &",
+            "  harbor-watch feed --data DIR tcp://127.0.0.1:10110 udp://127.0.0.1:8600"
+        })
 final class TransmitCommand implements Callable<Integer> {
     private static final long STEP_MS = 20;
 

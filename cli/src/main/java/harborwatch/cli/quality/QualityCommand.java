@@ -17,6 +17,7 @@ import picocli.CommandLine.Spec;
 /** {@code harbor-watch quality}. */
 @Command(
         name = "quality",
+        footer = {"", "Example: harbor-watch quality --scenario harbor"},
         showDefaultValues = true,
         description = {
             "Scores the picture over many seeds, in simulated time and with no cluster.",

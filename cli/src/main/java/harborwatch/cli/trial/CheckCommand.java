@@ -32,7 +32,8 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "check",
         description =
-                "Loads a running cluster with a simulated coast, and checks its promises. Exits with 1 if any is broken.")
+                "Loads a running cluster with a simulated coast, and checks its promises. Exits with 1 if any is broken.",
+        footer = {"", "Example: harbor-watch check --data DIR --objects 2000 --seconds 60"})
 @SuppressWarnings("NullAway.Init") // picocli sets the spec.
 final class CheckCommand implements Callable<Integer> {
     @Spec

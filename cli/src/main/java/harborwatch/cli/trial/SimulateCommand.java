@@ -18,7 +18,10 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-@Command(name = "simulate", description = "Sends a simulated coast's observations to a cluster.")
+@Command(
+        name = "simulate",
+        description = "Sends a simulated coast's observations to a cluster.",
+        footer = {"", "Example: harbor-watch simulate --data DIR --objects 2000"})
 @SuppressWarnings("NullAway.Init") // picocli sets the spec.
 final class SimulateCommand implements Callable<Integer> {
     private static final int REPORT_EVERY_S = 10;

@@ -8,6 +8,7 @@ import harborwatch.api.cluster.ClusterStatus;
 import harborwatch.api.http.Replies;
 import harborwatch.cli.Main;
 import harborwatch.client.HarborClient;
+import harborwatch.node.Release;
 import harborwatch.node.config.ClusterFolder;
 import harborwatch.node.config.ClusterFolder.Host;
 import harborwatch.node.tls.Credentials;
@@ -87,7 +88,7 @@ final class ClusterLifeTest {
         awaitStatus(status -> status.nodes().getFirst().id() == 2 && status.copiesOn(4) == 7);
         command("remove", "1");
         assertThat(cluster.isAlive()).isTrue();
-        assertThat(command("status")).doesNotContain("DOWN").contains("2,3,4");
+        assertThat(command("status")).doesNotContain("DOWN").contains("2,3,4", Release.VERSION);
         eventually(() -> logPortHangsUpOn(first));
         assertThat(pagePolicy(2)).contains(":" + (basePort + 4)).doesNotContain(":" + (basePort + 1));
         report(4);

@@ -3,6 +3,7 @@ package harborwatch.node.gossip;
 import harborwatch.control.plan.GroupReport;
 import harborwatch.control.plan.Health;
 import harborwatch.control.state.StateCopy;
+import harborwatch.node.Release;
 import harborwatch.node.gossip.Heartbeat.Condition;
 import harborwatch.node.gossip.Heartbeat.Reading;
 import harborwatch.node.link.Lane;
@@ -91,7 +92,7 @@ public final class Gossip {
             }
         }
         var heartbeat =
-                new Heartbeat(times, directory.ledBy(peers.self()), copy.get().version(), condition);
+                new Heartbeat(times, directory.ledBy(peers.self()), copy.get().version(), condition, Release.VERSION);
         onHeartbeat(peers.self(), heartbeat);
         ByteBuffer bytes = heartbeat.encode();
         nodes.forEach(node -> peers.send(node, CHANNEL, bytes));

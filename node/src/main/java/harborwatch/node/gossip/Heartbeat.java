@@ -12,8 +12,10 @@ import java.util.List;
  *
  * @param clocks the sender's own wall clock, and what it takes those of silent nodes to show
  * @param claims the groups that the sender was last elected to lead
+ * @param release the sender's; empty from those before 0.4.0, which neither send nor read it
  */
-public record Heartbeat(List<Reading> clocks, List<Reading> claims, long stateVersion, Condition condition) {
+public record Heartbeat(
+        List<Reading> clocks, List<Reading> claims, long stateVersion, Condition condition, String release) {
     private static final int VERSION = 1;
 
     /** A node and its time, or a group and its epoch. */
@@ -44,7 +46,7 @@ public record Heartbeat(List<Reading> clocks, List<Reading> claims, long stateVe
         Lists.write(out, claims, Reading::write);
         out.putVarint(stateVersion).putByte(condition.standingBy() ? 1 : 0).putString(condition.waiting());
         Lists.write(out, condition.reports(), GroupReport::write);
-        return out.view();
+        return out.putString(release).view();
     }
 
     static Heartbeat decode(ByteBuffer bytes) {
@@ -53,6 +55,7 @@ public record Heartbeat(List<Reading> clocks, List<Reading> claims, long stateVe
                 Lists.read(in, Reading::read),
                 Lists.read(in, Reading::read),
                 in.getVarint(),
-                new Condition(in.getByte() == 1, in.getString(), Lists.read(in, GroupReport::read)));
+                new Condition(in.getByte() == 1, in.getString(), Lists.read(in, GroupReport::read)),
+                in.remaining() > 0 ? in.getString() : "");
     }
 }

@@ -8,8 +8,10 @@ import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.StateCopy;
 import harborwatch.control.topology.Member;
 import harborwatch.node.FakeNetwork;
+import harborwatch.node.Release;
 import harborwatch.node.gossip.Heartbeat.Condition;
 import harborwatch.stream.cluster.Directory.Leader;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -99,6 +101,20 @@ final class GossipTest {
         assertThat(node(1).isUp(2)).isTrue();
         assertThat(node(1).health().upForMs()).containsOnlyKeys(1, 3);
         assertThat(node(1).health().downForMs()).isEmpty();
+    }
+
+    @Test
+    void aHeartbeatNamesItsReleaseUnlessThatIsAnOldOne() {
+        start(1, 0);
+        start(2, 0);
+        pass(200);
+        Heartbeat sent = node(1).current(2).orElseThrow();
+        assertThat(sent.release()).isEqualTo(Release.VERSION);
+
+        ByteBuffer bytes = sent.encode();
+        Heartbeat old = Heartbeat.decode(bytes.limit(bytes.limit() - 1 - Release.VERSION.length()));
+        assertThat(old)
+                .isEqualTo(new Heartbeat(sent.clocks(), sent.claims(), sent.stateVersion(), sent.condition(), ""));
     }
 
     private void assertEveryNodeHasTheTrueTime() {
