@@ -79,7 +79,7 @@ public final class ClientOptions {
     public String token() throws IOException {
         String fromEnvironment = System.getenv(TOKEN_VARIABLE);
         if (tokenFile != null) {
-            return Files.readString(tokenFile).strip();
+            return tokenIn(tokenFile);
         }
         if (fromEnvironment != null) {
             return fromEnvironment;
@@ -87,6 +87,15 @@ public final class ClientOptions {
         if (data == null) {
             throw new UserError("give a token: --token-file FILE, or $" + TOKEN_VARIABLE);
         }
-        return Files.readString(new ClusterFolder(data).adminToken()).strip();
+        return tokenIn(new ClusterFolder(data).adminToken());
+    }
+
+    private static String tokenIn(Path file) throws IOException {
+        String token = Files.readString(file).strip();
+        if (token.isEmpty()) {
+            throw new UserError(
+                    file + " is empty. If that was the last admin token, docs/security.md says how to make another");
+        }
+        return token;
     }
 }

@@ -3,14 +3,18 @@ package harborwatch.cli.cluster;
 import harborwatch.cli.UserError;
 import harborwatch.node.config.ClusterFolder;
 import harborwatch.node.config.ClusterFolder.Host;
+import harborwatch.node.config.NodeConfig;
+import harborwatch.node.link.Address;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 @Command(
         name = "add",
@@ -34,6 +38,10 @@ final class AddCommand implements Callable<Integer> {
     @Option(names = "--replaces", paramLabel = "NODE", description = "A node, dead or alive, whose place it takes.")
     private int replaces;
 
+    @Spec
+    @SuppressWarnings("NullAway.Init")
+    private CommandSpec spec;
+
     @Override
     public Integer call() throws IOException {
         var folder = new ClusterFolder(data);
@@ -45,10 +53,20 @@ final class AddCommand implements Callable<Integer> {
                 : folder.config(replaces).self().zone();
         int node = folder.add(new Host(host, Objects.requireNonNullElse(zone, usualZone)), replaces);
         System.out.println(InitCommand.howToStart(folder, node, host));
+        if (replaces != 0 && isReachedByTlsAt(folder.config(replaces), host)) {
+            spec.commandLine()
+                    .getErr()
+                    .println("warning: clients that call " + host + " will still trust the key of node " + replaces
+                            + ". If it may have been copied, see \"A removed node's key\" in docs/security.md");
+        }
         if (folder.nodes().size() == 2) {
             System.out.println(
                     folder.nodeFile(folder.nodes().getFirst()) + " has changed too; replace any copy of it.");
         }
         return 0;
+    }
+
+    private static boolean isReachedByTlsAt(NodeConfig node, String host) {
+        return node.advertisesTls() && Address.parse(node.self().peers()).host().equalsIgnoreCase(host);
     }
 }

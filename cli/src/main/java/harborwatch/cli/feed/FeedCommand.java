@@ -62,8 +62,10 @@ final class FeedCommand implements Callable<Integer> {
         }
         try (HarborClient client = cluster.connect()) {
             if (!(live ? relay(client) : replay(client, Path.of(sources.getFirst())))) {
-                throw new UserError("every report was refused. If they were late, name the recording as a file, and it"
-                        + " is shifted to the present");
+                throw new UserError("every report was refused, for the reasons above"
+                        + (live
+                                ? ". If they were late, name the recording as a file, and it is shifted to the present"
+                                : ""));
             }
         }
         return 0;
