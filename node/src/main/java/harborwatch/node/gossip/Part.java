@@ -8,20 +8,18 @@ import java.util.function.IntPredicate;
 /** Some of a cluster's nodes, such as one side of a split, and the majorities that they hold. */
 record Part(Topology topology, IntPredicate includes) {
     boolean holdsSomeLog() {
-        return topology.groups().values().stream().anyMatch(this::holds);
+        return topology.groups().values().stream()
+                .anyMatch(log -> holdsMostOf(log.replicas()) || holdsMostOf(log.target()));
     }
 
+    /** While the controller moves, either set of replicas may be the one that decides, so this takes most of both. */
     boolean holdsController() {
         Placement controller = topology.groups().get(Topology.CONTROLLER);
-        return controller != null && holds(controller);
+        return controller != null && holdsMostOf(controller.replicas()) && holdsMostOf(controller.target());
     }
 
     boolean holdsMostNodes() {
         return holdsMostOf(topology.members().keySet());
-    }
-
-    private boolean holds(Placement placement) {
-        return holdsMostOf(placement.replicas()) || holdsMostOf(placement.target());
     }
 
     private boolean holdsMostOf(Collection<Integer> nodes) {

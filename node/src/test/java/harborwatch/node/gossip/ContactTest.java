@@ -13,6 +13,7 @@ import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.Entry;
 import harborwatch.control.state.StateCopy;
 import harborwatch.control.topology.Member;
+import harborwatch.control.topology.Placement;
 import harborwatch.control.topology.Topology;
 import harborwatch.node.FakeNetwork;
 import harborwatch.stream.cluster.Peers;
@@ -132,6 +133,24 @@ final class ContactTest {
                         .isEqualTo(apart.contains(id) && !hasMostNodes);
             }
         }
+    }
+
+    @Test
+    void mostOfTheReplicasThatTheControllerIsLeavingAreNotEnough() {
+        start(4);
+        Topology moving = node(1).copy
+                .get()
+                .topology()
+                .with(Topology.CONTROLLER, new Placement(List.of(1, 2, 3), List.of(2, 3, 4)));
+        nodes.forEach(node -> node.copy.apply(new Entry(0, new Change.NewTopology(moving))));
+
+        cutOff(Set.of(1, 2));
+        pass(2000);
+        assertThat(node(1).contact.isCutOff()).isTrue();
+
+        cutOff(Set.of(2, 3));
+        pass(2000);
+        assertThat(node(2).contact.isCutOff()).isFalse();
     }
 
     @Test
