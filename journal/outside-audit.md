@@ -134,3 +134,16 @@ anchorage cases are then 4 and 4, as in 0.2.0.
 
 On 289f019, that seed kept all five promises, with 430,366 reports saved and a p99 of 1.86 s. Timing differs between runs, so this is no exact
 replay. The slowest report took 15.8 s, while the test suite shared the machine; the cause was not traced.
+
+**Following the manuals before 0.4.0.** From a fresh clone and the archives, with each node in a network namespace of its own and TLS on.
+
+| tried | result |
+| --- | --- |
+| 0.3.0 to 0.4.0, one node at a time, under 0.3.0's `check` (2,000 objects, seed 3301) | No promise broken, p99 126 ms. Either release's `revoke` worked on either release's node. `status` could not tell the releases apart, and now can. |
+| Four nodes split two and two | The part without the controller answered 503 and cut its stream, `revoke` exited with 3, and all gave 401 after the heal. |
+| Seven nodes, four of them apart from the controller | Those saved a revoked token's report, and `revoke` exited with 3. With three apart, they answered 503. |
+| Replacing the founding token | The obvious redirection emptied the only admin token. The manual now gives the commands, and a way back. |
+| GDAL against the cluster's own certificates | It failed as written; the manual lacked `CURL_CA_BUNDLE`. |
+| The unit, under Debian 12's systemd in an emulated machine, on one node | It installed, upgraded, restarted after SIGKILL and came back after a reboot with its tokens. curl reached it; `status` timed out there, where a start took five minutes. |
+
+Grafana could not be installed, so the dashboard is still checked only against Prometheus.
