@@ -31,8 +31,6 @@ public final class Picture implements CommitListener {
     private final Feeds viewFeeds;
     private final UpdateStreams updates;
     private final Views views;
-    private volatile boolean updatesAreIdle;
-    private volatile boolean viewsAreIdle;
 
     /**
      * Each executor must queue its tasks and run them one at a time. With a thread for each, no number of officers
@@ -48,20 +46,20 @@ public final class Picture implements CommitListener {
             relay.poll();
             updates.poll();
             updateFeeds.poll();
-            updatesAreIdle = relay.isIdle() && updates.isIdle();
+            return relay.isIdle() && updates.isIdle();
         });
         viewFeeds.loop().setWork(() -> {
             views.poll();
             viewFeeds.poll();
-            viewsAreIdle = views.isIdle();
+            return views.isIdle();
         });
     }
 
     /** Takes the commits of every replica on this node. */
     @Override
     public void onCommit(Commit commit) {
-        updateFeeds.loop().post(() -> updateFeeds.onLocalCommit(commit));
-        viewFeeds.loop().post(() -> viewFeeds.onLocalCommit(commit));
+        updateFeeds.loop().postNews(() -> updateFeeds.onLocalCommit(commit));
+        viewFeeds.loop().postNews(() -> viewFeeds.onLocalCommit(commit));
     }
 
     /** Lets time pass. Commits are sent on as they come, without waiting for this. */
@@ -72,7 +70,9 @@ public final class Picture implements CommitListener {
 
     /** How soon {@link #poll} is needed again. With no readers it only keeps the loops' clocks going. */
     public long pollIntervalMs() {
-        return updatesAreIdle && viewsAreIdle ? Loop.LONGEST_COUNTED_GAP_MS : POLL_INTERVAL_MS;
+        return updateFeeds.loop().isIdle() && viewFeeds.loop().isIdle()
+                ? Loop.LONGEST_COUNTED_GAP_MS
+                : POLL_INTERVAL_MS;
     }
 
     public void subscribe(UpdateQuery query, Subscriber subscriber) {

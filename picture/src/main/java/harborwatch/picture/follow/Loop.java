@@ -1,10 +1,13 @@
 package harborwatch.picture.follow;
 
 import harborwatch.picture.port.PictureContext;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** One thread's view of the world. Whatever shares a loop shares its thread, and so needs no locks. */
@@ -14,7 +17,9 @@ public final class Loop {
 
     private final PictureContext context;
     private final Executor thread;
-    private Runnable work = () -> {};
+    private final Queue<Runnable> news = new ConcurrentLinkedQueue<>();
+    private BooleanSupplier work = () -> true;
+    private volatile boolean idle;
     private boolean workIsQueued;
     private long lastRunAtMs;
     private long awakeMs;
@@ -28,14 +33,30 @@ public final class Loop {
         return context;
     }
 
-    /** Sets what {@link #wake} runs. */
-    public void setWork(Runnable work) {
+    /** Sets what {@link #wake} runs. It returns true if it serves nobody. */
+    public void setWork(BooleanSupplier work) {
         this.work = work;
+    }
+
+    /** From any thread. */
+    public boolean isIdle() {
+        return idle;
+    }
+
+    /** Like {@link #post}, but an idle loop is not woken for it: it runs before whatever is posted next. */
+    public void postNews(Runnable task) {
+        news.add(task);
+        if (!idle) {
+            post(() -> {});
+        }
     }
 
     /** From any thread: runs a task on this one, and the work after it. */
     public void post(Runnable task) {
         thread.execute(() -> {
+            for (Runnable item = news.poll(); item != null; item = news.poll()) {
+                item.run();
+            }
             task.run();
             wake();
         });
@@ -76,7 +97,11 @@ public final class Loop {
             long now = nowMs();
             awakeMs += Math.clamp(now - lastRunAtMs, 0, LONGEST_COUNTED_GAP_MS);
             lastRunAtMs = now;
-            work.run();
+            boolean wasIdle = idle;
+            idle = work.getAsBoolean();
+            if (wasIdle && !idle && !news.isEmpty()) {
+                post(() -> {});
+            }
         });
     }
 }
