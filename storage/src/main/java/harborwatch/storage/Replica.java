@@ -72,6 +72,11 @@ public final class Replica<M extends LogMachine> implements LogReader {
         return thread.post(task);
     }
 
+    /** Like {@link #post(Consumer)}, for a task that can wait this long for the machine's next poll. */
+    public boolean post(Consumer<M> task, long patienceMs) {
+        return thread.post(task, patienceMs);
+    }
+
     /** Answers on the machine's thread. The future fails if the question throws, or too many are waiting. */
     public <T> CompletableFuture<T> ask(Function<M, T> question) {
         return thread.ask(question);

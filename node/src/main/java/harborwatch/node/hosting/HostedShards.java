@@ -3,6 +3,7 @@ package harborwatch.node.hosting;
 import harborwatch.picture.port.LocalShards;
 import harborwatch.storage.Replica;
 import harborwatch.stream.log.LogReader;
+import harborwatch.stream.message.Message;
 import harborwatch.stream.shard.ShardReplica;
 import harborwatch.stream.shard.ShardReport;
 import harborwatch.stream.shard.ShardSnapshot;
@@ -14,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -88,10 +89,14 @@ public final class HostedShards implements LocalShards {
         shards.remove(shard);
     }
 
-    /** Runs a task on the shard's thread. False if the shard is not here, or has too many waiting. */
-    boolean post(int shard, Consumer<ShardReplica> task) {
-        Hosted hosted = shards.get(shard);
-        return hosted != null && hosted.replica.post(_ -> task.accept(hosted.shard));
+    /** False if the shard is not here, or has too many waiting. */
+    boolean deliver(Message.ToShard message) {
+        Hosted hosted = shards.get(message.shard());
+        long postedNs = System.nanoTime();
+        return hosted != null
+                && hosted.replica.post(
+                        _ -> hosted.shard.receive(message, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - postedNs)),
+                        hosted.shard.patienceMs());
     }
 
     <T> CompletableFuture<T> ask(int shard, Function<ShardReplica, T> question) {

@@ -45,7 +45,7 @@ public final class StreamNetwork implements Network {
         switch (message) {
             case Message.ToRouter reply -> router.receive(reply);
             case Message.ToShard toShard -> {
-                boolean taken = shards.post(toShard.shard(), shard -> shard.receive(toShard));
+                boolean taken = shards.deliver(toShard);
                 if (!taken && toShard instanceof Message.Submit submit) {
                     send(submit.replyNode(), submit.declined());
                 }

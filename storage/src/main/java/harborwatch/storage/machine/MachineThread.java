@@ -3,30 +3,32 @@ package harborwatch.storage.machine;
 import harborwatch.storage.disk.DamageException;
 import harborwatch.stream.log.LogMachine;
 import java.io.UncheckedIOException;
-import java.util.concurrent.BlockingQueue;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
- * The one thread that calls a machine: it runs tasks in order, and polls after each and when the machine asks. A call
+ * The one thread that calls a machine: it runs tasks in order, and polls after them and when the machine asks. A call
  * that throws is fatal, unless it met a damaged store: then the machine gets no more calls until it is restored.
  */
 public final class MachineThread<M extends LogMachine> {
     private static final int MAX_POSTED_TASKS = 10_000;
+    private static final long LONGEST_RUN_OF_TASKS_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
     private final M machine;
     private final Consumer<Throwable> onFatal;
     private final Thread thread;
-    private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final AtomicInteger posted = new AtomicInteger();
     private volatile boolean running = true;
     private boolean awaitsRestore;
-    private long pollInMs;
+    private volatile long pollInMs;
 
     public MachineThread(String name, M machine, Consumer<Throwable> onFatal) {
         this.machine = machine;
@@ -44,14 +46,20 @@ public final class MachineThread<M extends LogMachine> {
 
     /** False if the task was dropped, because too many are waiting or the machine has stopped. */
     public boolean post(Consumer<M> task) {
+        return post(task, 0);
+    }
+
+    /** A machine that has asked to be polled within {@code patienceMs} is not woken: the task runs before that poll. */
+    public boolean post(Consumer<M> task, long patienceMs) {
         if (!running || posted.get() >= MAX_POSTED_TASKS) {
             return false;
         }
         posted.incrementAndGet();
-        enqueue(() -> {
+        Runnable counted = () -> {
             posted.decrementAndGet();
             call(() -> task.accept(machine));
-        });
+        };
+        enqueue(counted, patienceMs);
         return true;
     }
 
@@ -69,7 +77,15 @@ public final class MachineThread<M extends LogMachine> {
 
     /** For the log's own calls, which are never dropped while the machine runs. The caller bounds them. */
     void enqueue(Runnable task) {
+        enqueue(task, 0);
+    }
+
+    private void enqueue(Runnable task, long patienceMs) {
         tasks.add(task);
+        // The thread sets its sleep before it looks for tasks, so it either sees this one or has its sleep seen here.
+        if (pollInMs > patienceMs) {
+            LockSupport.unpark(thread);
+        }
         if (!running) {
             refuseWaiting();
         }
@@ -105,21 +121,30 @@ public final class MachineThread<M extends LogMachine> {
     private void run() {
         try {
             // A checkpoint may be waiting to be restored, and that comes before the first poll.
-            for (Runnable task = tasks.poll(); ; task = tasks.poll(pollInMs, TimeUnit.MILLISECONDS)) {
-                if (task != null) {
-                    task.run();
-                }
-                if (!running) {
-                    break;
-                }
-                pollInMs = Long.MAX_VALUE;
+            for (runWaiting(); running; runWaiting()) {
                 call(() -> pollInMs = machine.poll());
+                if (awaitsRestore) {
+                    pollInMs = Long.MAX_VALUE;
+                }
+                if (tasks.isEmpty()) {
+                    LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(pollInMs));
+                }
             }
         } catch (Throwable failure) {
             running = false;
             onFatal.accept(failure);
         }
         refuseWaiting();
+    }
+
+    private void runWaiting() {
+        long endNs = System.nanoTime() + LONGEST_RUN_OF_TASKS_NS;
+        for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+            task.run();
+            if (!running || System.nanoTime() - endNs > 0) {
+                return;
+            }
+        }
     }
 
     private void refuseWaiting() {
@@ -132,7 +157,7 @@ public final class MachineThread<M extends LogMachine> {
 
     /** Runs what is waiting, then ends the thread. */
     public void stop() throws InterruptedException {
-        tasks.add(() -> running = false);
+        enqueue(() -> running = false);
         if (!thread.equals(Thread.currentThread())) {
             thread.join();
         }

@@ -8,6 +8,8 @@ import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class MachineThreadTest {
@@ -39,14 +41,41 @@ class MachineThreadTest {
         assertThat(fatal).isNotDone();
     }
 
+    @Test
+    void aTaskWakesTheMachineOnlyIfItCannotWaitForTheNextPoll() throws Exception {
+        thread.machine().sleepMs = 60_000;
+        thread.start();
+        awaitSleep();
+        for (int task = 0; task < 3; task++) {
+            thread.post(machine -> machine.tasks++, 60_000);
+        }
+        Thread.sleep(100);
+        assertThat(thread.machine().tasks).isZero();
+
+        var done = new CompletableFuture<Integer>();
+        thread.post(machine -> done.complete(machine.tasks), 59_999);
+        assertThat(done.get(10, TimeUnit.SECONDS)).isEqualTo(3);
+        thread.stop();
+    }
+
+    private void awaitSleep() throws InterruptedException {
+        for (Thread poller = null; poller == null || poller.getState() != Thread.State.TIMED_WAITING; ) {
+            Thread.sleep(1);
+            poller = thread.machine().thread;
+        }
+    }
+
     private static final class Poller implements LogMachine {
         final CountDownLatch polls = new CountDownLatch(20);
+        volatile @Nullable Thread thread;
+        long sleepMs = 1;
         int tasks;
 
         @Override
         public long poll() {
             polls.countDown();
-            return 1;
+            thread = Thread.currentThread();
+            return sleepMs;
         }
 
         @Override

@@ -18,7 +18,7 @@ public interface LogMachine {
     /** This replica does not lead. May be repeated. */
     void onFollower();
 
-    /** Does what is due, and returns the milliseconds until it next wants a call. Also due after any other call. */
+    /** Does what is due, and returns the milliseconds until it next wants a call. Also due after any run of other calls. */
     long poll();
 
     /** All committed state, as of the last entry delivered. */

@@ -93,9 +93,18 @@ public final class ShardReplica implements LogMachine {
         listener.onRestore(state.position);
     }
 
+    /** How long a message may be left for a poll that is due anyway, since it would only wait for that tick. Any thread. */
+    public long patienceMs() {
+        return Math.min(config.tickMs() * Tick.LONGEST_STRETCH, Tick.IDLE_MS / 2);
+    }
+
     public void receive(Message.ToShard message) {
+        receive(message, 0);
+    }
+
+    public void receive(Message.ToShard message, long waitedMs) {
         if (worker != null) {
-            worker.receive(message);
+            worker.receive(message, waitedMs);
         } else if (message instanceof Submit submit) {
             context.network().send(submit.replyNode(), submit.declined());
         }

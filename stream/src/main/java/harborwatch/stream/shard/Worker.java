@@ -25,13 +25,10 @@ import java.util.List;
  * until that record is committed and has passed the fence. It is thrown away whole when the epoch ends.
  */
 final class Worker {
-    private static final long IDLE_TICK_MS = 250;
     // A shard with no tracks only marks time. A reader who wants it sooner asks for a barrier.
     private static final long RESTING_TICK_MS = 2_000;
     private static final long REST_AFTER_MS = 10_000;
     private static final int MAX_PENDING_RECORDS = 3;
-    private static final double COMMIT_TIME_WEIGHT = 0.1;
-    private static final double COMMITS_PER_TICK = 1.5;
     // The log hands over sooner when it can see the cause. This catches an append that was lost in silence.
     private static final long STALL_LIMIT_MS = 5_000;
     // A cell's tracks travel in one record, so a fuller cell must be moved in parts.
@@ -48,12 +45,12 @@ final class Worker {
     private final Dispatcher dispatcher;
     private final LoadMeter meter;
     private final Composer composer;
+    private final Tick tick;
     private final Deque<Pending> pending = new ArrayDeque<>();
     private long lastRecordAtMs;
     private long lastMessageAtMs;
     private long lastStepEndNanos;
     private long progressAtMs;
-    private double commitMs;
 
     Worker(long epoch, ShardConfig config, ShardState state, ReplicatedLog log, ShardContext context) {
         this.epoch = epoch;
@@ -61,18 +58,20 @@ final class Worker {
         this.state = state;
         this.log = log;
         this.context = context;
+        tick = new Tick(config.tickMs());
         inbox = new Inbox(state.received);
         dispatcher = new Dispatcher(config.shard(), state.outbox, context);
         meter = new LoadMeter(context.monotonicMs());
         composer = new Composer(config.shard(), epoch, state, context, inbox, dispatcher, meter);
-        lastRecordAtMs = context.monotonicMs() - IDLE_TICK_MS;
+        lastRecordAtMs = context.monotonicMs() - Tick.IDLE_MS;
         lastMessageAtMs = context.monotonicMs();
     }
 
-    void receive(Message.ToShard message) {
+    void receive(Message.ToShard message, long waitedMs) {
         lastMessageAtMs = context.monotonicMs();
         switch (message) {
-            case Submit submit -> backlog.add(submit, lastMessageAtMs);
+            // A longer wait was a pause of this thread, which is no sign of overload.
+            case Submit submit -> backlog.add(submit, lastMessageAtMs - Math.min(waitedMs, tick.lengthMs()));
             case Inquiry inquiry -> reportLost(inquiry);
             case Mail mail -> inbox.add(mail);
             case Ghosts ghosts -> inbox.add(ghosts);
@@ -85,7 +84,7 @@ final class Worker {
         long now = context.monotonicMs();
         dispatcher.send(now);
         if (pending.size() >= MAX_PENDING_RECORDS) {
-            return IDLE_TICK_MS;
+            return Tick.IDLE_MS;
         }
         if (now >= nextRecordAtMs()) {
             long majorityTime = context.majorityTimeMs().getAsLong();
@@ -108,8 +107,8 @@ final class Worker {
             throw new IllegalStateException("record " + record.sequence + " came back as " + commit.position());
         }
         progressAtMs = context.monotonicMs();
-        commitMs += COMMIT_TIME_WEIGHT * (Math.min(progressAtMs - record.appendedAtMs, IDLE_TICK_MS) - commitMs);
-        backlog.noteCommitTime(commitMs);
+        tick.noteCommit(progressAtMs - record.appendedAtMs);
+        backlog.noteCommitTime(tick.usualCommitMs());
         for (Pending.Reply reply : record.replies) {
             meter.noteLag(progressAtMs - reply.arrivedAtMs());
             context.network().send(reply.node(), reply.answer());
@@ -172,9 +171,9 @@ final class Worker {
             return lastRecordAtMs;
         }
         if (!backlog.isEmpty() || inbox.hasWork() || composer.wantsRecord()) {
-            return lastRecordAtMs + busyTickMs();
+            return lastRecordAtMs + tick.lengthMs();
         }
-        return lastRecordAtMs + (mayRest() ? RESTING_TICK_MS : IDLE_TICK_MS);
+        return lastRecordAtMs + (mayRest() ? RESTING_TICK_MS : Tick.IDLE_MS);
     }
 
     private boolean mayRest() {
@@ -185,16 +184,12 @@ final class Worker {
                 && state.outbox.letters().isEmpty();
     }
 
-    /** A log's cost is per record, so on nodes that are short of CPU, fewer records are what makes it quick again. */
-    private long busyTickMs() {
-        return Math.max(config.tickMs(), Math.min(IDLE_TICK_MS, Math.round(COMMITS_PER_TICK * commitMs)));
-    }
-
     private void appendRecord(long majorityTime) {
         long startNanos = context.nanoTime().getAsLong();
         // While there is a backlog, time spent waiting for the log slows the worker just as computing does.
         long pacedFromNanos = backlog.isBehind() ? lastStepEndNanos : startNanos;
-        lastRecordAtMs = context.monotonicMs();
+        long sinceLastMs = context.monotonicMs() - lastRecordAtMs;
+        lastRecordAtMs += sinceLastMs;
 
         var earlierIds = new ArrayList<IdSet>(List.of(state.savedIds));
         pending.forEach(earlier -> earlierIds.add(earlier.savedIds));
@@ -208,6 +203,7 @@ final class Worker {
         log.append(epoch, entry);
 
         lastStepEndNanos = context.nanoTime().getAsLong();
+        tick.noteRecord(composer.admittedRows(), sinceLastMs);
         backlog.notePace(composer.admittedRows(), (lastStepEndNanos - pacedFromNanos) / 1e6);
         meter.noteStep((lastStepEndNanos - startNanos) / 1e6, context.monotonicMs());
     }
