@@ -45,23 +45,25 @@ public final class IngestEndpoints implements Endpoints {
 
     private void post(RoutingContext request) {
         MemoryBudget.Claim memory = budget.claim();
-        Future.fromCompletionStage(Upload.receive(request, memory))
-                .compose(submission -> save(request, submission))
+        var passage = new Passage();
+        Future.fromCompletionStage(Upload.receive(request, memory, passage))
+                .compose(submission -> save(request, submission, passage))
+                .andThen(answered -> passage.leave())
                 .compose(submission -> Replies.send(request, "application/json", submission.toReply()))
                 .andThen(sent -> memory.release())
                 .onFailure(request::fail);
     }
 
-    private Future<Submission> save(RoutingContext request, Submission submission) {
+    private Future<Submission> save(RoutingContext request, Submission submission, Passage passage) {
         long start = System.nanoTime();
         screenSensors(submission, Routes.caller(request));
         return Future.fromCompletionStage(
                         workers.submit(Senders.idOf(request), submission.batch()),
                         request.vertx().getOrCreateContext())
-                .map(outcome -> account(submission, outcome, System.nanoTime() - start));
+                .map(outcome -> account(submission, outcome, passage, System.nanoTime() - start));
     }
 
-    private Submission account(Submission submission, Outcome outcome, long tookNanos) {
+    private Submission account(Submission submission, Outcome outcome, Passage passage, long tookNanos) {
         long[] times = submission.batch().time;
         List<Outcome.Refusal> refusals = outcome.refusals();
         int shed = 0;
@@ -75,7 +77,7 @@ public final class IngestEndpoints implements Endpoints {
             submission.refuse(first.row(), first.row() + end - start, first.verdict(), detail);
             shed += first.verdict() == Verdict.OVERLOAD ? end - start : 0;
         }
-        LoopGuard.onAnswer(
+        passage.onAnswer(
                 tookNanos, (double) shed / Math.max(1, submission.batch().size()));
         submission
                 .refusals()
