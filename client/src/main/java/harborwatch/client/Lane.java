@@ -16,12 +16,16 @@ import java.util.Queue;
  * too slow builds no queue here, while through a takeover, when nothing is answered, everything is kept.
  */
 final class Lane {
+    static final int NO_REPLY = 0;
+
     private static final int MAX_REQUESTS = 64;
     private static final int MAX_FULL_REQUESTS = 32;
     /** Gives gaps of 4 ms at 8 requests and 64 ms at 32, so that 64 last five seconds. */
     private static final int PACING = 16;
 
     private static final long LONGEST_WAIT_MS = 1_000;
+    /** A node that says 429 already holds all that it can publish in time. */
+    private static final long LONGEST_WAIT_WHEN_LIMITED_MS = 250;
 
     /** An answer came at {@code time}, when {@code added} fresh parts had joined. */
     private record Mark(long added, long time) {}
@@ -29,6 +33,7 @@ final class Lane {
     private final Queue<Part> resends = new ArrayDeque<>();
     private final Queue<Part> fresh = new ArrayDeque<>();
     private final Deque<Mark> marks = new ArrayDeque<>();
+    private final Window window = new Window();
     private long added;
     private long waitingRows;
     private int requests;
@@ -56,7 +61,12 @@ final class Lane {
         var parts = new ArrayList<Part>();
         int room = due ? ObservationFormat.MAX_PER_REQUEST : 0;
         while (!source.isEmpty() && source.element().rows().size() <= room) {
-            room -= source.element().rows().size();
+            int rows = source.element().rows().size();
+            if (resends.isEmpty() && !window.fits(rows, now)) {
+                break;
+            }
+            room -= rows;
+            window.onSent(rows);
             parts.add(take(source));
         }
         if (!parts.isEmpty()) {
@@ -66,9 +76,11 @@ final class Lane {
         return parts;
     }
 
-    synchronized void onRequestEnded(boolean answered, long now) {
+    /** {@code status} is that of the reply, or {@link #NO_REPLY}. */
+    synchronized void onRequestEnded(int rows, int status, long now) {
         requests--;
-        if (answered) {
+        window.onEnded(rows, status, now);
+        if (status != NO_REPLY && status < 500) {
             marks.add(new Mark(added, now));
         }
     }
@@ -76,6 +88,11 @@ final class Lane {
     /** The parts that have waited too long. No attempt can have saved them. */
     synchronized List<Part> takeOverdue(long now) {
         var parts = new ArrayList<Part>();
+        while (window.isLimited(now)
+                && !fresh.isEmpty()
+                && now - fresh.element().packet().sentAt > LONGEST_WAIT_WHEN_LIMITED_MS) {
+            parts.add(take(fresh));
+        }
         while (!marks.isEmpty() && now - marks.element().time > LONGEST_WAIT_MS) {
             long overdue = marks.remove().added;
             while (added - fresh.size() < overdue) {
