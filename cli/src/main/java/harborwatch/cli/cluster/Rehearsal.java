@@ -36,6 +36,7 @@ final class Rehearsal implements Network {
     private static final int NODE = 1;
     private static final int SENDER = 1;
     private static final int JSON_EVERY = 4;
+    private static final int HANDSHAKES = 150;
     private static final int SHARDS = 3;
     private static final int CELL_LEVEL = 10;
     private static final int OBJECTS = 4000;
@@ -52,6 +53,7 @@ final class Rehearsal implements Network {
     private final Queue<Runnable> events = new ArrayDeque<>();
     private final Router router = new Router(NODE, directory, this, this::nanoTime, 0);
     private final RehearsedWires wires = new RehearsedWires();
+    private final RehearsedHandshake handshake = new RehearsedHandshake();
     private long packets;
     private long nowMs = START_MS;
     private long epoch;
@@ -83,6 +85,9 @@ final class Rehearsal implements Network {
             }
             coast.advanceTo(nowMs, packet -> submit(packet.rows()), _ -> {});
             router.poll();
+            if ((nowMs - START_MS) / STEP_MS < HANDSHAKES) {
+                handshake.run();
+            }
             do {
                 for (Runnable event; (event = events.poll()) != null; ) {
                     event.run();
