@@ -58,8 +58,59 @@ each line in code that had never run. Clients took the node for dead and sent ag
 **A pause is not overload.** The first deadline on queued rows also refused those that had merely sat through a pause. The
 simulation found it in two of 200 seeds. It now applies only to rows that an earlier step had no room for.
 
-**Doubt still feeds itself on starved nodes.** At a third of a core or less, a flood stalls a node for longer than the client's
-0.7 s of patience. An ordinary sender then resends to another node, whose gateway finds it loud and cuts it. That is not solved.
-
 Of four fresh seeds, 732 lost 1.4%, nearly all [before the flood](cold-start.md#one-slow-core).
 [Testing](../docs/testing.md#overload) has the current results.
+
+## A cluster that is not fresh
+
+Two checks at 400,000 a second lost 9% and 62% on a cluster that held earlier coasts. We suspected the old tracks. Offline they
+make the tracker 55 to 80% dearer for a new coast's first 5 s, and 25 to 50% over 20 s. On eight cores at 280,000 a second, four
+coasts in a row, with gaps of 5 to 105 s, lost nothing.
+
+**The throttle turned those slow seconds into a long refusal.** A fresh cluster never met it, because it stays open for its first
+15 s. Later, one slow answer cut a sender's rate to a fifth, any answer over 0.5 s cut it again, and it doubled only every 2 s. A
+trace showed half of the load refused while answers took 0.2 s. That run lost 31%, and its twin without a throttle 2%.
+
+The throttle now bounds what a sender has *unanswered*, by what was lately saved for it. Each answer makes room, so a cluster that
+has caught up refuses nothing. Below, old and new ran side by side on a busy machine, each with its checker on four cores, and
+swapped cores between seeds. A light coast came first. Figures are timely reports unsaved, old and then new.
+
+| seeds | 15,000 objects at 120,000/s | then at 150,000/s | then 20,000 at 170,000/s |
+| --- | --- | --- | --- |
+| 52, 53 | 60%, 66% | 36%, 18% | |
+| 62, 63 | 54%, 49% | 38%, 37% | |
+| 72 to 74 | 38%, 11% | 3.3%, none | 4.3%, none |
+
+The first two rows were well past capacity, with the compiler still taking a third of the CPU; no throttle cures that. The first
+row's build lacked one later rule, which concerns only floods. The original runs were not repeated at their full size.
+
+## Starved nodes
+
+We ran `faults overload --objects 1500 --flood 300000 --warm-up 30 --hold 10 --no-score`, and at second 20 moved all three nodes
+to one core. With 4,000 objects, that core could not carry even the ordinary reports.
+
+Timing each stage showed accepted reports waiting in three places.
+
+- **Behind handshakes.** Giving up on a node closes its connections, and each new one held the event loop for about 30 ms. The
+  node then looked dead again. This went on with no flood at all. The client now leaves a node quickly only if another is prompt,
+  and the rehearsal includes a handshake's arithmetic, which alone falls from 3 ms to 1 ms.
+- **Behind refused bodies.** A 429 is decided from the headers, but decrypting and discarding 14 MB a second took the whole loop.
+  After a 429 the client now keeps near what the node was taking. With a slack of two, it sent about five times the refused bytes
+  that it did with none, so the slack is a quarter.
+- **Behind the flood's first second.** By the time that an answer was slow, each node had let in ten seconds' work. A busy loop
+  now holds back a sender that has more unanswered than the loop saves in 3 s.
+
+| seed | old: p99, ordinary reports unsaved | new |
+| --- | --- | --- |
+| 111 | 9.9 s, 1.2% | 22 s, 29% (a first version, with the slack of two and no early hold) |
+| 113 | 59 s, 57% | 4.8 s, 13% |
+| 114 | no verdict: a request for status timed out | 3.8 s, none |
+| 115 | the same | 7.8 s, 10% |
+| 116 | no verdict within 200 s | 18 s, 5.2% |
+
+Only 116 ran the final build; 113 to 115 lacked one or two small rules. The parts were not measured apart. Such nodes now recover,
+but **the promise is still broken**. A young collection stops them for 0.3 to 0.7 s, which can cause an election, and the compiler
+takes a quarter of their CPU. Senders other than the Java client still make a node read all that it refuses.
+
+One pair of `faults pause-10s amid-storm --objects 3000` refused nothing, with stalls of 0.3 and 0.2 s against the old 0.9 and 0.5 s.
+Three cold starts at 20,000 a second on four cores lost 5.9%, none and none, against 2.6%, 1.7% and none.
