@@ -39,3 +39,18 @@ rows are probably cold themselves by then. One id lookup for both tables was not
 ran first brought the node under, so the others never dropped theirs, and a quiet shard reached further back than a busy
 one. A test caught it; there is now one horizon a node. Sizes are counted as written and kept in the store, because the
 store's own figure lags behind deletions and would have made the budget delete too much.
+
+## Watching it expire
+
+Three nodes ran for 79 minutes with `history_hours=1`, under 3,000 objects, and dropped two quarters of an hour. Playback of what
+was kept was identical before and after, and that of what had gone was empty. Of 58 trails, none kept an expired point or lost a
+kept one, and those of tracks that had ended earlier gave 404. Two gained one point at the new edge, from a track merged into them.
+
+One node's stores fell from 35 to 31 MB at the second expiry, less than the quarter's 7 MB, since deleted files wait for a
+compaction. Its files stayed between 130 and 140 for the last half hour, and its memory at 1.21 GB. Its checkpoints grew from 1.8
+to 2.4 MB and then held; we did not find out why. The limit in bytes was not reached.
+
+Two expiries cannot show a level, so we also drove one store with 120 quarters of incompressible data in history's layout, keeping
+41. It levelled off at 1.2 to 1.4 times what was kept. Compacting the range after each deletion gave 1.0 to 1.1 times, for about
+70% more writing, but must not run on the shard's thread, and was not built. The deletion has to be flushed apart from a minute's
+data, as it is today: flushed together, the store reached 2.7 times.
