@@ -37,7 +37,6 @@ final class Associator {
     private final Edges edges;
     private final Updater updater;
     private final Births births;
-    private final AwakeClock clock;
     private final Gate gate;
     private final Contest contest = new Contest();
     private final Assignment assignment = new Assignment();
@@ -50,12 +49,11 @@ final class Associator {
     private final int[] firstCandidate = new int[PLOTS_AT_ONCE + 1];
     private double[] worth = new double[0];
 
-    Associator(Tracks tracks, Edges edges, Updater updater, Births births, AwakeClock clock) {
+    Associator(Tracks tracks, Edges edges, Updater updater, Births births) {
         this.tracks = tracks;
         this.edges = edges;
         this.updater = updater;
         this.births = births;
-        this.clock = clock;
         gate = new Gate(tracks);
     }
 
@@ -91,12 +89,12 @@ final class Associator {
         for (int row = 0; row < plots.size(); row++) {
             countRivals(row);
             int chosen = assignment.chosenEdge(row);
-            tracks.census.note(
-                    plots.get(row), chosen == Assignment.NONE ? null : columns.get(assignment.column(chosen)));
-            if (chosen == Assignment.NONE) {
+            Track winner = chosen == Assignment.NONE ? null : columns.get(assignment.column(chosen));
+            tracks.census.note(plots.get(row), winner);
+            if (winner == null) {
                 births.start(plots.get(row), contest);
             } else {
-                applyChoice(row);
+                applyChoice(row, chosen, winner);
             }
         }
         for (int column = 0; column < columns.size(); column++) {
@@ -146,8 +144,7 @@ final class Associator {
 
     /** However vague a report is, one that lies on a track must cost less there than as a new track. */
     private double newTrackCost(Report report) {
-        double inThisClutter =
-                Math.max(NEW_TRACK_COST, report.patch.clutterCost(report.sensor, clock.awakeMs()) + CLUTTER_MARGIN);
+        double inThisClutter = Math.max(NEW_TRACK_COST, report.patch.clutterCost() + CLUTTER_MARGIN);
         return Math.max(report.isOvertaken() ? OVERTAKEN_COST : inThisClutter, report.error.cost(GATE_SQUARED / 2));
     }
 
@@ -179,7 +176,7 @@ final class Associator {
             int chosen = assignment.chosenEdge(row);
             if (chosen != Assignment.NONE) {
                 Report plot = plots.get(row);
-                double asClutter = Math.max(plot.patch.clutterCost(plot.sensor, clock.awakeMs()), plot.error.cost(8));
+                double asClutter = Math.max(plot.patch.clutterCost(), plot.error.cost(8));
                 worth[assignment.column(chosen)] = asClutter - assignment.cost(chosen);
                 if (assignment.firstEdge(row + 1) - assignment.firstEdge(row) > 1) {
                     contested.add(row);
@@ -215,10 +212,8 @@ final class Associator {
         contest.anchorage = still / (shown + OPEN_WATER_RIVALS);
     }
 
-    private void applyChoice(int row) {
+    private void applyChoice(int row, int chosen, Track track) {
         Report plot = plots.get(row);
-        int chosen = assignment.chosenEdge(row);
-        Track track = columns.get(assignment.column(chosen));
         double odds = 1;
         for (int edge = assignment.firstEdge(row); edge < assignment.firstEdge(row + 1); edge++) {
             if (edge == chosen) {

@@ -83,13 +83,9 @@ final class Births {
     }
 
     private void place(Track track, Report report, double eastMps, double northMps, double velocityVariance) {
-        track.timeMs = report.timeMs;
+        track.begin(report.timeMs, clock.awakeMs());
         track.latE7 = report.position.latE7;
         track.lonE7 = report.position.lonE7;
-        track.birthMs = (int) report.timeMs;
-        track.watchedSinceMs = track.birthMs;
-        track.heardAwakeMs = clock.awakeMs();
-        track.countedAwakeMs = clock.awakeMs();
         if (!report.hasIdentity()) {
             Pace.count(track, report, clock.awakeMs());
         }

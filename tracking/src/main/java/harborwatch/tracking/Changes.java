@@ -11,6 +11,7 @@ import java.util.function.LongSupplier;
 
 /** One step's rows and lineage. A track gets its row and its next version when it first changes in the step. */
 final class Changes {
+    private static final int ROWS_AT_ONCE = 64;
     private static final long STALE_MS = 3_000;
     private static final double SHARP_FIX_REACH_M = 100;
 
@@ -100,6 +101,7 @@ final class Changes {
         Track survivor = one.outranks(other) ? one : other;
         Track merged = survivor == one ? other : one;
         if (isBetterInformed(merged, survivor)) {
+            survivor.leap = merged.leap;
             tracks.filters.copy(merged, survivor);
             tracks.looks.copy(merged, survivor);
             survivor.missesInARow = merged.missesInARow;
@@ -122,6 +124,9 @@ final class Changes {
         if (Math.abs(track.timeMs - other.timeMs) > STALE_MS) {
             return track.timeMs > other.timeMs;
         }
+        if ((track.leap == null) != (other.leap == null)) {
+            return track.leap == null;
+        }
         boolean fixesAreSharp = Math.max(track.fixReachM, other.fixReachM) < SHARP_FIX_REACH_M;
         return (track.hasIdentity() != other.hasIdentity() && fixesAreSharp)
                 ? track.hasIdentity()
@@ -129,7 +134,11 @@ final class Changes {
     }
 
     void seal() {
-        changed.forEach(this::flush);
+        for (int from = 0; from < changed.size(); from += ROWS_AT_ONCE) {
+            List<Track> some = changed.subList(from, Math.min(from + ROWS_AT_ONCE, changed.size()));
+            tracks.prefetch.forRows(some);
+            some.forEach(this::flush);
+        }
         changed.clear();
         sealed = true;
     }

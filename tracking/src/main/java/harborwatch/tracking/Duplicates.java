@@ -57,7 +57,6 @@ final class Duplicates {
     private final Measurement gap = new Measurement();
     private final Position centre = new Position();
     private final Offset offset = new Offset();
-    private IntArrayList lastNeighbours = new IntArrayList();
 
     Duplicates(Tracks tracks, Sensors sensors, Changes changes, Edges edges, AwakeClock clock) {
         this.tracks = tracks;
@@ -74,11 +73,11 @@ final class Duplicates {
             merge(track, lost);
             return false;
         }
-        IntArrayList slots = neighbours(track, 0);
-        for (int i = 0; i < slots.size(); i++) {
-            Track other = tracks.at(slots.getInt(i));
-            if (other != null && isLiveRival(track, other) && !isProvenApart(track, other)) {
-                if (shareOneObject(track, other)) {
+        IntArrayList around = neighbours(track, 0);
+        for (int i = 0; i < around.size(); i++) {
+            Track other = tracks.at(around.getInt(i));
+            if (other != null && isLiveRival(track, other) && !isProvenApart(track, other, around)) {
+                if (shareOneObject(track, other, around)) {
                     merge(track, other);
                 }
                 return false;
@@ -103,9 +102,9 @@ final class Duplicates {
                 track.isOverdue(clock.awakeMs()) || clock.nowMs() - track.timeMs > track.overdueMs() + BACKLOG_MS;
         boolean mayStay = true;
         boolean waiting = false;
-        IntArrayList slots = neighbours(track, overdue ? LOST_SEARCH_M / 2 : 0);
-        for (int i = 0; i < slots.size(); i++) {
-            Track other = tracks.at(slots.getInt(i));
+        IntArrayList around = neighbours(track, overdue ? LOST_SEARCH_M / 2 : 0);
+        for (int i = 0; i < around.size(); i++) {
+            Track other = tracks.at(around.getInt(i));
             if (other == null || !isLiveRival(track, other)) {
                 continue;
             }
@@ -114,7 +113,7 @@ final class Duplicates {
                 tracks.filters.suggest(track, other.eastMps, other.northMps);
             }
             boolean junior = other.outranks(track);
-            boolean doubled = (junior || other.isGhost()) && shareOneObject(track, other);
+            boolean doubled = (junior || other.isGhost()) && shareOneObject(track, other, around);
             waiting |= doubled;
             // The junior's owner should act, but it may not be getting our ghosts.
             if ((doubled && (junior || track.reviewsDoubled >= PATIENCE_REVIEWS))
@@ -122,16 +121,16 @@ final class Duplicates {
                 merge(track, other);
                 return true;
             }
-            mayStay &= !(junior && track.spanMs() < PROBATION_MS && isUntested(track, other));
+            mayStay &= !(junior && track.spanMs() < PROBATION_MS && isUntested(track, other, around));
         }
         track.reviewsDoubled = waiting ? track.reviewsDoubled + 1 : 0;
         return mayStay;
     }
 
     /** A young track may have been shown while a failover hid its neighbour, and so never been tested against it. */
-    private boolean isUntested(Track track, Track other) {
+    private boolean isUntested(Track track, Track other, IntArrayList around) {
         compare(track, other, Math.max(track.timeMs, other.timeMs));
-        if (!isNear(track, other) || (!isClose() && eitherReportsItself(track, other))) {
+        if (!isNear(track, other, around) || (!isClose() && eitherReportsItself(track, other))) {
             return false;
         }
         Looks.Overlap looks = tracks.looks.overlap(track, other, sensors, PROBATION_MS, LEAST_LOOKS);
@@ -178,8 +177,7 @@ final class Duplicates {
         double leastM = mayBeSplit ? NAMESAKE_NEAR_M : nearM(track);
         double radius = Math.max(Math.sqrt(variance * NEAR_SQUARED), leastM) + extraM;
         gap.spread(radius * radius, 0, radius * radius);
-        lastNeighbours = tracks.index.near(centre.set(track.latE7, track.lonE7), track.timeMs, gap, 1);
-        return lastNeighbours;
+        return tracks.index.near(centre.set(track.latE7, track.lonE7), track.timeMs, gap, 1);
     }
 
     private static boolean isLiveRival(Track track, Track other) {
@@ -209,12 +207,12 @@ final class Duplicates {
                 && aircraft.speedSquared() > 9 * ship.speedSquared();
     }
 
-    private boolean isProvenApart(Track track, Track other) {
+    private boolean isProvenApart(Track track, Track other, IntArrayList around) {
         compare(track, other, Math.max(track.timeMs, other.timeMs));
         if (mayBeFixesOf(track, other) || mayBeFixesOf(other, track)) {
             return false;
         }
-        if (!isNear(track, other)) {
+        if (!isNear(track, other, around)) {
             return true;
         }
         Looks.Overlap looks = tracks.looks.overlap(track, other, sensors, WINDOW_MS, LEAST_LOOKS);
@@ -227,10 +225,10 @@ final class Duplicates {
                 && looks.both() >= (isTouching() ? TOUCHING_PROOF_SHARE : PROOF_SHARE) * looks.either();
     }
 
-    private boolean shareOneObject(Track track, Track other) {
+    private boolean shareOneObject(Track track, Track other, IntArrayList around) {
         compare(track, other, Math.max(track.timeMs, other.timeMs));
         boolean splitBySensor = mayBeFixesOf(track, other) || mayBeFixesOf(other, track);
-        if (!splitBySensor && !isNear(track, other)) {
+        if (!splitBySensor && !isNear(track, other, around)) {
             return false;
         }
         Looks.Overlap looks = tracks.looks.overlap(track, other, sensors, WINDOW_MS, LEAST_LOOKS);
@@ -255,20 +253,20 @@ final class Duplicates {
         return Math.max(track.hits < YOUNG_HITS ? YOUNG_NEAR_M : 0, Math.min(NEAR_ERRORS * track.errM, WIDEST_NEAR_M));
     }
 
-    private boolean isNear(Track track, Track other) {
+    private boolean isNear(Track track, Track other, IntArrayList around) {
         if (gap.distanceSquared() < NEAR_SQUARED) {
             return true;
         }
         if (track.hasIdentity() && track.identity == other.identity) {
             return gap.length() < NAMESAKE_NEAR_M;
         }
-        return gap.length() < nearM(track) && !hasNeighbourWithin(track, other, gap.length() / 2);
+        return gap.length() < nearM(track) && !hasNeighbourWithin(track, other, around, gap.length() / 2);
     }
 
     /** Plots that are far enough off to split an object would have gone to such a neighbour first. */
-    private boolean hasNeighbourWithin(Track track, Track other, double radiusM) {
-        for (int i = 0; i < lastNeighbours.size(); i++) {
-            Track third = tracks.at(lastNeighbours.getInt(i));
+    private boolean hasNeighbourWithin(Track track, Track other, IntArrayList around, double radiusM) {
+        for (int i = 0; i < around.size(); i++) {
+            Track third = tracks.at(around.getInt(i));
             if (third != null && third != track && third != other && third.isLive()) {
                 third.positionAt(track.timeMs, centre);
                 if (offset.between(track.latE7, track.lonE7, centre.latE7, centre.lonE7)
@@ -312,9 +310,9 @@ final class Duplicates {
         }
         Track best = null;
         double nearest = 1;
-        IntArrayList slots = neighbours(track, LOST_SEARCH_M + 8 * track.speedMps());
-        for (int i = 0; i < slots.size(); i++) {
-            Track other = tracks.at(slots.getInt(i));
+        IntArrayList around = neighbours(track, LOST_SEARCH_M + 8 * track.speedMps());
+        for (int i = 0; i < around.size(); i++) {
+            Track other = tracks.at(around.getInt(i));
             if (other != null && !reportsItself(other, track.timeMs) && !areKnownApart(track, other)) {
                 double share = shareOfReach(track, other);
                 if (share < nearest) {
@@ -336,19 +334,22 @@ final class Duplicates {
         return track.identityTimeMs >= track.timeMs && track.missesInARow == 0 && Identities.isFresh(track, timeMs);
     }
 
-    /** How far a lost track is from one that began since, as a share of how far its object could have swerved. */
+    /**
+     * How far a lost track is from one that began since, as a share of how far its object could have swerved. A track
+     * whose leap is in doubt counts as lost since before it.
+     */
     private double shareOfReach(Track track, Track lost) {
-        long silentMs = track.timeMs - lost.timeMs;
+        Course course = lost.leap == null ? Course.of(lost) : lost.leap.before;
+        long silentMs = track.timeMs - course.timeMs();
         if (!lost.wasEverLive
                 || fliesPast(lost, track)
                 || silentMs < Math.max(track.spanMs() - OVERLAP_MS, OVERLAP_MS)) {
             return Double.MAX_VALUE;
         }
-        compare(track, lost, track.timeMs);
         double seconds = silentMs * 1e-3;
-        double speedMps = Math.max(lost.speedMps(), Math.min(track.speedMps(), lost.speedMps() + seconds));
-        double reach = 3 * (track.errM + lost.errM + MARGIN_M) + Motion.swerveM(speedMps, seconds);
-        return gap.length() / reach;
+        double speedMps = Math.max(course.speedMps(), Math.min(track.speedMps(), course.speedMps() + seconds));
+        double reach = 3 * (track.errM + course.errM() + MARGIN_M) + Motion.swerveM(speedMps, seconds);
+        return course.distanceTo(track) / reach;
     }
 
     /** Brings two tracks to one time, and sets the gap between them. */

@@ -7,6 +7,8 @@ import harborwatch.model.ObservationCodec;
 import harborwatch.model.Observations;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.SortedMap;
@@ -28,6 +30,7 @@ final class Edges {
 
     private static final double NAMESAKE_SEARCH_M = 8_000;
     private static final long BLIND_MS = 1_800;
+    private static final long RADARS_MS = 2_000;
     private static final long GHOST_LIFE_MS = 2_600;
     /** The ghost of a neighbour that is down takes no reports, but its track is still shown, so it bars a second. */
     private static final long ORPHAN_LIFE_MS = 6_000;
@@ -49,6 +52,7 @@ final class Edges {
     private final SortedMap<Integer, Shipment> parcels = new TreeMap<>();
     private final SortedMap<Integer, Shipment> ghosts = new TreeMap<>();
     private final Set<Track> announced = new LinkedHashSet<>();
+    private final Int2LongMap radarsToldAwakeMs = new Int2LongOpenHashMap();
     private long blindUntilMs;
     private int handoffs;
     private int forwarded;
@@ -213,6 +217,7 @@ final class Edges {
                 }
             }
         }
+        sensors.adoptRadars(in.getLastBlob());
     }
 
     SortedMap<Integer, Parcel> takeParcels() {
@@ -241,9 +246,12 @@ final class Edges {
         ghosts.forEach((neighbour, list) -> {
             var out = new ByteWriter(2 * list.notes.size() + 256).putByte(FORMAT);
             list.rows.write(out);
-            taken.put(
-                    neighbour,
-                    out.putBytes(list.notes.toBytes(), list.notes.size()).toBytes());
+            out.putBytes(list.notes.toBytes(), list.notes.size());
+            if (clock.awakeMs() - radarsToldAwakeMs.get((int) neighbour) >= RADARS_MS) {
+                radarsToldAwakeMs.put((int) neighbour, clock.awakeMs());
+                out.putLastBlob(sensors.writeRadars());
+            }
+            taken.put(neighbour, out.toBytes());
         });
         ghosts.clear();
         return taken;

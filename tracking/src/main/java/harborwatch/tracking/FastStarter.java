@@ -53,7 +53,7 @@ final class FastStarter {
         }
         gather(plot);
         remember(plot, started);
-        return bestLine(plot, varianceOf(plot), plot.patch.clutterCost(plot.sensor, clock.awakeMs()));
+        return bestLine(plot, varianceOf(plot), plot.patch.clutterCost());
     }
 
     /** Notes a plot that its track does not explain well. */

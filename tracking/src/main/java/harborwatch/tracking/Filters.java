@@ -35,6 +35,7 @@ final class Filters {
     static final double LOOSE_MPS = 4;
     private static final double LOOSE_STILLNESS = 0.45;
     private static final double UNKNOWN_MPS = 4;
+    private static final double POOR_FIT_SQUARED = 10;
     private static final double LEAST_WEIGHT = 1e-3;
     private static final double LEAST_STILLNESS = 1e-5;
     private static final double LONGEST_PREDICTION_S = 900;
@@ -138,8 +139,12 @@ final class Filters {
                 .predict(secondsTo(track, timeMs), Motion.agileNoise(track.kind, track.speedSquared()));
     }
 
-    /** Takes in a position, and a velocity if its variance is positive. They may be a little older than the track. */
-    void update(Track track, long timeMs, Measurement place, Measurement velocity) {
+    /**
+     * Takes in a position, and a velocity if its variance is positive. They may be a little older than the track.
+     *
+     * @param clutterPerM2 the density of false plots, or zero if the report is taken to be the object's
+     */
+    void update(Track track, long timeMs, Measurement place, Measurement velocity, double clutterPerM2) {
         double seconds = secondsTo(track, timeMs);
         double ahead = seconds > 0 ? seconds : 0;
         double lag = ahead - seconds;
@@ -149,6 +154,12 @@ final class Filters {
         weigh(steady, ahead, lag, Motion.steadyNoise(speedSquared), place, velocity);
         weigh(agile, ahead, lag, Motion.agileNoise(track.kind, speedSquared), place, velocity);
         double steadyWeight = (1 - agility) * steady.likelihoodOver(agile);
+        double clutterWeight = steady.distanceSquared > POOR_FIT_SQUARED ? clutterPerM2 / agile.likelihood() : 0;
+        if (clutterWeight > steadyWeight) {
+            // The steady model stands for the case that the plot is false, so that the next true one can bring it back.
+            predict(track, Math.max(timeMs, track.timeMs), steady);
+            steadyWeight = clutterWeight;
+        }
         double movingWeight = steadyWeight + agility;
         agility = Numbers.clamp(agility / movingWeight, LEAST_WEIGHT, 1 - LEAST_WEIGHT);
         if (stillness > 0) {

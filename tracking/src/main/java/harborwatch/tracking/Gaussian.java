@@ -189,6 +189,11 @@ final class Gaussian {
         return Math.sqrt(xx + yy);
     }
 
+    /** The density, for each square metre, that this belief gave the last position. */
+    double likelihood() {
+        return Math.exp(-Math.min(distanceSquared / 2, 30)) / (2 * Math.PI * Math.sqrt(determinant));
+    }
+
     /** How much better this belief foresaw the last measurements than another did. */
     double likelihoodOver(Gaussian other) {
         return Math.sqrt(other.determinant / determinant)

@@ -11,8 +11,6 @@ final class Lifecycle {
     /** Radars that look at almost the same moment cannot tell a slow object from a fast one. */
     private static final int SLOW_REPEATS = 1;
 
-    private static final int HITS_TO_SHOW_NAMESAKE = 5;
-
     private static final int FAST_REPEATS = 2;
     private static final long SPAN_WITHOUT_REPEATS_MS = 4_500;
     private static final long NAMESAKE_ANSWER_MS = 400;
@@ -36,7 +34,6 @@ final class Lifecycle {
     /** A transponder can drop out for many minutes. Its track waits, hidden, so that the ship keeps its id. */
     private static final long SHIP_QUIET_TO_END_MS = 1_800_000;
 
-    private static final double ANCHORED_MPS = 1.5;
     private static final double PLOTS_DUE_TO_END = 6;
     private static final double PLOTS_DUE_TO_DROP_GUESS = 3;
     private static final double PLOTS_DUE_TO_END_UNMISSED = 7.8;
@@ -51,6 +48,7 @@ final class Lifecycle {
     private final Edges edges;
     private final Duplicates duplicates;
     private final Suspicion suspicion;
+    private final WildFixes wildFixes;
     private final AwakeClock clock;
     private final Gaussian belief = new Gaussian();
     private final List<Track> ready = new ArrayList<>();
@@ -61,6 +59,7 @@ final class Lifecycle {
         this.changes = changes;
         this.edges = edges;
         this.clock = clock;
+        wildFixes = new WildFixes(tracks);
         suspicion = new Suspicion(tracks, sensors, clock);
         duplicates = new Duplicates(tracks, sensors, changes, edges, clock);
     }
@@ -123,12 +122,12 @@ final class Lifecycle {
             }
         } else if (isOver(track, quietMs)) {
             if (!track.wasEverLive && track.patch != null) {
-                track.patch.countStray(clock.awakeMs());
+                track.patch.countStray();
             }
             changes.finish(track, Status.ENDED, 0);
         } else if (track.isLive()) {
             reviewLive(track, quietMs, vouchedFor);
-        } else if (isLoneFix(track) && quietMs > NAMESAKE_ANSWER_MS && quietMs < LONE_FIX_CHANCE_MS) {
+        } else if (track.isLoneFix() && quietMs > NAMESAKE_ANSWER_MS && quietMs < LONE_FIX_CHANCE_MS) {
             ready.add(track);
         }
     }
@@ -141,7 +140,7 @@ final class Lifecycle {
         if (quietMs > longestShownQuietMs(track)
                 || (!vouchedFor && hasLostItsObject(track, quietMs))
                 || isPastFinding(track, quietMs)
-                || (isLoneFix(track) && !isProven(track))) {
+                || (track.isLoneFix() && !isProven(track))) {
             track.score = (float) Math.min(track.score, Score.TO_SHOW / 2);
             setStatus(track, Status.TENTATIVE);
         } else if (!isAboveSuspicion(track) || (track.reviews + track.slot) % ROUTINE_REVIEWS == 0) {
@@ -176,13 +175,11 @@ final class Lifecycle {
     }
 
     private boolean isProven(Track track) {
-        if (isLoneFix(track)) {
-            return tracks.identities.namesake(track) == null && !shouldHaveBeenSeen(track);
-        }
-        // A wild fix can land on a track of clutter, or on one that was lost long ago.
-        boolean restsOnOneFix = track.identityIntervalS == 0 && Identities.hadAFixLast(track);
-        if (restsOnOneFix || (track.wasEverLive ? mayBeRevivedByAWildFix(track) : mayRestOnWildFixes(track))) {
+        if (wildFixes.mayExplain(track)) {
             return false;
+        }
+        if (track.isLoneFix()) {
+            return true;
         }
         if (track.identityIntervalS > 0
                 && tracks.identities.namesake(track) == null
@@ -197,33 +194,6 @@ final class Lifecycle {
                         || track.identityIntervalS > 0);
     }
 
-    /** Two wild fixes can lie as if one object had made them. */
-    private boolean mayRestOnWildFixes(Track track) {
-        if (track.hasIdentity() && tracks.identities.namesake(track) != null) {
-            return track.lastFixWasFarOff || (track.repeats == 0 && track.hits < HITS_TO_SHOW_NAMESAKE);
-        }
-        boolean disagree = track.lastFixWasFarOff || (track.hits == 2 && Misfit.isNotable(track));
-        return disagree && (Identities.hadAFixLast(track) || !tracks.looks.hasAny(track)) && shouldHaveBeenSeen(track);
-    }
-
-    private boolean mayBeRevivedByAWildFix(Track track) {
-        return track.lastFixWasFarOff
-                && Identities.hadAFixLast(track)
-                && (tracks.identities.namesake(track) != null || shouldHaveBeenSeen(track));
-    }
-
-    private static boolean isLoneFix(Track track) {
-        return track.hasIdentity() && track.hits == 1;
-    }
-
-    /**
-     * One fix may be wild, so where there are radars it waits for a plot or a second fix. A ship at anchor would wait
-     * minutes for that, so it waits only if radars see nearly all the other ships.
-     */
-    private boolean shouldHaveBeenSeen(Track fix) {
-        return fix.speedMps() > ANCHORED_MPS ? tracks.radarCover.exists() : tracks.radarCover.seesNearlyAll();
-    }
-
     /** A transponder vouches for its track while it keeps time, but not for long after radars have lost the object. */
     private static boolean isVouchedFor(Track track, long quietMs) {
         long nowMs = track.timeMs + quietMs;
@@ -235,7 +205,7 @@ final class Lifecycle {
     /** A young track that falls silent was probably never real, so it is not carried through a silence. */
     private boolean hasLostItsObject(Track track, long quietMs) {
         boolean stillborn = track.hits < SETTLED_HITS && quietMs > track.overdueMs() + track.usualGapMs / 2;
-        return track.score <= (track.isFlying() ? Score.TO_HIDE_FLYING : Score.TO_HIDE)
+        return track.score <= Score.toHide(track.isFlying())
                 || (quietMs > QUIET_TO_HIDE_MS && (stillborn || track.missesInARow >= MISSES_TO_HIDE))
                 || (Pace.isStarved(track, clock.awakeMs()) && edges.hearsReportsOf(track));
     }
@@ -266,7 +236,7 @@ final class Lifecycle {
         if (!track.hasIdentity()) {
             return QUIET_TO_END_MS;
         }
-        if (track.speedMps() < ANCHORED_MPS + track.errMps) {
+        if (track.speedMps() < Motion.ANCHORED_MPS + track.errMps) {
             return ANCHORED_QUIET_TO_HIDE_MS;
         }
         return Math.max(QUIET_TO_END_MS, (long) (3_500 * (track.identityIntervalS > 0 ? track.identityIntervalS : 60)));

@@ -6,6 +6,7 @@ import harborwatch.model.Kind;
 
 /** How things move. Speed tells most of it, so a plot needs no hint of air or surface. Noise is in m2/s3. */
 final class Motion {
+    static final double ANCHORED_MPS = 1.5;
     static final double FASTEST_VESSEL_MPS = 40;
     static final double FASTEST_AIRCRAFT_MPS = 350;
 

@@ -12,6 +12,9 @@ final class Patch implements ErrorModel {
 
     private static final double BIAS_PRIOR_M2 = 200;
     private static final double BIAS_PRIOR_WEIGHT = 15;
+    /** An error in bearing grows with the range, as the stated error does. */
+    private static final double BIAS_PRIOR_OVER_STATED = 5;
+
     private static final double BIAS_MEMORY = 300;
     private static final double BIAS_SHRINKAGE = 0.1;
     private static final double UNSTATED_ERROR_M = 25;
@@ -23,7 +26,9 @@ final class Patch implements ErrorModel {
 
     private static final double OUTLIER_SQUARED = 7;
     private static final double USUAL_STILL_SHARE = 0.45;
-    private static final double CLUTTER_MEMORY_MS = 20_000;
+    static final long CLUTTER_MEMORY_MS = 20_000;
+    private static final double STRAY_LAG_MS = 4_000;
+    private static final double LEAST_COUNTED_MS = 1_500;
     private static final double LEAST_CLUTTER_PER_M2 = 5e-8;
     private static final double MOST_CLUTTER_PER_M2 = 2e-5;
     private static final double AREA_M2 = Numbers.square(TILING.sideM());
@@ -50,9 +55,11 @@ final class Patch implements ErrorModel {
     private double scatters;
     long usedAwakeMs;
     private double strays;
-    private long straysAwakeMs;
+    private long straysWatchedMs;
+    private final Sensor sensor;
 
     Patch(Sensor sensor, long awakeMs) {
+        this.sensor = sensor;
         plots = sensor.plots;
         plotAwakeMs = awakeMs;
     }
@@ -63,9 +70,16 @@ final class Patch implements ErrorModel {
         appliedEast = biasEast;
         appliedNorth = biasNorth;
         Measurement stated = plot.error;
-        double doubt = BIAS_PRIOR_M2 * BIAS_PRIOR_WEIGHT / (BIAS_PRIOR_WEIGHT + samples);
         if (plot.statesError) {
-            stated.spread(stated.ee + doubt, stated.en, stated.nn + doubt);
+            double unknown = BIAS_PRIOR_WEIGHT / (BIAS_PRIOR_WEIGHT + samples);
+            double doubt = BIAS_PRIOR_M2 * unknown;
+            // Widening the sharp axis too would blur a crowd.
+            double across = BIAS_PRIOR_OVER_STATED * unknown;
+            double sharpest = stated.determinant() / (stated.ee + stated.nn);
+            stated.spread(
+                    stated.ee + across * (stated.ee - sharpest) + doubt,
+                    stated.en + across * stated.en,
+                    stated.nn + across * (stated.nn - sharpest) + doubt);
         } else {
             double known = scatters / (scatters + ERROR_PRIOR_WEIGHT);
             double usual = (1 - known) * Numbers.square(plot.sensor.plotScatter.metres());
@@ -105,25 +119,35 @@ final class Patch implements ErrorModel {
     }
 
     /** Counts a plot that fitted no track. */
-    void countStray(long awakeMs) {
-        strays = recentStrays(awakeMs) + 1;
-        straysAwakeMs = awakeMs;
+    void countStray() {
+        strays = recentStrays() + 1;
+        straysWatchedMs = sensor.watchedMs;
     }
 
-    /** The negative logarithm of the density of false plots in one look. */
-    double clutterCost(Sensor sensor, long awakeMs) {
-        double perLook = recentStrays(awakeMs) * Math.max(sensor.rhythm.periodMs(), 1_000) / CLUTTER_MEMORY_MS;
-        return -Numbers.roughLog(Numbers.clamp(perLook / AREA_M2, LEAST_CLUTTER_PER_M2, MOST_CLUTTER_PER_M2));
+    /** The density of false plots in one look. */
+    double clutterPerM2() {
+        double perLook = recentStrays() * Math.max(sensor.rhythm.periodMs(), 1_000) / countedMs();
+        return Numbers.clamp(perLook / AREA_M2, LEAST_CLUTTER_PER_M2, MOST_CLUTTER_PER_M2);
     }
 
-    private double recentStrays(long awakeMs) {
-        return strays * CLUTTER_MEMORY_MS / (CLUTTER_MEMORY_MS + awakeMs - straysAwakeMs);
+    double clutterCost() {
+        return -Numbers.roughLog(clutterPerM2());
+    }
+
+    /** A new sensor's count is over a shorter time, and a plot is known for a stray only some looks later. */
+    private double countedMs() {
+        return Numbers.clamp(sensor.watchedMs - STRAY_LAG_MS, LEAST_COUNTED_MS, CLUTTER_MEMORY_MS);
+    }
+
+    /** A silence must not fade the count: the gates are at their widest when it ends. */
+    private double recentStrays() {
+        return strays * CLUTTER_MEMORY_MS / (CLUTTER_MEMORY_MS + sensor.watchedMs - straysWatchedMs);
     }
 
     /** Leaves out the pace, since tracks start their counts afresh too. */
-    void write(ByteWriter out, long awakeMs) {
+    void write(ByteWriter out) {
         double[] values = {
-            biasEast, biasNorth, error.ee, error.en, error.nn, samples, scatters, stillShare, recentStrays(awakeMs)
+            biasEast, biasNorth, error.ee, error.en, error.nn, samples, scatters, stillShare, recentStrays()
         };
         for (double value : values) {
             out.putFloat((float) value);
@@ -138,7 +162,7 @@ final class Patch implements ErrorModel {
         scatters = in.getFloat();
         stillShare = in.getFloat();
         strays = in.getFloat();
-        straysAwakeMs = awakeMs;
+        straysWatchedMs = sensor.watchedMs;
         usedAwakeMs = awakeMs;
         return this;
     }

@@ -42,6 +42,15 @@ final class Prefetch {
         checksum += sum;
     }
 
+    void forRows(List<Track> changed) {
+        int sum = 0;
+        for (int i = 0; i < changed.size(); i++) {
+            Track track = changed.get(i);
+            sum += track.fetch() + tracks.filters.fetchMixture(track.slot);
+        }
+        checksum += sum;
+    }
+
     void forReview(int fromSlot, int toSlot) {
         int sum = 0;
         for (int slot = fromSlot; slot < toSlot; slot++) {

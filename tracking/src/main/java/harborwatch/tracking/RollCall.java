@@ -5,6 +5,7 @@ import static harborwatch.tracking.Numbers.square;
 import harborwatch.tracking.Berth.State;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Pairs a roadstead's tracks with its berths after a round. A track is moved to its berth, a track with none loses
@@ -35,6 +36,7 @@ final class RollCall {
 
     private static final long MOVING_FIX_MS = 70_000;
     private static final double REPORTED_BONUS = 2;
+    private static final double CARRIED_M = 30;
     private static final double RAFT_M = 16;
     private static final long FIX_HOLDS_MS = 400_000;
     private static final long FILMED_MS = 3_000;
@@ -76,7 +78,9 @@ final class RollCall {
             int edge = assignment.chosenEdge(row);
             Berth reported = mooring.reportedBerth;
             mooring.isRafted = reported != null && reported.names > 1;
-            if (isUnderWay(track)) {
+            if (reported != null && wasCarriedOff(mooring, reported)) {
+                moor(mooring, reported, mooring.fix);
+            } else if (isUnderWay(track)) {
                 mooring.underWayAwakeMs = clock.awakeMs();
                 mooring.holds = false;
                 mooring.cameFromOpenWater |=
@@ -99,6 +103,14 @@ final class RollCall {
             }
             berth.column = Track.NONE;
         }
+    }
+
+    /** A boat that passes close can take a ship's track with it, while the radars still see the ship where it said it lay. */
+    private static boolean wasCarriedOff(Mooring mooring, Berth reported) {
+        Offset place = mooring.roadstead.placeOf(mooring.track.latE7, mooring.track.lonE7);
+        return reported.distanceTo(place.east, place.north) > CARRIED_M
+                && reported.absence() < ABSENCE_FOR_A_TRACK
+                && reported.wasOccupiedThroughout();
     }
 
     /** A nameless track that began to move in the thick of an anchorage may be taking its ships in turn. */
@@ -163,15 +175,22 @@ final class RollCall {
             return;
         }
         Offset place = mooring.roadstead.placeOf(mooring.fix.latE7, mooring.fix.lonE7);
-        for (Berth berth : mooring.roadstead.berths.within(place.east, place.north, RAFT_M)) {
+        mooring.reportedBerth = occupiedBerthAt(mooring.roadstead, place);
+        if (mooring.reportedBerth != null) {
+            mooring.reportedBerth.names++;
+        } else if (hadOne) {
+            // The ship has left, and its fix must not count beside that of the next one to come.
+            mooring.stillFixMs = Long.MIN_VALUE;
+        }
+    }
+
+    private static @Nullable Berth occupiedBerthAt(Roadstead roadstead, Offset place) {
+        for (Berth berth : roadstead.berths.within(place.east, place.north, RAFT_M)) {
             if (berth.isOccupied()) {
-                mooring.reportedBerth = berth;
-                berth.names++;
-                return;
+                return berth;
             }
         }
-        // The ship has left, and its fix must not count beside that of the next one to come.
-        mooring.stillFixMs = hadOne ? Long.MIN_VALUE : mooring.stillFixMs;
+        return null;
     }
 
     private void judgePaired(Mooring mooring, Berth berth) {
@@ -204,8 +223,7 @@ final class RollCall {
     private boolean liesOnABerth(Mooring mooring, Offset place) {
         return !mooring.track.hasIdentity()
                 && tracks.filters.stillness(mooring.track) > SURELY_STILL
-                && mooring.roadstead.berths.within(place.east, place.north, RAFT_M).stream()
-                        .anyMatch(Berth::isOccupied);
+                && occupiedBerthAt(mooring.roadstead, place) != null;
     }
 
     /** A new census starts from the tracks that are shown, and after a failover those know more than it does. */
@@ -222,9 +240,7 @@ final class RollCall {
     /** It gets an id with its first plot, and can be shown at once. */
     private Mooring guess(Roadstead roadstead) {
         Track track = tracks.add();
-        track.timeMs = clock.nowMs() - 1_000;
-        track.watchedSinceMs = track.birthMs = (int) track.timeMs;
-        track.heardAwakeMs = track.countedAwakeMs = clock.awakeMs();
+        track.begin(clock.nowMs() - 1_000, clock.awakeMs());
         track.hits = 2;
         track.anchorage = 0.9f;
         track.crowding = 0.7f;

@@ -98,6 +98,7 @@ final class RowCodec {
         track.lonE7 = rows.lonE7(row);
         track.altM = rows.altM(row);
         track.heardAwakeMs = clock.awakeMs();
+        track.leap = null;
         tracks.identities.bind(track, rows.identity(row), rows.identityText(row));
 
         long counts = rows.memo(row, 3);

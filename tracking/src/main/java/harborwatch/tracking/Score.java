@@ -5,12 +5,12 @@ final class Score {
     static final double TOP = 16;
     static final double TO_SHOW = 10;
     static final double TO_HIDE = 3.5;
-    static final double TO_HIDE_FLYING = 8;
     /** The least score of a track that its own transponder vouches for. */
     static final double VOUCHED = 6;
 
     static final double IDENTITY_EVIDENCE = 5.5;
 
+    private static final double TO_HIDE_FLYING = 8;
     private static final double TO_END = -13;
     private static final double TO_END_UNPROVEN = -4;
     private static final double MOST_EVIDENCE = 7;
@@ -32,7 +32,8 @@ final class Score {
     static void credit(Track track, double evidence, boolean late) {
         double gain = Numbers.clamp(evidence, LEAST_EVIDENCE, MOST_EVIDENCE)
                 * (!late ? 1 : track.missesInARow == 0 ? LATE_EVIDENCE_SHARE : 0);
-        track.score = (float) Math.min(track.score + gain, TOP);
+        double highest = track.leap == null ? TOP : Math.min(TOP, track.leap.highestScore());
+        track.score = (float) Math.min(track.score + gain, highest);
     }
 
     /** In an anchorage two hulls often give one plot, so a miss says less there. */
@@ -44,6 +45,10 @@ final class Score {
     /** What a track that may not be real pays extra for a report. */
     static double doubt(Track track) {
         return track.score < BEYOND_DOUBT ? (BEYOND_DOUBT - track.score) * DOUBT_PER_POINT : 0;
+    }
+
+    static double toHide(boolean flying) {
+        return flying ? TO_HIDE_FLYING : TO_HIDE;
     }
 
     static double shortOfTop(Track track) {

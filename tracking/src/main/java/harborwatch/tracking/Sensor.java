@@ -37,6 +37,9 @@ final class Sensor {
     final Scatter plotScatter = new Scatter(10, 40, 180);
 
     long heardAwakeMs;
+    /** For how long it has reported, its silences left out. */
+    long watchedMs;
+
     /** How many reports its clock and bias have been learnt from. */
     long residuals;
     /** The {@link Pace} in the patch that it last fed, which a new patch starts from. */
@@ -71,6 +74,7 @@ final class Sensor {
             if (nowMs - progressMs > usualDelayMs + rhythm.periodMs() + SILENCE_MS) {
                 flowingSinceMs = (long) (nowMs - usualDelayMs + SETTLING_MS);
             }
+            watchedMs += (long) stepMs;
             usualDelayMs += stepMs / DELAY_MEMORY_MS * (nowMs - timeMs - usualDelayMs);
         }
         progressMs = timeMs;
@@ -153,11 +157,13 @@ final class Sensor {
                 .limit(MOST_PATCHES_WRITTEN)
                 .toList();
         out.putVarint(written.size());
-        written.forEach(entry -> entry.getValue().write(out.putLong(entry.getLongKey()), awakeMs));
+        written.forEach(entry -> entry.getValue().write(out.putLong(entry.getLongKey())));
     }
 
     void read(ByteReader in, long awakeMs) {
         heardAwakeMs = awakeMs;
+        // The strays that are read were counted by another tracker, and most likely for long.
+        watchedMs += 2 * Patch.CLUTTER_MEMORY_MS;
         residuals = in.getVarint();
         radar = in.getByte() == 0 ? null : new Radar().read(in);
         rhythm.read(in);

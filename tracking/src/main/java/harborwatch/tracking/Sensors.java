@@ -3,6 +3,8 @@ package harborwatch.tracking;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -58,6 +60,29 @@ final class Sensors {
         (kept == ours ? theirs : ours).patches.forEach(kept.patches::putIfAbsent);
         byName.put(kept.name, kept);
         byKey.put(kept.key, kept);
+    }
+
+    /** What is known of the rotating radars, which is little enough to go with the ghosts. */
+    byte[] writeRadars() {
+        var out = new ByteWriter();
+        for (Sensor sensor : byName.values()) {
+            if (sensor.radar != null) {
+                sensor.radar.write(out.putInt(sensor.key).putVarint(sensor.residuals));
+            }
+        }
+        return out.toBytes();
+    }
+
+    /** A tracker that sees only the rim of a radar's cover may not find its site, or may settle on a wrong bias. */
+    void adoptRadars(byte[] radars) {
+        for (var in = new ByteReader(radars); in.remaining() > 0; ) {
+            Sensor ours = withKey(in.getInt());
+            long residuals = in.getVarint();
+            Radar theirs = new Radar().read(in);
+            if (ours != null && residuals > BETTER_KNOWN * ours.residuals) {
+                ours.radar = theirs;
+            }
+        }
     }
 
     /** By tile, the patch of one of the radars that watch it. */

@@ -52,6 +52,10 @@ final class Track {
     @Nullable
     Mooring mooring;
 
+    /** Set while a leap of it is in doubt. */
+    @Nullable
+    Leap leap;
+
     /** The fading count of its plots, as of the last, and since when they have been counted; see {@link Pace}. */
     float plots;
 
@@ -157,6 +161,13 @@ final class Track {
                 + (int) countedAwakeMs;
     }
 
+    /** Starts its clocks. */
+    void begin(long firstMs, long awakeMs) {
+        timeMs = firstMs;
+        watchedSinceMs = birthMs = (int) firstMs;
+        heardAwakeMs = countedAwakeMs = awakeMs;
+    }
+
     boolean isGhost() {
         return ghostOf != NONE;
     }
@@ -176,6 +187,10 @@ final class Track {
 
     boolean hasIdentity() {
         return identity != Identity.NONE;
+    }
+
+    boolean isLoneFix() {
+        return hasIdentity() && hits == 1;
     }
 
     boolean isFlying() {

@@ -39,7 +39,7 @@ public final class Tracker implements Tracking {
         var fastStarter = new FastStarter();
         var updater = new Updater(tracks, changes, edges, lifecycle, calibration, fastStarter, clock);
         var births = new Births(tracks, changes, lifecycle, calibration, fastStarter, clock);
-        associator = new Associator(tracks, edges, updater, births, clock);
+        associator = new Associator(tracks, edges, updater, births);
     }
 
     @Override

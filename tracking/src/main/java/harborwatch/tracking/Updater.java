@@ -127,7 +127,15 @@ final class Updater {
         if (isOutrun(track, report)) {
             restartAtItsPace(track, report, offset);
         }
-        tracks.filters.update(track, report.timeMs, place, report.velocity);
+        if (track.wasEverLive && !report.hasIdentity() && gate.residual.length() > Leap.LEAST_M) {
+            updateWithFarPlot(track, report);
+        } else {
+            tracks.filters.update(track, report.timeMs, place, report.velocity, 0);
+        }
+        if (track.leap != null
+                && (report.hasIdentity() ? track.lastFixFitted : track.leap.isBorneOutBy(contest.evidence))) {
+            track.leap = null;
+        }
         if (Misfit.isTooLarge(track, report, gate.residual, gate.distanceSquared)
                 && tracks.filters.stillness(track) > 0.3) {
             tracks.filters.loosen(track, Filters.LOOSE_M, Filters.LOOSE_MPS);
@@ -136,6 +144,15 @@ final class Updater {
             contest.noteOn(track);
         } else if (track.mooring != null) {
             track.mooring.hear(report);
+        }
+    }
+
+    private void updateWithFarPlot(Track track, Report plot) {
+        Course before = Course.of(track);
+        double clutterPerM2 = plot.hasVelocity() ? 0 : plot.patch.clutterPerM2();
+        tracks.filters.update(track, plot.timeMs, place, plot.velocity, clutterPerM2);
+        if (track.leap == null && Leap.isMade(before, track)) {
+            track.leap = new Leap(before);
         }
     }
 

@@ -2,8 +2,10 @@ package harborwatch.tracking;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.model.Identity;
 import harborwatch.model.Observations;
 import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
@@ -143,6 +145,31 @@ class CensusTest {
         watch(90, 150, _ -> fixAtAnchor("mmsi:240000002", berth.east, berth.north));
 
         assertThat(tracksOn(berth, 20)).hasSize(1);
+    }
+
+    /** In these layouts a boat takes the ship's track with it. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 22, 26})
+    void aNameThatABoatCarriesOffGoesBackToItsBerth(int seed) {
+        anchor(seed);
+        var named = new Ship(0, 22);
+        ships.add(named);
+        List<Ship> boats = List.of(new Ship(-200, 0), new Ship(-260, 0), new Ship(-320, 0));
+        ships.addAll(boats);
+        var farthestM = new DoubleSummaryStatistics();
+
+        watch(0, 150, second -> {
+            boats.forEach(boat -> boat.east += 3);
+            if (second % 60 == 0 || second == 40) {
+                fixAtAnchor("mmsi:240000001", named.east, named.north);
+            }
+            desk.liveRows().stream()
+                    .filter(row -> desk.picture.rows().identity(row) != Identity.NONE)
+                    .forEach(row -> farthestM.accept(desk.missM(row, named.east, named.north)));
+        });
+
+        assertThat(farthestM.getCount()).isGreaterThan(100);
+        assertThat(farthestM.getMax()).isLessThan(70);
     }
 
     /** At random, but clear of each other and of a fairway along the middle. */

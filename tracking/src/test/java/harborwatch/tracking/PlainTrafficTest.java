@@ -143,6 +143,23 @@ class PlainTrafficTest {
     }
 
     @Test
+    void aWildFixThatASecondReceiverRepeatsAfterAFailoverIsNotShown() {
+        IntConsumer ship = second -> desk.report("radar", 8.0 * second, 0);
+        desk.play(0, 20, ship);
+        desk.report("radar", 160, 3_010);
+        desk.step();
+        desk.fix("ais0", "mmsi:240000123", 160, 3_000, 8, 90);
+        desk.play(20, 21, ship);
+
+        desk.failOver(0);
+        desk.fix("ais1", "mmsi:240000123", 160, 3_000, 8, 90);
+        desk.play(21, 30, ship);
+
+        assertThat(desk.everLive).hasSize(1);
+        desk.assertAllApplied();
+    }
+
+    @Test
     void oneFixDoesNotBringALostTrackBack() {
         desk.play(0, 6, second -> desk.report("radar", 8.0 * second, 0));
         desk.play(6, 30, _ -> {});

@@ -1,5 +1,7 @@
 package harborwatch.checker.offline;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summarizingDouble;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -10,10 +12,12 @@ import harborwatch.simulator.scenario.HotSpot;
 import harborwatch.simulator.scenario.Quirks;
 import harborwatch.simulator.scenario.Scenario;
 import harborwatch.simulator.scenario.Scenarios;
+import harborwatch.simulator.scenario.Storms;
 import harborwatch.simulator.scenario.Traffic;
 import harborwatch.tracking.SensorEstimate;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -124,6 +128,30 @@ class ScenariosTest {
     }
 
     @Test
+    void aTrackerAtTheRimOfABadlyAlignedRadarLearnsFromItsNeighbours() {
+        // With this seed, one tracker left to itself settles half a degree off.
+        OfflineRun run = roughCoast(50, 0.05, 52_145).play(32);
+
+        var byRadar = IntStream.range(0, 3)
+                .boxed()
+                .flatMap(tracker -> run.trackers().sensorEstimates(tracker).stream())
+                .filter(estimate -> estimate.sensor().startsWith("radar"))
+                .collect(groupingBy(SensorEstimate::sensor, summarizingDouble(SensorEstimate::bearingBiasDeg)));
+
+        assertThat(byRadar.values())
+                .hasSize(5)
+                .allSatisfy(degrees ->
+                        assertThat(degrees.getMax() - degrees.getMin()).isLessThan(0.1));
+    }
+
+    @Test
+    void heavyClutterDoublesNothingForLongAtAColdStartOrAfterASilence() {
+        Score score = roughCoast(15, 0.4, 10).play(72).score();
+
+        assertThat(score.longestSpellS()).as(score.table()).isLessThanOrEqualTo(7);
+    }
+
+    @Test
     void theSameInputGivesTheSameOutput() {
         assertThat(digest()).isEqualTo(digest());
     }
@@ -138,6 +166,14 @@ class ScenariosTest {
             assertThat(radar.clockOffsetMs()).isCloseTo(0, within(150f));
         });
         assertThat(radarEstimates(biased)).anyMatch(radar -> Math.abs(radar.bearingBiasDeg()) > 0.1);
+    }
+
+    private static OfflineRun roughCoast(double biasM, double clutter, long seed) {
+        Scenario scenario = Scenario.of(Traffic.mixed(6_000, 24_000, 0))
+                .with(Storms.USUAL.firstEndingAt(55_000))
+                .with(new Quirks(biasM, clutter, 0.25, 0.25, 0.2, 0.2, 0.2, 0.05, 0.005, 0.002, 0.001))
+                .withSeed(seed);
+        return new OfflineRun(scenario, new Partitioning(3, 9));
     }
 
     private static List<SensorEstimate> radarEstimates(Scenario scenario) {

@@ -1,0 +1,44 @@
+package harborwatch.tracking;
+
+/** A transponder now and then reports a place where its ship is not. These rules keep such a fix from showing a track. */
+final class WildFixes {
+    private static final int HITS_TO_SHOW_NAMESAKE = 5;
+
+    private final Tracks tracks;
+
+    WildFixes(Tracks tracks) {
+        this.tracks = tracks;
+    }
+
+    /** True if what speaks for showing a track may be no more than wild fixes. */
+    boolean mayExplain(Track track) {
+        boolean hasNamesake = tracks.identities.namesake(track) != null;
+        if (track.isLoneFix()) {
+            return hasNamesake || shouldHaveBeenSeen(track);
+        }
+        // One can land on a track of clutter, or on one that was lost long ago.
+        if (Identities.hadAFixLast(track)
+                && (track.identityIntervalS == 0
+                        || (track.lastFixWasFarOff && (hasNamesake || shouldHaveBeenSeen(track))))) {
+            return true;
+        }
+        return !track.wasEverLive && mayBeTwoInARow(track, hasNamesake);
+    }
+
+    /** Two can lie as if one object had made them. */
+    private boolean mayBeTwoInARow(Track track, boolean hasNamesake) {
+        if (hasNamesake) {
+            return track.lastFixWasFarOff || (track.repeats == 0 && track.hits < HITS_TO_SHOW_NAMESAKE);
+        }
+        boolean disagree = track.lastFixWasFarOff || (track.hits == 2 && Misfit.isNotable(track));
+        return disagree && (Identities.hadAFixLast(track) || !tracks.looks.hasAny(track)) && shouldHaveBeenSeen(track);
+    }
+
+    /**
+     * Where there are radars, a fix waits for a plot or a second fix. A ship at anchor would wait minutes for that, so
+     * it waits only if radars see nearly all the other ships.
+     */
+    private boolean shouldHaveBeenSeen(Track fix) {
+        return fix.speedMps() > Motion.ANCHORED_MPS ? tracks.radarCover.exists() : tracks.radarCover.seesNearlyAll();
+    }
+}
