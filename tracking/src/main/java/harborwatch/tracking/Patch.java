@@ -12,9 +12,6 @@ final class Patch implements ErrorModel {
 
     private static final double BIAS_PRIOR_M2 = 200;
     private static final double BIAS_PRIOR_WEIGHT = 15;
-    /** An error in bearing grows with the range, as the stated error does. */
-    private static final double BIAS_PRIOR_OVER_STATED = 5;
-
     private static final double BIAS_MEMORY = 300;
     private static final double BIAS_SHRINKAGE = 0.1;
     private static final double UNSTATED_ERROR_M = 25;
@@ -70,16 +67,9 @@ final class Patch implements ErrorModel {
         appliedEast = biasEast;
         appliedNorth = biasNorth;
         Measurement stated = plot.error;
+        double doubt = BIAS_PRIOR_M2 * BIAS_PRIOR_WEIGHT / (BIAS_PRIOR_WEIGHT + samples);
         if (plot.statesError) {
-            double unknown = BIAS_PRIOR_WEIGHT / (BIAS_PRIOR_WEIGHT + samples);
-            double doubt = BIAS_PRIOR_M2 * unknown;
-            // Widening the sharp axis too would blur a crowd.
-            double across = BIAS_PRIOR_OVER_STATED * unknown;
-            double sharpest = stated.determinant() / (stated.ee + stated.nn);
-            stated.spread(
-                    stated.ee + across * (stated.ee - sharpest) + doubt,
-                    stated.en + across * stated.en,
-                    stated.nn + across * (stated.nn - sharpest) + doubt);
+            stated.spread(stated.ee + doubt, stated.en, stated.nn + doubt);
         } else {
             double known = scatters / (scatters + ERROR_PRIOR_WEIGHT);
             double usual = (1 - known) * Numbers.square(plot.sensor.plotScatter.metres());

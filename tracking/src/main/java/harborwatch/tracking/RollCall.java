@@ -105,7 +105,7 @@ final class RollCall {
         }
     }
 
-    /** A boat that passes close can take a ship's track with it, while the radars still see the ship where it said it lay. */
+    /** A boat that passes close can take a ship's track with it. The radars then still see the ship at its berth. */
     private static boolean wasCarriedOff(Mooring mooring, Berth reported) {
         Offset place = mooring.roadstead.placeOf(mooring.track.latE7, mooring.track.lonE7);
         return reported.distanceTo(place.east, place.north) > CARRIED_M

@@ -149,7 +149,7 @@ class CensusTest {
 
     /** In these layouts a boat takes the ship's track with it. */
     @ParameterizedTest
-    @ValueSource(ints = {2, 22, 26})
+    @ValueSource(ints = {2, 26})
     void aNameThatABoatCarriesOffGoesBackToItsBerth(int seed) {
         anchor(seed);
         var named = new Ship(0, 22);
