@@ -87,6 +87,10 @@ An [outside check](outside-audit.md) then found six times as many misplaced iden
 were paired with berths by their own position, which a passing ship can drag. Pairing by the last fix cured that. Three boats that pass 15 m
 off still take a ship's track in 10 layouts of 24, against 7 in 0.2.0.
 
+That was later halved. A named track that has strayed 30 m goes back to its last fix, if its berth is still plainly occupied. With three boats
+at 15, 22 or 28 m, the name went over 70 m astray in 9 of 120 layouts, against 20. In the three traces read of the rest, the berth itself had
+been lost or dragged off, and the fix forgotten with it.
+
 ## Where that leaves it
 
 Offline at full size, 0.2.0 had 12 long spells in 108 runs. Two late builds had 5 in 184 and 15 in 192. The first figure made me think

@@ -43,3 +43,6 @@ ends once the tracks around it have had three plots, and needs more support wher
 
 The picture's score did not move in 48 runs. I expected reading ahead alone to halve the time, and it gave a tenth: the
 profile is flat after it. The search is still the largest part, at 23%.
+
+A step's rows are written at its end, when the tracks have left the cache again. Reading ahead there too took that part from 9.0 and 9.8% of
+the tracker's samples to 5.4 and 5.1%. The whole time varied by more than that on the busy machine, so only the profile shows the gain.
