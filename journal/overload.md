@@ -114,3 +114,8 @@ takes a quarter of their CPU. Senders other than the Java client still make a no
 
 One pair of `faults pause-10s amid-storm --objects 3000` refused nothing, with stalls of 0.3 and 0.2 s against the old 0.9 and 0.5 s.
 Three cold starts at 20,000 a second on four cores lost 5.9%, none and none, against 2.6%, 1.7% and none.
+
+**The new gateway could latch shut.** An outside check sent 16 parallel requests every 3 s, and froze a node six times for 0.3 s. For the
+next minute an idle cluster saved 18,400 of 128,000 reports. Each refusal had renewed the closure, and a burst never fits a window that is
+sized by what was saved. Every test had used a steady sender. A refusal now renews it only if the sender's oldest request has waited half its
+window. The same script then loses most of the two bursts that follow the freezes, and nothing later.

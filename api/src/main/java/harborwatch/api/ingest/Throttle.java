@@ -119,7 +119,10 @@ final class Throttle {
         justOffered.add(slot, bytes, now);
         Unanswered open = unanswered.computeIfAbsent(slot, (int _) -> new Unanswered());
         if (now >= warmAt && !open.tickets.isEmpty() && isFull(slot, open, bytes, now)) {
-            stayClosed(now);
+            // A refusal is no sign of overload by itself: a burst is refused whole while nothing is slow.
+            if (open.waitedMs(now) > windowMs(slot) / 2) {
+                stayClosed(now);
+            }
             return null;
         }
         var ticket = new Ticket(slot, bytes, now);
@@ -153,12 +156,15 @@ final class Throttle {
             findQuietSenders(now);
             findFloods(now);
         }
-        boolean flood = floods.contains(slot);
-        long windowMs = flood ? FLOOD_WINDOW_MS : USUAL_WINDOW_MS;
+        long windowMs = windowMs(slot);
         // A sender that has just begun has had nothing saved yet, so lag alone says nothing against it.
-        return (flood || !isQuiet(slot, now))
+        return (floods.contains(slot) || !isQuiet(slot, now))
                 && (closed || open.waitedMs(now) > windowMs)
                 && open.bytes + moreBytes > Math.max(LEAST_WINDOW_BYTES, savedPerMs(slot, now) * windowMs);
+    }
+
+    private long windowMs(int slot) {
+        return floods.contains(slot) ? FLOOD_WINDOW_MS : USUAL_WINDOW_MS;
     }
 
     /** By the time that answers are slow, a starved node has let in ten seconds' work. This shows sooner. */

@@ -8,6 +8,8 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The throttle in front of a queue that works off so many bytes a millisecond. */
 class ThrottleTest {
@@ -126,6 +128,30 @@ class ThrottleTest {
         throttle.onLag(400, now);
         throttle.onLag(400, now);
         assertThat(IntStream.range(0, 100)).allMatch(sender -> throttle.admit(sender, 1_000_000, now) == null);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2_000, 3_000, 4_000})
+    void burstsThatAreAnsweredPromptlyDoNotKeepItClosed(int periodMs) {
+        throttle.onLag(300, now);
+        throttle.onLag(300, now);
+
+        for (long opensAt = now + 5_000; now < opensAt; ) {
+            burst(periodMs);
+        }
+
+        assertThat(IntStream.range(0, 10).mapToLong(_ -> burst(periodMs))).containsOnly(16L);
+    }
+
+    /** Returns how many of 16 requests are let in. The loop is late once, as it reads them. */
+    private long burst(int periodMs) {
+        long admitted =
+                IntStream.range(0, 16).filter(_ -> offer(LOUD, LOUD_BYTES)).count();
+        throttle.onLag(20, now);
+        for (long end = now + periodMs; now < end; now += 5) {
+            work();
+        }
+        return admitted;
     }
 
     private void answer(long tookMs, double shedFraction) {
