@@ -16,16 +16,12 @@ import java.util.Queue;
  * too slow builds no queue here, while through a takeover, when nothing is answered, everything is kept.
  */
 final class Lane {
-    static final int NO_REPLY = 0;
-
     private static final int MAX_REQUESTS = 64;
     private static final int MAX_FULL_REQUESTS = 32;
     /** Gives gaps of 4 ms at 8 requests and 64 ms at 32, so that 64 last five seconds. */
     private static final int PACING = 16;
 
     private static final long LONGEST_WAIT_MS = 1_000;
-    /** A node that says 429 already holds all that it can publish in time. */
-    private static final long LONGEST_WAIT_WHEN_LIMITED_MS = 250;
 
     /** An answer came at {@code time}, when {@code added} fresh parts had joined. */
     private record Mark(long added, long time) {}
@@ -33,7 +29,6 @@ final class Lane {
     private final Queue<Part> resends = new ArrayDeque<>();
     private final Queue<Part> fresh = new ArrayDeque<>();
     private final Deque<Mark> marks = new ArrayDeque<>();
-    private final Window window = new Window();
     private long added;
     private long waitingRows;
     private int requests;
@@ -61,12 +56,7 @@ final class Lane {
         var parts = new ArrayList<Part>();
         int room = due ? ObservationFormat.MAX_PER_REQUEST : 0;
         while (!source.isEmpty() && source.element().rows().size() <= room) {
-            int rows = source.element().rows().size();
-            if (resends.isEmpty() && !window.fits(rows, now)) {
-                break;
-            }
-            room -= rows;
-            window.onSent(rows);
+            room -= source.element().rows().size();
             parts.add(take(source));
         }
         if (!parts.isEmpty()) {
@@ -76,11 +66,9 @@ final class Lane {
         return parts;
     }
 
-    /** {@code status} is that of the reply, or {@link #NO_REPLY}. */
-    synchronized void onRequestEnded(int rows, int status, long now) {
+    synchronized void onRequestEnded(boolean answered, long now) {
         requests--;
-        window.onEnded(rows, status, now);
-        if (status != NO_REPLY && status < 500) {
+        if (answered) {
             marks.add(new Mark(added, now));
         }
     }
@@ -88,11 +76,6 @@ final class Lane {
     /** The parts that have waited too long. No attempt can have saved them. */
     synchronized List<Part> takeOverdue(long now) {
         var parts = new ArrayList<Part>();
-        while (window.isLimited(now)
-                && !fresh.isEmpty()
-                && now - fresh.element().packet().sentAt > LONGEST_WAIT_WHEN_LIMITED_MS) {
-            parts.add(take(fresh));
-        }
         while (!marks.isEmpty() && now - marks.element().time > LONGEST_WAIT_MS) {
             long overdue = marks.remove().added;
             while (added - fresh.size() < overdue) {

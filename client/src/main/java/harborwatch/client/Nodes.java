@@ -160,10 +160,6 @@ final class Nodes {
                 .orElseGet(() -> all.get(Math.floorMod(turn.getAndIncrement(), all.size())));
     }
 
-    List<URI> notFailed() {
-        return known.stream().filter(node -> !failed.contains(node)).toList();
-    }
-
     void onFailure(URI node) {
         failed.add(node);
     }

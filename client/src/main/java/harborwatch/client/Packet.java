@@ -28,9 +28,9 @@ final class Packet {
     }
 
     final Observations observations;
-    final long sentAt;
     final CompletableFuture<Receipt> result = new CompletableFuture<>();
 
+    private final long sentAt;
     private final Receipt receipt;
     private final AtomicInteger unsettled;
 

@@ -102,7 +102,7 @@ public final class Sender implements AutoCloseable {
 
     private void dispatch() {
         watchdog.quietNodes().forEach(node -> nodes.probe(node, () -> watchdog.onSignOfLife(node)));
-        watchdog.abandonSilent(nodes.notFailed());
+        watchdog.abandonSilent();
         lanes.forEach((worker, lane) -> {
             var _ = new Shipment(lane.takeOverdue(clock.millis()))
                     .onOverload("the cluster is taking observations more slowly than they come", clock.millis());
@@ -120,8 +120,8 @@ public final class Sender implements AutoCloseable {
                         shipment.toRequest(nodes.request(node, "/v1/observations"), format),
                         HttpResponse.BodyHandlers.ofByteArray());
         watchdog.watch(node, exchange, shipment.failedAttempts());
-        var _ = exchange.whenComplete((reply, failure) -> lane.onRequestEnded(
-                        shipment.size(), failure == null ? reply.statusCode() : Lane.NO_REPLY, clock.millis()))
+        var _ = exchange.whenComplete((reply, failure) ->
+                        lane.onRequestEnded(failure == null && reply.statusCode() < 500, clock.millis()))
                 .thenApply(reply -> onReply(shipment, node, reply))
                 .exceptionally(failure -> onFailure(shipment, node, String.valueOf(failure.getCause())))
                 .thenAccept(again -> resend(again, shipment.failedAttempts()));

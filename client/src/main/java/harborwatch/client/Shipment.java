@@ -32,10 +32,6 @@ final class Shipment {
         size = parts.stream().mapToInt(part -> part.rows().size()).sum();
     }
 
-    int size() {
-        return size;
-    }
-
     int failedAttempts() {
         return parts.stream().mapToInt(Part::failedAttempts).max().orElse(0);
     }

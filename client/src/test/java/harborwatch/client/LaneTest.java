@@ -14,9 +14,9 @@ class LaneTest {
     @Test
     void keepsEverythingThroughAnOutageAndItsEnd() {
         fillAndShip(40);
-        lane.onRequestEnded(10_000, Lane.NO_REPLY, 700);
+        lane.onRequestEnded(false, 700);
         assertThat(lane.takeOverdue(20_000)).isEmpty();
-        lane.onRequestEnded(10_000, 200, 20_000);
+        lane.onRequestEnded(true, 20_000);
         assertThat(lane.takeOverdue(20_900)).isEmpty();
     }
 
@@ -25,10 +25,10 @@ class LaneTest {
         fillAndShip(40);
         Part resend = part(1);
         lane.add(resend);
-        lane.onRequestEnded(10_000, 200, 100);
+        lane.onRequestEnded(true, 100);
         Part recent = part(0);
         lane.add(recent);
-        lane.onRequestEnded(10_000, 200, 1_000);
+        lane.onRequestEnded(true, 1_000);
 
         assertThat(lane.takeOverdue(1_200)).hasSize(8);
         assertThat(lane.takeRequest(1_200)).containsExactly(resend);
@@ -45,22 +45,6 @@ class LaneTest {
             longestGap = Math.max(longestGap, now - lastSent);
         }
         assertThat(longestGap).isLessThan(200);
-    }
-
-    @Test
-    void after429KeepsNearWhatTheNodeTookAndGivesUpTheRestSoon() {
-        fillAndShip(32);
-        IntStream.range(0, 24).forEach(i -> lane.onRequestEnded(10_000, 429, 10));
-        IntStream.range(0, 5).forEach(i -> lane.add(part(0)));
-        assertThat(IntStream.range(0, 5).map(i -> lane.takeRequest(20).size())).containsExactly(1, 1, 0, 0, 0);
-
-        lane.onRequestEnded(10_000, 200, 30);
-        assertThat(IntStream.range(0, 2).map(i -> lane.takeRequest(30).size())).containsExactly(1, 0);
-        assertThat(lane.takeOverdue(200)).isEmpty();
-        assertThat(lane.takeOverdue(300)).hasSize(2);
-
-        IntStream.range(0, 5).forEach(i -> lane.add(part(0)));
-        assertThat(IntStream.range(0, 5)).allMatch(i -> lane.takeRequest(6_000).size() == 1);
     }
 
     private void fillAndShip(int parts) {

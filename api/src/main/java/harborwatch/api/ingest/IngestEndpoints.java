@@ -45,25 +45,23 @@ public final class IngestEndpoints implements Endpoints {
 
     private void post(RoutingContext request) {
         MemoryBudget.Claim memory = budget.claim();
-        var passage = new Passage();
-        Future.fromCompletionStage(Upload.receive(request, memory, passage))
-                .compose(submission -> save(request, submission, passage))
-                .andThen(answered -> passage.leave())
+        Future.fromCompletionStage(Upload.receive(request, memory))
+                .compose(submission -> save(request, submission))
                 .compose(submission -> Replies.send(request, "application/json", submission.toReply()))
                 .andThen(sent -> memory.release())
                 .onFailure(request::fail);
     }
 
-    private Future<Submission> save(RoutingContext request, Submission submission, Passage passage) {
+    private Future<Submission> save(RoutingContext request, Submission submission) {
         long start = System.nanoTime();
         screenSensors(submission, Routes.caller(request));
         return Future.fromCompletionStage(
                         workers.submit(Senders.idOf(request), submission.batch()),
                         request.vertx().getOrCreateContext())
-                .map(outcome -> account(submission, outcome, passage, System.nanoTime() - start));
+                .map(outcome -> account(submission, outcome, System.nanoTime() - start));
     }
 
-    private Submission account(Submission submission, Outcome outcome, Passage passage, long tookNanos) {
+    private Submission account(Submission submission, Outcome outcome, long tookNanos) {
         long[] times = submission.batch().time;
         List<Outcome.Refusal> refusals = outcome.refusals();
         int shed = 0;
@@ -77,7 +75,7 @@ public final class IngestEndpoints implements Endpoints {
             submission.refuse(first.row(), first.row() + end - start, first.verdict(), detail);
             shed += first.verdict() == Verdict.OVERLOAD ? end - start : 0;
         }
-        passage.onAnswer(
+        LoopGuard.onAnswer(
                 tookNanos, (double) shed / Math.max(1, submission.batch().size()));
         submission
                 .refusals()

@@ -3,7 +3,6 @@ package harborwatch.api.ingest;
 import io.vertx.core.Vertx;
 import io.vertx.ext.web.RoutingContext;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /** Runs the current event loop's {@link Throttle}, with a timer that sleeps while no observations come. */
 final class LoopGuard {
@@ -15,13 +14,16 @@ final class LoopGuard {
 
     private LoopGuard() {}
 
-    /** Null if the request is refused. */
-    static Throttle.@Nullable Ticket admit(RoutingContext request, long bytes) {
+    static boolean admits(RoutingContext request, long bytes) {
         LoopGuard guard = OF_LOOP.get();
         if (!guard.probing) {
             guard.probe(request.vertx());
         }
-        return guard.throttle.admit(Senders.idOf(request), bytes, now());
+        return guard.throttle.admits(Senders.idOf(request), bytes, now());
+    }
+
+    static void onAnswer(long tookNanos, double shedFraction) {
+        OF_LOOP.get().throttle.onAnswer(TimeUnit.NANOSECONDS.toMillis(tookNanos), shedFraction, now());
     }
 
     private void probe(Vertx vertx) {
@@ -33,7 +35,7 @@ final class LoopGuard {
         });
     }
 
-    static long now() {
+    private static long now() {
         return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 }

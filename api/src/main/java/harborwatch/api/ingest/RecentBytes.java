@@ -23,10 +23,6 @@ final class RecentBytes {
         return bytes[slot] == 0 ? 0 : bytes[slot] * Math.exp((countedAt[slot] - now) / memoryMs);
     }
 
-    double perMs(int slot, long now) {
-        return of(slot, now) / memoryMs;
-    }
-
     double[] all(long now) {
         return IntStream.range(0, bytes.length)
                 .mapToDouble(slot -> of(slot, now))

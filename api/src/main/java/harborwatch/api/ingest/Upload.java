@@ -32,7 +32,7 @@ final class Upload {
     }
 
     /** Completes on the request's event loop. */
-    static CompletableFuture<Submission> receive(RoutingContext context, MemoryBudget.Claim memory, Passage passage) {
+    static CompletableFuture<Submission> receive(RoutingContext context, MemoryBudget.Claim memory) {
         HttpServerRequest request = context.request();
         boolean binary = header(request, HttpHeaders.CONTENT_TYPE, "").startsWith(ObservationFormat.BINARY_TYPE);
         var upload = new Upload(memory, binary ? new BinaryBody(memory) : new JsonBody(memory));
@@ -42,12 +42,12 @@ final class Upload {
                 .setTimer(
                         DEADLINE_S * 1000,
                         id -> upload.refuse(new ApiException(408, "the body took over " + DEADLINE_S + " s to come")));
-        upload.onHead(context, passage);
+        upload.onHead(context);
         return upload.result.whenComplete(
                 (submission, failure) -> context.vertx().cancelTimer(timer));
     }
 
-    private void onHead(RoutingContext context, Passage passage) {
+    private void onHead(RoutingContext context) {
         HttpServerRequest request = context.request();
         try {
             if (!header(request, HttpHeaders.CONTENT_ENCODING, "identity").equalsIgnoreCase("identity")) {
@@ -55,7 +55,9 @@ final class Upload {
             }
             long length = Long.parseLong(header(request, HttpHeaders.CONTENT_LENGTH, ASSUMED_LENGTH));
             checkLength(length);
-            passage.enter(context, length);
+            if (!LoopGuard.admits(context, length)) {
+                throw new ApiException(429, "the cluster is receiving more than it can publish in time");
+            }
             memory.add(FIXED_BYTES);
         } catch (RuntimeException e) {
             refuse(e);
