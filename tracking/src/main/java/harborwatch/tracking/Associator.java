@@ -144,7 +144,7 @@ final class Associator {
 
     /** However vague a report is, one that lies on a track must cost less there than as a new track. */
     private double newTrackCost(Report report) {
-        double inThisClutter = Math.max(NEW_TRACK_COST, report.patch.clutterCost() + CLUTTER_MARGIN);
+        double inThisClutter = Math.max(NEW_TRACK_COST, CLUTTER_MARGIN - Numbers.roughLog(report.patch.clutterPerM2()));
         return Math.max(report.isOvertaken() ? OVERTAKEN_COST : inThisClutter, report.error.cost(GATE_SQUARED / 2));
     }
 

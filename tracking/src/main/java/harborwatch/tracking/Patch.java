@@ -114,14 +114,22 @@ final class Patch implements ErrorModel {
         straysWatchedMs = sensor.watchedMs;
     }
 
-    /** The density of false plots in one look. */
+    /** The density of false plots in one look, by which a plot is given to a track or withheld. */
     double clutterPerM2() {
-        double perLook = recentStrays() * Math.max(sensor.rhythm.periodMs(), 1_000) / countedMs();
-        return Numbers.clamp(perLook / AREA_M2, LEAST_CLUTTER_PER_M2, MOST_CLUTTER_PER_M2);
+        return density(CLUTTER_MEMORY_MS);
     }
 
+    /**
+     * What a plot costs as clutter, when it is weighed as evidence. For a new sensor this nears the truth sooner than
+     * {@link #clutterPerM2}, which must not: a biased radar's plots are strays at first, and tracks must still take them.
+     */
     double clutterCost() {
-        return -Numbers.roughLog(clutterPerM2());
+        return -Numbers.roughLog(density(countedMs()));
+    }
+
+    private double density(double overMs) {
+        double perLook = recentStrays() * Math.max(sensor.rhythm.periodMs(), 1_000) / overMs;
+        return Numbers.clamp(perLook / AREA_M2, LEAST_CLUTTER_PER_M2, MOST_CLUTTER_PER_M2);
     }
 
     /** A new sensor's count is over a shorter time, and a plot is known for a stray only some looks later. */
