@@ -88,7 +88,7 @@ were paired with berths by their own position, which a passing ship can drag. Pa
 off still take a ship's track in 10 layouts of 24, against 7 in 0.2.0.
 
 That was later halved. A named track that has strayed 30 m goes back to its last fix, if its berth is still plainly occupied. With three boats
-at 15, 22 or 28 m, the name went over 70 m astray in 9 of 120 layouts, against 20. In the three traces read of the rest, the berth itself had
+at 15, 22 or 28 m, the name went over 70 m astray in 8 of 120 layouts, against 20. In the three traces read of the rest, the berth itself had
 been lost or dragged off, and the fix forgotten with it.
 
 ## Where that leaves it

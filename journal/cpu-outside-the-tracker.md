@@ -32,8 +32,8 @@ used 4.1 of them, over a fifth of it in the kernel, with 15,400 wake-ups a secon
   gathering profiles a minute in. This gain is in a node's first minutes: later the default would get there too. The peer's JVMs
   were not given the same options.
 
-[Performance](../docs/performance.md) has the result: a quarter less CPU at 400,000/s, and 2.1 to 2.4 times the peer's
-observations a CPU second. The goal is still missed.
+With all three, nodes used a quarter less CPU at 400,000/s. [Performance](../docs/performance.md) has the result without the third.
+The goal is still missed.
 
 **The compiler's options**, on the new tick. Two runs each, in turn, as in the profile. The table has the cores of all threads
 but the shards', which varied with the machine alone, from 2.1 to 2.5.
@@ -59,7 +59,11 @@ every variant, and say nothing.
 
 The price of the thresholds is an idle cluster that compiles more in its first minute, by 0.04 to 0.09 cores. They may also cost
 a starved cold start: a run with them refused 8.6% on a host that was short of CPU, where runs without them refused 0 to 3.2%.
-The table above does not show that. Commit 281db50 is the design without them.
+The table above does not show that.
+
+**The thresholds were taken out again** (e27d9ac has them). On 17 slow 8-core machines, each ran one storm three ways, in turn. The median of timely
+reports refused was 0.4% for 0.3.0, 1.7% with the thresholds and 0.9% without. Over 1% were refused in 6, 10 and 6 runs, and such a run does not count.
+They saved no CPU there: 3.30 cores against 3.23. With them the comparison gave 2.1 to 2.4 times the peer, whose JVMs did not have them.
 
 **Not built.** The first two rows are from a loop of 520 KiB writes, each with an fsync; the others are estimates from the profile.
 

@@ -61,6 +61,10 @@ simulation found it in two of 200 seeds. It now applies only to rows that an ear
 Of four fresh seeds, 732 lost 1.4%, nearly all [before the flood](cold-start.md#one-slow-core).
 [Testing](../docs/testing.md#overload) has the current results.
 
+## A second gateway, which was taken out again
+
+The next two sections describe commits 999a1ff to 2ef79c0. [The last](#why-it-was-taken-out) says why the first gateway and client are back.
+
 ## A cluster that is not fresh
 
 Two checks at 400,000 a second lost 9% and 62% on a cluster that held earlier coasts. We suspected the old tracks. Offline they
@@ -115,7 +119,15 @@ takes a quarter of their CPU. Senders other than the Java client still make a no
 One pair of `faults pause-10s amid-storm --objects 3000` refused nothing, with stalls of 0.3 and 0.2 s against the old 0.9 and 0.5 s.
 Three cold starts at 20,000 a second on four cores lost 5.9%, none and none, against 2.6%, 1.7% and none.
 
+## Why it was taken out
+
 **The new gateway could latch shut.** An outside check sent 16 parallel requests every 3 s, and froze a node six times for 0.3 s. For the
 next minute an idle cluster saved 18,400 of 128,000 reports. Each refusal had renewed the closure, and a burst never fits a window that is
 sized by what was saved. Every test had used a steady sender. A refusal now renews it only if the sender's oldest request has waited half its
 window. The same script then loses most of the two bursts that follow the freezes, and nothing later.
+
+A second check then found it latched by slow uploads, whose time counted as waiting: an idle cluster saved 46,400 of 89,600. A harness showed a
+third way, for bursts beside a second sender. The old gateway saved everything in the two real cases. Refusing for ever with spare capacity is worse than
+refusing for too long after a real overload, and starved nodes broke the promise with either. So both problems above stand. Only the rehearsed handshake was kept.
+
+Another attempt should start from this rule: a refusal must never count as evidence of overload. It needs tests with bursty senders and slow uploads.

@@ -20,7 +20,7 @@ bias did, and far more often than the tail that we had been chasing. The suite's
 | 11,000 objects at sea, clutter up to 25%, a storm; 192 runs, from second 20 | long spells | over 7 s | cost | id switches an hour |
 | --- | --- | --- | --- | --- |
 | 0.3.0 | 9 | 34 | 10.1 | 0.79 |
-| **All four** | 3 | 15 | 5.6 | 0.70 |
+| All four | 3 | 15 | 5.6 | 0.70 |
 | Without the steady model's part | 2 | 17 | 6.1 | 0.74 |
 | Without `Leap` | 4 | 21 | 7.8 | 0.71 |
 | With manoeuvres sized by the track's usual speed, not its present one (dropped) | 3 | 15 | 5.3 | 0.69 |
@@ -38,7 +38,7 @@ there, while its neighbour had the true -0.47 from five times the plots.
 | 64 runs each, the same seeds | long spells a run | cost |
 | --- | --- | --- |
 | 0.3.0 | 0.59 | 115 |
-| **Neighbours exchange their radars' biases** | 0.25 | 85 |
+| Neighbours exchange their radars' biases | 0.25 | 85 |
 | A new sensor's errors taken to be wider | 0.41 | 63 |
 | Both | 0.06 | 34 |
 | Both, widening only across the beam (3cb0eb9) | 0.08 | 40 |
@@ -50,6 +50,15 @@ the daily case, and a radar half a degree off is a fault to be put right.
 Wider priors on the biases made one run of 22 far worse. Letting a bias move faster while its residuals lean one way looked good on 22 seeds,
 and did nothing on 64 new ones.
 
+**One remedy had fed the other fault.** On 144 fresh seeds, that build was worse than 0.3.0 under bias: 185 long spells against 106. A biased
+radar's plots are strays at first. The quicker count took them for clutter, which narrowed the gates, so the bias was never learnt. I had checked
+each remedy only against its own fault, and the 64 seeds above had been kind. The quick count now only weighs evidence, and does not decide who gets a plot.
+
+| as kept (bdc7c9c), on seeds from 62000, against 0.3.0 | runs | long spells | runs with one | cost |
+| --- | --- | --- | --- | --- |
+| Bias up to half a degree | 200 | 122 against 234 | 26 against 41 | 100 against 149 |
+| Clutter up to 40% | 96 | 0 against 9 | 0 against 8 | 16 against 39 |
+
 ## At full size
 
 | offline, six trackers, a storm | runs | long spells | cost | harbor, % | blinks an hour |
@@ -57,9 +66,11 @@ and did nothing on 64 new ones.
 | 0.3.0, seeds from 40000 | 480 | 27 | 22.1 | 98.92 | 1.77 |
 | The clutter remedies and wider errors, nearly the same seeds | 519 | 21 | 20.6 | 98.92 | 1.76 |
 | 3cb0eb9, seeds from 41000 | 292 | 18 | 22.6 | 98.92 | 1.78 |
-| As kept (51725d4), seeds from 42000 | 392 | 10 | 19.4 | 98.97 | 1.71 |
+| 51725d4, seeds from 42000 | 392 | 10 | 19.4 | 98.97 | 1.71 |
+| As kept, seeds from 43000 | 136 | 0 | 18.4 | 98.85 | 1.81 |
 
-These builds differ little with ordinary sensors, so the last row is partly luck. Together the three have 0.04 a run, against 0.056.
+These builds differ little with ordinary sensors, so the last rows are partly luck. Together the four have 0.037 a run, against 0.056.
+On running clusters that were short of CPU, no gain showed: 7 storms of 56 had a long spell, with either version.
 
 What is left does not look like a bug. In the anchorage traces, a departed ship's track had the figures of its real neighbours for the whole
 spell. At sea, many spells have two tracks for two ships, which have swapped or coast on with no radar at all. Hiding costs about 1,100 blinks
