@@ -156,6 +156,7 @@ Grafana could not be installed, so the dashboard is still checked only against P
 | 51725d4 | A rolling upgrade from 0.3.0 | 771944 | All five kept, p99 0.26 s |
 | 51725d4 | Separate machines, with partitions and power cuts | 774031 | All five kept, p99 1.31 s, leaving out 28 s for the cut of all nodes. With that, 3.7% took over 3 s. |
 | 2ef79c0 | One machine, in memory | 823447 | **The fourth broken once**, for 10.6 s, in the harbor after every node was killed. The others kept, and all five by 0.3.0. |
+| bdc7c9c | One machine, 15 faults | 493312 | All five kept, p99 1.29 s |
 
-The slowest reports, of 10 to 19 s, are those acknowledged just before every node goes down. These checks also found that a
+The slowest reports, of 10 to 22 s, are those acknowledged just before every node goes down. These checks also found that a
 [new gateway could latch shut](overload.md#why-it-was-taken-out), which the audit itself cannot see: it does not judge whether a 429 was needed.
