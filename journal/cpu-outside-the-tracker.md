@@ -64,6 +64,7 @@ The table above does not show that.
 **The thresholds were taken out again** (e27d9ac has them). On 17 slow 8-core machines, each ran one storm three ways, in turn. The median of timely
 reports refused was 0.4% for 0.3.0, 1.7% with the thresholds and 0.9% without. Over 1% were refused in 6, 10 and 6 runs, and such a run does not count.
 They saved no CPU there: 3.30 cores against 3.23. With them the comparison gave 2.1 to 2.4 times the peer, whose JVMs did not have them.
+Without them, on other seeds, it gave 2.3 to 2.6.
 
 **Not built.** The first two rows are from a loop of 520 KiB writes, each with an fsync; the others are estimates from the profile.
 
