@@ -29,6 +29,9 @@ bias did, and far more often than the tail that we had been chasing. The suite's
 The second remedy alone took a cold start in clutter of up to 40% from a cost of 38 to 17, in 56 runs. I had expected most from the manoeuvres,
 since the losing track in a close pass is usually far too slow. They were not worth their state. With ordinary clutter `Leap` shows no gain.
 
+The first remedy had a fault that only rereading found. A tile that came with a moved cell kept the clock of a sensor record that had been discarded,
+so its count could only grow. No run was long enough after a move to show it.
+
 ## Bias
 
 Radars were up to 50 m and half a degree off, over 6,000 objects, in three trackers. Most long spells came in the first 15 s, before

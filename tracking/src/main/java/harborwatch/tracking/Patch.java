@@ -53,7 +53,7 @@ final class Patch implements ErrorModel {
     long usedAwakeMs;
     private double strays;
     private long straysWatchedMs;
-    private final Sensor sensor;
+    private Sensor sensor;
 
     Patch(Sensor sensor, long awakeMs) {
         this.sensor = sensor;
@@ -106,6 +106,14 @@ final class Patch implements ErrorModel {
                 error.ee + gain * (ee + LEAST_ERROR_M2 - error.ee),
                 error.en + gain * (en - error.en),
                 error.nn + gain * (nn + LEAST_ERROR_M2 - error.nn));
+    }
+
+    /** Its count of strays fades by its sensor's clock, which stops when another account of that sensor is kept. */
+    Patch passTo(Sensor kept) {
+        strays = recentStrays();
+        straysWatchedMs = kept.watchedMs;
+        sensor = kept;
+        return this;
     }
 
     /** Counts a plot that fitted no track. */

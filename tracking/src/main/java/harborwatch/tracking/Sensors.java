@@ -57,7 +57,8 @@ final class Sensors {
     /** Keeps the better known of two accounts of one sensor, with the patches of both. */
     void adopt(Sensor ours, Sensor theirs) {
         Sensor kept = theirs.residuals > BETTER_KNOWN * ours.residuals ? theirs : ours;
-        (kept == ours ? theirs : ours).patches.forEach(kept.patches::putIfAbsent);
+        (kept == ours ? theirs : ours)
+                .patches.forEach((tile, patch) -> kept.patches.putIfAbsent((long) tile, patch.passTo(kept)));
         byName.put(kept.name, kept);
         byKey.put(kept.key, kept);
     }
