@@ -15,23 +15,23 @@
   </licenses>
 
   <modules>
-    <module>model</module>
-    <module>tracking</module>
-    <module>stream</module>
-    <module>storage</module>
-    <module>picture</module>
-    <module>history</module>
-    <module>control</module>
-    <module>api</module>
-    <module>node</module>
-    <module>client</module>
-    <module>feeds</module>
-    <module>simulator</module>
-    <module>checker</module>
-    <module>web</module>
+    <module>server/model</module>
+    <module>server/tracking</module>
+    <module>server/stream</module>
+    <module>server/storage</module>
+    <module>server/picture</module>
+    <module>server/history</module>
+    <module>server/control</module>
+    <module>server/api</module>
+    <module>server/node</module>
+    <module>clients/client</module>
+    <module>clients/feeds</module>
+    <module>testing/simulator</module>
+    <module>testing/checker</module>
+    <module>clients/web</module>
     <module>cli</module>
-    <module>cluster-simulation</module>
-    <module>benchmarks</module>
+    <module>testing/cluster-simulation</module>
+    <module>testing/benchmarks</module>
   </modules>
 
   <properties>
@@ -176,7 +176,7 @@
       <!-- Kept out of ordinary builds, which then never fetch Kafka. -->
       <id>peer</id>
       <modules>
-        <module>kafka-peer</module>
+        <module>testing/kafka-peer</module>
       </modules>
     </profile>
   </profiles>

@@ -2,7 +2,7 @@
 
 **JSON on a library.** The JSON path may cost 1.5 times the binary one, and the first guess was that this needed a parser
 written by hand. It did not. Jackson, with a new parser for every line, reads and checks a line in 870 ns against 36 ns for a
-binary row (`benchmarks/run requests.Codecs`). That is 24 times as much, but only 0.35 cores at 400,000/s beside three for
+binary row (`testing/benchmarks/run requests.Codecs`). That is 24 times as much, but only 0.35 cores at 400,000/s beside three for
 the rest: with JSON out as well, the nodes used 1.16 times the CPU in two pairs of runs. A parser for each line is also what
 makes a bad line cost only itself. Lines are parsed as the bytes come, so no body is held whole.
 

@@ -46,7 +46,7 @@ cell's edge needs two. No setting is best at both latency and CPU, so the compar
   The checker also found observations applied twice in that run. Ids expired by the clock, before the lagging task had
   read their repeats; they now expire by the input's times. Both were faults of our application, not of Kafka.
 
-**The comparison at 40a23c2** (`kafka-peer/compare --cores 0-23`, same machine). Two rounds: the first kills a machine and
+**The comparison at 40a23c2** (`testing/kafka-peer/compare --cores 0-23`, same machine). Two rounds: the first kills a machine and
 the second freezes one.
 
 | | Harbor Watch | peer, 6 partitions, step 50 ms | peer, 3 partitions, 1 thread, step 100 ms |

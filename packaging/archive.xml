@@ -11,7 +11,7 @@
       <includes>
         <include>*.md</include>
         <include>LICENSE</include>
-        <include>audit/README.md</include>
+        <include>testing/audit/README.md</include>
         <include>docs/**</include>
         <include>journal/**</include>
         <include>monitoring/**</include>

@@ -1,0 +1,80 @@
+import { spawn, type ChildProcess } from 'node:child_process';
+import { once } from 'node:events';
+import { mkdtempSync, readFileSync, rmSync } from 'node:fs';
+import { createServer, type AddressInfo } from 'node:net';
+import { tmpdir } from 'node:os';
+import { join, resolve } from 'node:path';
+import { createInterface } from 'node:readline';
+
+const LAUNCHER = resolve(import.meta.dirname, '../../../../harbor-watch');
+export const NODES = [1, 2, 3];
+
+/** Below the ports that the system gives to outgoing connections. */
+async function freeBasePort(): Promise<number> {
+  const basePort = 23_000 + 10 * Math.floor(Math.random() * 90);
+  const probe = createServer().listen(basePort + 1, '127.0.0.1');
+  try {
+    await once(probe, 'listening');
+    return (probe.address() as AddressInfo).port - 1;
+  } catch {
+    return await freeBasePort();
+  } finally {
+    probe.close();
+  }
+}
+
+/** Three real nodes, started as a user starts them. */
+export class Cluster {
+  private readonly folder = mkdtempSync(join(tmpdir(), 'harbor-watch-console-'));
+  readonly data = join(this.folder, 'cluster');
+  private readonly processes: ChildProcess[] = [];
+  private basePort = 0;
+  token = '';
+
+  async start(): Promise<void> {
+    this.basePort = await freeBasePort();
+    const ports = ['--base-port', String(this.basePort)];
+    const { stdout, stderr } = this.run('cluster', '--nodes', '3', '--data', this.data, ...ports);
+    let complaints = '';
+    stderr.on('data', (text: Buffer) => (complaints += text.toString()));
+    for await (const line of createInterface(stdout)) {
+      if (line !== 'ready') continue;
+      this.token = readFileSync(join(this.data, 'admin.token'), 'utf8').trim();
+      return;
+    }
+    throw new Error(`The cluster did not start:\n${complaints}`);
+  }
+
+  /** Runs a command of the launcher until the cluster stops. */
+  run(...command: string[]) {
+    const child = spawn(LAUNCHER, command, { stdio: ['ignore', 'pipe', 'pipe'] });
+    child.stdout.resume();
+    child.stderr.resume();
+    this.processes.push(child);
+    return child;
+  }
+
+  url(node: number): string {
+    return `http://127.0.0.1:${this.basePort + node}`;
+  }
+
+  signal(node: number, signal: 'SIGKILL' | 'SIGSTOP' | 'SIGCONT'): void {
+    process.kill(Number(readFileSync(join(this.data, `node-${node}.pid`), 'utf8')), signal);
+  }
+
+  /** Posts to the first node that takes it. */
+  async post(path: string, body: string): Promise<void> {
+    const headers = { Authorization: `Bearer ${this.token}` };
+    for (const node of NODES.toReversed()) {
+      const signal = AbortSignal.timeout(2000);
+      const response = await fetch(this.url(node) + path, { method: 'POST', headers, body, signal }).catch(() => null);
+      if (response?.ok) return;
+    }
+  }
+
+  async stop(): Promise<void> {
+    const running = this.processes.filter((child) => child.exitCode === null && child.signalCode === null);
+    await Promise.all(running.map((child) => (child.kill(), once(child, 'exit'))));
+    rmSync(this.folder, { recursive: true, force: true });
+  }
+}

@@ -1,0 +1,103 @@
+"""A cluster on this machine, driven only through the `harbor-watch` command and its documented files."""
+
+import json
+import os
+import signal
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from audit.api import Api
+from audit.log import Log
+
+COMMAND = str(Path(__file__).parents[2] / "harbor-watch")
+WAIT_S = 180
+
+
+def wait_until(what: str, condition: Callable[[], bool]) -> None:
+    deadline = time.time() + WAIT_S
+    while not condition():
+        if time.time() > deadline:
+            raise TimeoutError(f"waited {WAIT_S} s for {what}")
+        time.sleep(0.2)
+
+
+class LocalCluster:
+    def __init__(self, folder: Path, size: int, base_port: int) -> None:
+        self.data = folder / "cluster"
+        self.nodes = range(1, size + 1)
+        self._folder, self._base_port = folder, base_port
+        self._processes: list[subprocess.Popen[bytes]] = []
+        self._log = Log(folder, "processes")
+
+    def api(self) -> Api:
+        urls = tuple(f"http://127.0.0.1:{self._base_port + node}" for node in self.nodes)
+        return Api(urls, (self.data / "admin.token").read_text().strip())
+
+    def start(self) -> None:
+        log = self._spawn("cluster", "--nodes", len(self.nodes), "--data", self.data, "--base-port", self._base_port)
+        wait_until(f"'ready' in {log}", lambda: "ready" in log.read_text().splitlines())
+
+    def restart(self, node: int) -> None:
+        self._spawn("node", self.data / f"node-{node}.yaml")
+
+    def send(self, node: int, number: signal.Signals) -> None:
+        pid = self._pid(node)
+        self._log.write("signal", node=node, pid=pid, name=number.name)
+        try:
+            os.kill(pid, number)
+        except ProcessLookupError:
+            self._reap()
+            where = f"processes.jsonl and cluster-*.log in {self._folder}"
+            raise RuntimeError(f"node {node}, process {pid}, was gone before {number.name}; see {where}") from None
+
+    def kill(self, node: int, number: signal.Signals = signal.SIGKILL) -> None:
+        status = Path(f"/proc/{self._pid(node)}")
+        self.send(node, number)
+
+        def is_gone() -> bool:
+            self._reap()
+            return not status.exists()
+
+        wait_until(f"node {node} to die", is_gone)
+
+    def stop(self) -> None:
+        self._reap()
+        for process in self._processes:
+            self._log.write("stop", pid=process.pid)
+            process.terminate()
+            process.send_signal(signal.SIGCONT)
+        for process in self._processes:
+            process.wait()
+        self._reap()
+
+    def command(self, *arguments: str) -> int:
+        return subprocess.run([COMMAND, *arguments, "--data", self.data], check=False, stdout=subprocess.DEVNULL).returncode
+
+    def wait_until_whole(self) -> None:
+        api = self.api()
+
+        def is_whole(node: int) -> bool:
+            status, reply = api.ask(node - 1, "/v1/cluster", 2)
+            members = json.loads(reply)["nodes"] if status == 200 else []
+            sound = bool(members) and all(member["up"] and not member.get("waiting") for member in members)
+            return sound and api.ask(node - 1, "/readyz", 2)[0] == 200
+
+        wait_until("every node to be up, ready and not waiting", lambda: all(map(is_whole, self.nodes)))
+
+    def _pid(self, node: int) -> int:
+        return int((self.data / f"node-{node}.pid").read_text())
+
+    def _reap(self) -> None:
+        """Records how each child ended. `cluster` tells of the nodes that it started in its own log."""
+        for process in [process for process in self._processes if process.poll() is not None]:
+            self._processes.remove(process)
+            self._log.write("exit", pid=process.pid, status=process.returncode)
+
+    def _spawn(self, *arguments: object) -> Path:
+        log = self._folder / f"{arguments[0]}-{time.time_ns()}.log"
+        with log.open("wb") as output:
+            self._processes.append(subprocess.Popen([COMMAND, *map(str, arguments)], stdout=output, stderr=output))
+        self._log.write("spawn", pid=self._processes[-1].pid, command=[*map(str, arguments)], log=log.name)
+        return log

@@ -1,0 +1,120 @@
+package harborwatch.clustersim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import javax.tools.ToolProvider;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
+
+/** Compiles one bug at a time into a copy of the real source, and expects the simulation to find it. */
+class PlantedBugTest {
+    private static final int SEEDS = 200;
+
+    record Bug(String name, String file, String right, String wrong, String brokenPromises) {
+        @Override
+        public String toString() {
+            return name;
+        }
+    }
+
+    static final List<Bug> BUGS = List.of(
+            new Bug(
+                    "no fence",
+                    "commit/Commit.java",
+                    "epoch != term || sequence != previous.sequence() + 1",
+                    "false",
+                    "FENCED|DURABLE"),
+            new Bug(
+                    "no outbox deduplication",
+                    "shard/Inbox.java",
+                    "number == queued.get(sender) + 1",
+                    "number <= queued.get(sender) + 1",
+                    "EXACTLY_ONCE|VERSIONS_RISE|ONE_OWNER"),
+            new Bug(
+                    "acknowledging before the commit",
+                    "shard/Worker.java",
+                    "pending.add(record);",
+                    "pending.add(record); record.replies.forEach(r -> context.network().send(r.node(), r.answer()));",
+                    "DURABLE"),
+            new Bug("no vote gate", "log/VoteGate.java", "unsure <= voters.size() / 2", "true", "DURABLE"),
+            new Bug(
+                    "a cell moves without its newest ids",
+                    "shard/CellMove.java",
+                    "new Cargo.Cell(cell, newestIds,",
+                    "new Cargo.Cell(cell, new IdSet(),",
+                    "EXACTLY_ONCE|TRUE_ANSWERS"),
+            new Bug(
+                    "a handoff that names no cause",
+                    "shard/Composer.java",
+                    "dependencies = dependencies.raise(causes);",
+                    "",
+                    "VERSIONS_RISE"));
+
+    @ParameterizedTest
+    @FieldSource("BUGS")
+    void isCaught(Bug bug, @TempDir Path folder) throws Exception {
+        Method run = plant(bug, folder)
+                .loadClass(SimulatedCluster.class.getName())
+                .getDeclaredMethod("runSmall", long.class);
+        run.setAccessible(true);
+
+        String finding = "nothing in " + SEEDS + " seeds";
+        String expected = "(" + bug.brokenPromises() + "): .*";
+        for (long seed = 1; seed <= SEEDS && !finding.matches(expected); seed++) {
+            try {
+                run.invoke(null, seed);
+            } catch (InvocationTargetException caught) {
+                finding = String.valueOf(caught.getTargetException().getMessage());
+            }
+        }
+        assertThat(finding).matches(expected);
+    }
+
+    private static ClassLoader plant(Bug bug, Path folder) throws IOException {
+        Path original = Path.of("../../server/stream/src/main/java/harborwatch/stream", bug.file());
+        String source = Files.readString(original);
+        assertThat(source).containsOnlyOnce(bug.right());
+        Path changed =
+                Files.writeString(folder.resolve(original.getFileName()), source.replace(bug.right(), bug.wrong()));
+        int status = ToolProvider.getSystemJavaCompiler()
+                .run(null, null, null, "-proc:none", "-d", folder.toString(), changed.toString());
+        assertThat(status).isZero();
+        return new OverridingLoader(folder);
+    }
+
+    /** Loads the project's classes afresh, from a folder first. */
+    private static final class OverridingLoader extends ClassLoader {
+        private final Path folder;
+
+        OverridingLoader(Path folder) {
+            super(PlantedBugTest.class.getClassLoader());
+            this.folder = folder;
+        }
+
+        @Override
+        protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+            if (!name.startsWith("harborwatch.")) {
+                return super.loadClass(name, resolve);
+            }
+            Class<?> loaded = findLoadedClass(name);
+            if (loaded != null) {
+                return loaded;
+            }
+            String file = name.replace('.', '/') + ".class";
+            Path changed = folder.resolve(file);
+            try (var in = Files.exists(changed) ? Files.newInputStream(changed) : getResourceAsStream(file)) {
+                byte[] bytes = in.readAllBytes();
+                return defineClass(name, bytes, 0, bytes.length);
+            } catch (IOException unreadable) {
+                throw new ClassNotFoundException(name, unreadable);
+            }
+        }
+    }
+}
