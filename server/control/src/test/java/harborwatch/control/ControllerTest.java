@@ -14,7 +14,7 @@ import harborwatch.control.topology.Member;
 import harborwatch.control.topology.Topology;
 import harborwatch.model.Cells;
 import harborwatch.stream.cluster.Peers;
-import harborwatch.stream.commit.Position;
+import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.log.ReplicatedLog;
 import harborwatch.stream.shard.ShardReport;
 import java.nio.ByteBuffer;
@@ -143,7 +143,8 @@ final class ControllerTest implements ReplicatedLog, Workers {
         int to = (founding.cells().ownerOfWhole(cell) + 1) % founding.shardCount();
         reports.put(
                 to,
-                new ShardReport(to, 1, Position.START, 0, 0, 0, founding.cells().assign(cell, to), null));
+                new ShardReport(
+                        to, 1, LogPosition.START, 0, 0, 0, founding.cells().assign(cell, to), null));
         for (int step = 0; step < 20; step++) {
             nowMs += 100;
             run();

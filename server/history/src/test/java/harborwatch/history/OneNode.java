@@ -9,7 +9,7 @@ import harborwatch.model.TrackRows;
 import harborwatch.stream.cluster.Peers;
 import harborwatch.stream.cluster.SoleNodeDirectory;
 import harborwatch.stream.commit.Commit;
-import harborwatch.stream.commit.Position;
+import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.log.LogMachine;
 import java.nio.ByteBuffer;
@@ -56,7 +56,7 @@ final class OneNode implements Peers, AutoCloseable {
         private void commit(long logTime) {
             var encoded = new ByteWriter();
             lineage.write(encoded);
-            var position = new Position(log.size() + 1, log.size() + 1);
+            var position = new LogPosition(log.size() + 1, log.size() + 1);
             ByteBuffer none = ByteBuffer.allocate(0);
             log.add(new Commit(
                     id,

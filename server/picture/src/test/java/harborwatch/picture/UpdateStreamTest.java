@@ -10,7 +10,7 @@ import harborwatch.picture.port.PictureException.Reason;
 import harborwatch.picture.updates.Cursor;
 import harborwatch.picture.updates.UpdateQuery;
 import harborwatch.stream.commit.Commit;
-import harborwatch.stream.commit.Position;
+import harborwatch.stream.commit.LogPosition;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -136,7 +136,7 @@ class UpdateStreamTest {
             }
             connection.close();
 
-            Map<Integer, Position> covered = newcomer.firstCursor.positions();
+            Map<Integer, LogPosition> covered = newcomer.firstCursor.positions();
             covered.forEach((shard, position) -> {
                 Commit last = cluster.world.shards.get(shard).commits.get((int) position.sequence() - 1);
                 covered.forEach((other, at) -> assertThat(at.sequence())
@@ -185,7 +185,7 @@ class UpdateStreamTest {
     @Test
     void anotherClustersCursorIsRefused() {
         cluster.run(3_000);
-        for (var position : List.of(new Position(90_000, 80_000), new Position(100, 3))) {
+        for (var position : List.of(new LogPosition(90_000, 80_000), new LogPosition(100, 3))) {
             client.cursor = new Cursor(false, new TreeMap<>(Map.of(0, position)));
             FakeSubscriber connection = client.open(cluster.node(1));
             cluster.run(2_000);
@@ -284,7 +284,7 @@ class UpdateStreamTest {
 
     @Test
     void onlyACursorsOwnTextParses() {
-        var cursor = new Cursor(true, new TreeMap<>(Map.of(0, Position.START, 1, new Position(9_000, 8_000))));
+        var cursor = new Cursor(true, new TreeMap<>(Map.of(0, LogPosition.START, 1, new LogPosition(9_000, 8_000))));
         String text = cursor.text();
 
         assertThat(Cursor.parse(text)).isEqualTo(cursor);

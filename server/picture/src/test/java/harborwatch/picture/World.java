@@ -10,7 +10,7 @@ import harborwatch.model.TrackTable;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.Ledger;
-import harborwatch.stream.commit.Position;
+import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.log.LogReader;
 import harborwatch.stream.shard.ShardSnapshot;
@@ -89,7 +89,7 @@ final class World {
         }
         LogReader.Entry entry = append(shard, draft(shard, sequence, logTime, changes, released, lineage));
         Commit commit = Objects.requireNonNull(
-                Commit.accept(number, new Position(0, sequence - 1), entry.index(), entry.term(), entry.bytes()));
+                Commit.accept(number, new LogPosition(0, sequence - 1), entry.index(), entry.term(), entry.bytes()));
         shard.commits.add(commit);
         shard.snapshots.add(snapshot(commit));
     }

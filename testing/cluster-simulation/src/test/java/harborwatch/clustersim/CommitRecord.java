@@ -13,7 +13,7 @@ import harborwatch.stream.commit.Cargo;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.Ledger;
-import harborwatch.stream.commit.Letter;
+import harborwatch.stream.commit.Transfer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -177,9 +177,9 @@ final class CommitRecord {
         if (ledger.ownership() != null) {
             ownership.set(shard, ledger.ownership());
         }
-        for (Letter letter : ledger.letters()) {
-            if (Cargo.decode(letter.cargo()) instanceof Cargo.Cell release) {
-                cells = cells.assign(release.cell(), letter.toShard());
+        for (Transfer transfer : ledger.transfers()) {
+            if (Cargo.decode(transfer.cargo()) instanceof Cargo.Cell release) {
+                cells = cells.assign(release.cell(), transfer.toShard());
                 cellMoves++;
             }
         }

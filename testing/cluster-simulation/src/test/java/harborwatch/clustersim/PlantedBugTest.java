@@ -33,7 +33,7 @@ class PlantedBugTest {
                     "FENCED|DURABLE"),
             new Bug(
                     "no outbox deduplication",
-                    "shard/Inbox.java",
+                    "shard/TransferReceiver.java",
                     "number == queued.get(sender) + 1",
                     "number <= queued.get(sender) + 1",
                     "EXACTLY_ONCE|VERSIONS_RISE|ONE_OWNER"),

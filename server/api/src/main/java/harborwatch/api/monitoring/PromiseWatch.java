@@ -3,7 +3,7 @@ package harborwatch.api.monitoring;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.stream.commit.Commit;
-import harborwatch.stream.commit.Position;
+import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.shard.CommitListener;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -70,7 +70,7 @@ public final class PromiseWatch {
         }
 
         @Override
-        public void onRestore(Position position) {
+        public void onRestore(LogPosition position) {
             lastSeen.clear();
             liveSince.clear();
         }

@@ -6,7 +6,7 @@ import harborwatch.model.Kind;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.stream.commit.Commit;
-import harborwatch.stream.commit.Position;
+import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.shard.CommitListener;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -41,8 +41,8 @@ class PromiseWatchTest {
         var rows = new TrackRows();
         rows.setHead(rows.add(7), version, status, Kind.VESSEL, 0);
         ByteBuffer none = ByteBuffer.allocate(0);
-        watch.onCommit(
-                new Commit(0, Position.START, epoch, logTime, ShardCounters.ZERO, rows, new long[0], none, none, none));
+        watch.onCommit(new Commit(
+                0, LogPosition.START, epoch, logTime, ShardCounters.ZERO, rows, new long[0], none, none, none));
     }
 
     private List<String> raised() {

@@ -16,7 +16,7 @@ import harborwatch.stream.cluster.SoleNodeDirectory;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.Ledger;
-import harborwatch.stream.commit.Position;
+import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.log.LogReader;
 import harborwatch.stream.shard.ShardSnapshot;
@@ -122,7 +122,7 @@ final class OneShard implements LocalShards, Peers, AutoCloseable {
         var ledger = new Ledger(0, new IdSet(), List.of(), ShardCounters.ZERO, ShardCounters.ZERO, null, new byte[0]);
         ByteBuffer entry = new Commit.Draft(1, sequence, now, ShardCounters.ZERO, rows, new long[0], lineage, ledger)
                 .toEntry(new ByteWriter());
-        Commit commit = Objects.requireNonNull(Commit.accept(0, new Position(0, sequence - 1), sequence, 1, entry));
+        Commit commit = Objects.requireNonNull(Commit.accept(0, new LogPosition(0, sequence - 1), sequence, 1, entry));
         last = commit;
         picture.onCommit(commit);
     }

@@ -11,7 +11,7 @@ import harborwatch.api.http.ApiServer;
 import harborwatch.api.http.Limits;
 import harborwatch.api.http.Replies;
 import harborwatch.picture.updates.Cursor;
-import harborwatch.stream.commit.Position;
+import harborwatch.stream.commit.LogPosition;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.vertx.core.Vertx;
@@ -154,7 +154,7 @@ class PictureEndpointsTest {
     @Test
     void badRequestsAreRefusedWithTheirCause() throws IOException {
         start(1);
-        String lostCursor = new Cursor(true, new TreeMap<>(Map.of(0, new Position(1L << 40, 1L << 40)))).text();
+        String lostCursor = new Cursor(true, new TreeMap<>(Map.of(0, new LogPosition(1L << 40, 1L << 40)))).text();
 
         assertRefused("/v1/updates?after=yesterday", 400, "not a cursor");
         assertRefused("/v1/updates?after=" + lostCursor, 410, "another cluster's");

@@ -6,7 +6,7 @@ import harborwatch.control.balance.Balancer.Move;
 import harborwatch.model.CellMap;
 import harborwatch.model.Cells;
 import harborwatch.model.Degrees;
-import harborwatch.stream.commit.Position;
+import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.shard.ShardReport;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -98,7 +98,7 @@ class BalancerTest {
         rates[shard] = own.length * ratePerSample;
         float busy = (float) Math.min(1, rates[shard] / WORKER_CAPACITY);
         var load = new ShardReport.Load((float) rates[shard], busy, 0, false, own);
-        return new ShardReport(shard, 1, Position.START, nowMs, 0, 0, cells, load);
+        return new ShardReport(shard, 1, LogPosition.START, nowMs, 0, 0, cells, load);
     }
 
     private static long leafNear(SplittableRandom random, double latSpan, double lonSpan) {

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.CellMap;
 import harborwatch.model.Cells;
-import harborwatch.stream.commit.Position;
+import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.shard.ShardReport;
 import java.util.Arrays;
 import java.util.Random;
@@ -37,7 +37,7 @@ final class ClaimsTest {
                 if (move % 20 == 0) {
                     for (int shard = 0; shard < SHARDS; shard++) {
                         hint = Claims.accept(
-                                hint, new ShardReport(shard, 1, Position.START, 0, 0, 0, own[shard], null));
+                                hint, new ShardReport(shard, 1, LogPosition.START, 0, 0, 0, own[shard], null));
                     }
                     assertThat(owners(hint, leaves)).as("seed %d", seed).isEqualTo(owners(truth, leaves));
                 }

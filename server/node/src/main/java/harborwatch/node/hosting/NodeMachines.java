@@ -12,7 +12,7 @@ import harborwatch.storage.LogServer;
 import harborwatch.storage.Replica;
 import harborwatch.stream.cluster.Directory;
 import harborwatch.stream.commit.Commit;
-import harborwatch.stream.commit.Position;
+import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.log.ReplicatedLog;
 import harborwatch.stream.message.Network;
 import harborwatch.stream.shard.CommitListener;
@@ -106,7 +106,7 @@ public final class NodeMachines implements Hosting.Machines {
         }
 
         @Override
-        public void onRestore(Position position) {
+        public void onRestore(LogPosition position) {
             inOrder.forEach(listener -> listener.onRestore(position));
         }
     }

@@ -1,7 +1,7 @@
 package harborwatch.picture.follow;
 
 import harborwatch.stream.commit.Commit;
-import harborwatch.stream.commit.Position;
+import harborwatch.stream.commit.LogPosition;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -18,8 +18,8 @@ public final class CommitReader {
     private final int shard;
     private final Tail tail;
     private final Deque<Commit> fetched = new ArrayDeque<>();
-    private final Position start;
-    private Position position;
+    private final LogPosition start;
+    private LogPosition position;
     /** Entries up to here are delivered, fetched or fenced out. */
     private long scannedIndex;
 
@@ -27,7 +27,7 @@ public final class CommitReader {
     private long fetchAtMs = Long.MIN_VALUE;
     private boolean gone;
 
-    public CommitReader(Feeds feeds, int shard, Position after) {
+    public CommitReader(Feeds feeds, int shard, LogPosition after) {
         this.feeds = feeds;
         this.shard = shard;
         tail = feeds.tail(shard);
@@ -40,12 +40,12 @@ public final class CommitReader {
         return shard;
     }
 
-    public Position start() {
+    public LogPosition start() {
         return start;
     }
 
     /** Of the last commit taken. */
-    public Position position() {
+    public LogPosition position() {
         return position;
     }
 
@@ -100,7 +100,7 @@ public final class CommitReader {
         scannedIndex = page.entries().getLast().index();
         fetchAtMs = Long.MIN_VALUE;
         // Only a position from another cluster's log can pass the tail without meeting its successor.
-        Position kept = tail.oldest();
+        LogPosition kept = tail.oldest();
         gone = scannedIndex >= kept.index() && fetchedSequence() < kept.sequence();
     }
 

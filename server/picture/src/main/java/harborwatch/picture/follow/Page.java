@@ -3,7 +3,7 @@ package harborwatch.picture.follow;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.stream.commit.Commit;
-import harborwatch.stream.commit.Position;
+import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.log.LogReader.Entry;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -25,7 +25,7 @@ record Page(boolean isCut, long follows, List<Entry> entries) {
     List<Commit> commits(int shard, long previousSequence) {
         var commits = new ArrayList<Commit>();
         for (Entry entry : entries) {
-            var previous = new Position(entry.index() - 1, previousSequence + commits.size());
+            var previous = new LogPosition(entry.index() - 1, previousSequence + commits.size());
             Commit commit = Commit.accept(shard, previous, entry.index(), entry.term(), entry.bytes());
             if (commit != null) {
                 commits.add(commit);

@@ -1,7 +1,7 @@
 package harborwatch.picture.follow;
 
 import harborwatch.stream.commit.Commit;
-import harborwatch.stream.commit.Position;
+import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.commit.ShardCounters;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,7 +40,7 @@ public final class Tail {
     }
 
     /** Only for a tail that is not empty. */
-    Position oldest() {
+    LogPosition oldest() {
         return commits.getFirst().position();
     }
 

@@ -3,7 +3,7 @@ package harborwatch.picture.updates;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.FormatException;
-import harborwatch.stream.commit.Position;
+import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.shard.ShardConfig;
 import java.nio.ByteBuffer;
 import java.util.Base64;
@@ -17,7 +17,7 @@ import java.util.zip.CRC32;
  *
  * @param isWhole the stream was not narrowed, so a shard with no position was added later
  */
-public record Cursor(boolean isWhole, SortedMap<Integer, Position> positions) {
+public record Cursor(boolean isWhole, SortedMap<Integer, LogPosition> positions) {
     private static final int VERSION = 1;
 
     /** Safe in a URL as it is. */
@@ -46,10 +46,10 @@ public record Cursor(boolean isWhole, SortedMap<Integer, Position> positions) {
             int shard = in.getVarintAsInt();
             long sequence = in.getVarint();
             long index = sequence + in.getSignedVarint();
-            if (shard < 0 || shard >= ShardConfig.MAX_SHARDS || sequence < 0 || index < Position.START.index()) {
+            if (shard < 0 || shard >= ShardConfig.MAX_SHARDS || sequence < 0 || index < LogPosition.START.index()) {
                 throw notACursor();
             }
-            cursor.positions.put(shard, new Position(index, sequence));
+            cursor.positions.put(shard, new LogPosition(index, sequence));
         }
         return cursor;
     }

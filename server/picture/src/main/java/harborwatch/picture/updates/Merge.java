@@ -3,7 +3,7 @@ package harborwatch.picture.updates;
 import harborwatch.picture.follow.CommitReader;
 import harborwatch.picture.follow.Feeds;
 import harborwatch.stream.commit.Commit;
-import harborwatch.stream.commit.Position;
+import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.commit.ShardCounters;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.Collection;
@@ -33,7 +33,7 @@ final class Merge {
     void poll(long nowMs) {
         int shardCount = feeds.loop().context().directory().shardCount();
         for (int shard = readers.size(); isWhole && shard < shardCount; shard++) {
-            readers.put(shard, new CommitReader(feeds, shard, Position.START));
+            readers.put(shard, new CommitReader(feeds, shard, LogPosition.START));
         }
         readers.keySet().forEach((int shard) -> feeds.want(shard, nowMs));
     }
@@ -56,7 +56,7 @@ final class Merge {
 
     /** Covers all that {@link #next} has returned. */
     Cursor cursor() {
-        var positions = new TreeMap<Integer, Position>();
+        var positions = new TreeMap<Integer, LogPosition>();
         readers.values().forEach(reader -> positions.put(reader.shard(), reader.position()));
         return new Cursor(isWhole, positions);
     }

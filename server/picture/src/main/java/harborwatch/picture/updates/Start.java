@@ -6,7 +6,7 @@ import harborwatch.picture.follow.Tail;
 import harborwatch.picture.port.PictureException;
 import harborwatch.picture.port.PictureException.Reason;
 import harborwatch.stream.commit.Commit;
-import harborwatch.stream.commit.Position;
+import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.commit.ShardCounters;
 import java.util.List;
 import java.util.TreeMap;
@@ -91,7 +91,7 @@ final class Start {
                         "the cursor is of a stream of shards %s, so it has no place in shard %d"
                                 .formatted(after.positions().keySet(), shard));
             }
-            narrowed.positions().put(shard, after.positions().getOrDefault(shard, Position.START));
+            narrowed.positions().put(shard, after.positions().getOrDefault(shard, LogPosition.START));
         }
         return narrowed;
     }

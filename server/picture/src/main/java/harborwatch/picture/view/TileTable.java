@@ -124,11 +124,11 @@ final class TileTable {
         var owned = new LongOpenHashSet(idsOf(snapshot.tracks()));
         var present = new LongOpenHashSet(owned);
         Transit transit = Transit.of(snapshot);
-        for (ShardSnapshot.InTransit letter : snapshot.inTransit()) {
-            putAll(letter.tracks(), shard, snapshot.epoch(), snapshot.logTime());
-            for (long id : idsOf(letter.tracks())) {
+        for (ShardSnapshot.InTransit transfer : snapshot.inTransit()) {
+            putAll(transfer.tracks(), shard, snapshot.epoch(), snapshot.logTime());
+            for (long id : idsOf(transfer.tracks())) {
                 present.add(id);
-                // It may have come back before the letter was known to have arrived.
+                // It may have come back before the transfer was known to have arrived.
                 if (!owned.contains(id)) {
                     release(id, transit);
                 }
@@ -268,10 +268,10 @@ final class TileTable {
 
     /** A track that reached its new shard before that one's snapshot, and is not in it, has ended or moved on. */
     private void dropArrived(Transit transit) {
-        for (ShardSnapshot.InTransit letter : transit.letters().get()) {
-            ShardCounters received = receivedBySnapshot.getOrDefault(letter.toShard(), ShardCounters.ZERO);
-            if (received.get(transit.fromShard()) >= letter.letterNumber()) {
-                TrackRows sent = letter.tracks();
+        for (ShardSnapshot.InTransit transfer : transit.transfers().get()) {
+            ShardCounters received = receivedBySnapshot.getOrDefault(transfer.toShard(), ShardCounters.ZERO);
+            if (received.get(transit.fromShard()) >= transfer.transferNumber()) {
+                TrackRows sent = transfer.tracks();
                 for (int row = 0; row < sent.size(); row++) {
                     Entry entry = entries.get(sent.id(row));
                     if (entry != null && entry.version() <= sent.version(row)) {

@@ -2,7 +2,7 @@ package harborwatch.picture.view;
 
 import harborwatch.stream.commit.Cargo;
 import harborwatch.stream.commit.Commit;
-import harborwatch.stream.commit.Letter;
+import harborwatch.stream.commit.Transfer;
 import harborwatch.stream.shard.ShardSnapshot;
 import harborwatch.stream.shard.ShardSnapshot.InTransit;
 import java.util.ArrayList;
@@ -12,32 +12,32 @@ import java.util.function.Supplier;
 /**
  * Tracks that a shard has sent to others, as one commit or snapshot tells of them.
  *
- * @param letters decoded on demand, as they matter only around the loading of a snapshot
+ * @param transfers decoded on demand, as they matter only around the loading of a snapshot
  */
-record Transit(int fromShard, long logTime, Supplier<List<InTransit>> letters) {
+record Transit(int fromShard, long logTime, Supplier<List<InTransit>> transfers) {
     static Transit of(Commit commit) {
-        return new Transit(commit.shard(), commit.logTime(), () -> lettersOf(commit));
+        return new Transit(commit.shard(), commit.logTime(), () -> transfersOf(commit));
     }
 
     static Transit of(ShardSnapshot snapshot) {
-        List<InTransit> letters = snapshot.inTransit();
-        return new Transit(snapshot.shard(), snapshot.logTime(), () -> letters);
+        List<InTransit> transfers = snapshot.inTransit();
+        return new Transit(snapshot.shard(), snapshot.logTime(), () -> transfers);
     }
 
     /** The same, without holding on to a whole commit. */
     Transit decoded() {
-        List<InTransit> decoded = letters.get();
+        List<InTransit> decoded = transfers.get();
         return new Transit(fromShard, logTime, () -> decoded);
     }
 
-    private static List<InTransit> lettersOf(Commit commit) {
-        var letters = new ArrayList<InTransit>();
-        for (Letter letter : commit.ledger().letters()) {
-            if (Cargo.decode(letter.cargo()) instanceof Cargo.Tracks cargo) {
-                letters.add(new InTransit(
-                        letter.toShard(), letter.number(), cargo.parcel().tracks()));
+    private static List<InTransit> transfersOf(Commit commit) {
+        var transfers = new ArrayList<InTransit>();
+        for (Transfer transfer : commit.ledger().transfers()) {
+            if (Cargo.decode(transfer.cargo()) instanceof Cargo.Tracks cargo) {
+                transfers.add(new InTransit(
+                        transfer.toShard(), transfer.number(), cargo.parcel().tracks()));
             }
         }
-        return letters;
+        return transfers;
     }
 }

@@ -5,7 +5,7 @@ import harborwatch.model.ByteWriter;
 import harborwatch.model.TrackRows;
 import harborwatch.tracking.Parcel;
 
-/** What a {@link Letter} carries. Everything that changes owner is one of these. */
+/** What a {@link Transfer} carries. Everything that changes owner is one of these. */
 public sealed interface Cargo {
     /**
      * Tracks and forwarded observations.
@@ -18,7 +18,7 @@ public sealed interface Cargo {
     record Ids(IdSet savedIds) implements Cargo {}
 
     /**
-     * The right to admit observations in a cell. Its tracks and older ids are in the letters before this one.
+     * The right to admit observations in a cell. Its tracks and older ids are in the transfers before this one.
      *
      * @param logTime the old owner's, which sets the watermark
      */
@@ -47,7 +47,7 @@ public sealed interface Cargo {
             case 'T' -> new Tracks(new Parcel(TrackRows.read(in), in.getBlob()), ShardCounters.read(in));
             case 'I' -> new Ids(IdSet.read(in));
             case 'C' -> new Cell(in.getLong(), IdSet.read(in), in.getLong());
-            default -> throw new IllegalStateException("a letter has cargo of unknown type " + type);
+            default -> throw new IllegalStateException("a transfer has cargo of unknown type " + type);
         };
     }
 }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Commit(
         int shard,
-        Position position,
+        LogPosition position,
         long epoch,
         long logTime,
         ShardCounters dependencies,
@@ -64,7 +64,7 @@ public record Commit(
      *
      * @param previous the position of the last commit before this entry
      */
-    public static @Nullable Commit accept(int shard, Position previous, long index, long term, ByteBuffer entry) {
+    public static @Nullable Commit accept(int shard, LogPosition previous, long index, long term, ByteBuffer entry) {
         ByteReader in = new ByteReader(entry).expectVersion("a record of shard " + shard, VERSION);
         long epoch = in.getVarint();
         long sequence = in.getVarint();
@@ -78,7 +78,7 @@ public record Commit(
         in.getLongs(released, released.length);
         ByteBuffer lineage = in.take(in.getInt());
         ByteBuffer ledger = in.take(in.remaining());
-        var position = new Position(index, sequence);
+        var position = new LogPosition(index, sequence);
         return new Commit(shard, position, epoch, logTime, dependencies, tracks, released, lineage, ledger, entry);
     }
 

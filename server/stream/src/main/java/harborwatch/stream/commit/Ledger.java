@@ -12,16 +12,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tracksBorn how many track ids the shard has used, ever
  * @param savedIds the observations that this record admits, and ids that come with a cell
- * @param letters new entries of the outbox
- * @param received by sender, the last letter that this shard has consumed
- * @param delivered by receiver, the last letter known to be committed there
+ * @param transfers new entries of the outbox
+ * @param received by sender, the last transfer that this shard has consumed
+ * @param delivered by receiver, the last transfer known to be committed there
  * @param ownership the shard's cell map, if this record changes it
  * @param lessons what the tracker has learnt about its sensors, or nothing if this record leaves that as it was
  */
 public record Ledger(
         long tracksBorn,
         IdSet savedIds,
-        List<Letter> letters,
+        List<Transfer> transfers,
         ShardCounters received,
         ShardCounters delivered,
         @Nullable CellMap ownership,
@@ -30,8 +30,8 @@ public record Ledger(
     public void write(ByteWriter out) {
         out.putVarint(tracksBorn);
         savedIds.write(out);
-        out.putVarint(letters.size());
-        letters.forEach(letter -> letter.write(out));
+        out.putVarint(transfers.size());
+        transfers.forEach(transfer -> transfer.write(out));
         received.write(out);
         delivered.write(out);
         out.putByte(ownership == null ? 0 : 1);
@@ -44,13 +44,13 @@ public record Ledger(
     public static Ledger read(ByteReader in) {
         long tracksBorn = in.getVarint();
         IdSet savedIds = IdSet.read(in);
-        var letters = new ArrayList<Letter>();
+        var transfers = new ArrayList<Transfer>();
         for (int left = in.getCount(); left > 0; left--) {
-            letters.add(Letter.read(in));
+            transfers.add(Transfer.read(in));
         }
         ShardCounters received = ShardCounters.read(in);
         ShardCounters delivered = ShardCounters.read(in);
         CellMap ownership = in.getByte() == 0 ? null : CellMap.read(in);
-        return new Ledger(tracksBorn, savedIds, letters, received, delivered, ownership, in.getLastBlob());
+        return new Ledger(tracksBorn, savedIds, transfers, received, delivered, ownership, in.getLastBlob());
     }
 }

@@ -1,7 +1,7 @@
 package harborwatch.stream.message;
 
 import harborwatch.model.Observations;
-import harborwatch.stream.commit.Letter;
+import harborwatch.stream.commit.Transfer;
 
 /** What routers and workers say to each other. A message is never changed once sent. */
 public sealed interface Message {
@@ -56,15 +56,15 @@ public sealed interface Message {
     /** No answer will come. If {@code appended}, the observations may be saved all the same. */
     record Dropped(long requestId, boolean appended) implements ToRouter {}
 
-    /** A committed letter. */
-    record Mail(int fromShard, Letter letter) implements ToShard {
+    /** A committed transfer. */
+    record Delivery(int fromShard, Transfer transfer) implements ToShard {
         @Override
         public int shard() {
-            return letter.toShard();
+            return transfer.toShard();
         }
     }
 
-    /** {@code fromShard} has committed every letter from {@code shard} up to {@code number}. */
+    /** {@code fromShard} has committed every transfer from {@code shard} up to {@code number}. */
     record Receipt(int shard, int fromShard, long number) implements ToShard {}
 
     /** Ghosts as of the sender's commit {@code sequence}. */

@@ -5,12 +5,12 @@ import harborwatch.model.ByteWriter;
 import harborwatch.model.FormatException;
 import harborwatch.model.ObservationCodec;
 import harborwatch.model.Observations;
-import harborwatch.stream.commit.Letter;
+import harborwatch.stream.commit.Transfer;
 import harborwatch.stream.message.Message.Answered;
+import harborwatch.stream.message.Message.Delivery;
 import harborwatch.stream.message.Message.Dropped;
 import harborwatch.stream.message.Message.Ghosts;
 import harborwatch.stream.message.Message.Inquiry;
-import harborwatch.stream.message.Message.Mail;
 import harborwatch.stream.message.Message.Receipt;
 import harborwatch.stream.message.Message.Submit;
 import java.nio.ByteBuffer;
@@ -43,7 +43,7 @@ public final class MessageCodec {
                 out.putInts(m.answers(), m.rows().length);
             }
             case Dropped m -> out.putByte('D').putLong(m.requestId()).putByte(m.appended() ? 1 : 0);
-            case Mail m -> m.letter().write(out.putByte('M').putVarint(m.fromShard()));
+            case Delivery m -> m.transfer().write(out.putByte('M').putVarint(m.fromShard()));
             case Receipt m ->
                 out.putByte('R').putVarint(m.shard()).putVarint(m.fromShard()).putVarint(m.number());
             case Ghosts m -> {
@@ -62,7 +62,7 @@ public final class MessageCodec {
             case 'I' -> readInquiry(in);
             case 'A' -> readAnswered(in);
             case 'D' -> new Dropped(in.getLong(), in.getByte() != 0);
-            case 'M' -> new Mail(in.getVarintAsInt(), Letter.read(in));
+            case 'M' -> new Delivery(in.getVarintAsInt(), Transfer.read(in));
             case 'R' -> new Receipt(in.getVarintAsInt(), in.getVarintAsInt(), in.getVarint());
             case 'G' -> new Ghosts(in.getVarintAsInt(), in.getVarintAsInt(), in.getVarint(), in.getBlob());
             default -> throw new FormatException("a message between nodes has the unknown type " + type);

@@ -4,7 +4,7 @@ import harborwatch.model.Cells;
 import harborwatch.stream.commit.Cargo;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.IdSet.Group;
-import harborwatch.stream.commit.Letter;
+import harborwatch.stream.commit.Transfer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -45,8 +45,8 @@ final class CellMove {
         return nowMs - startedAtMs > GIVE_UP_AFTER_MS;
     }
 
-    boolean awaitsReceipt(Dispatcher dispatcher) {
-        return dispatcher.delivered().get(receiver) < lastChunk;
+    boolean awaitsReceipt(TransferSender outgoing) {
+        return outgoing.delivered().get(receiver) < lastChunk;
     }
 
     /** There is always one chunk, even if empty: its receipt shows that the receiver is alive. */
@@ -54,18 +54,18 @@ final class CellMove {
         return lastChunk == 0 || !groupsToSend.isEmpty();
     }
 
-    Letter nextChunk(Dispatcher dispatcher) {
+    Transfer nextChunk(TransferSender outgoing) {
         var chunk = new IdSet();
         int words = 0;
         while (!groupsToSend.isEmpty() && words < WORDS_PER_CHUNK) {
             words += chunk.addGroup(committedIds, groupsToSend.remove());
         }
-        Letter letter = dispatcher.compose(receiver, new Cargo.Ids(chunk));
-        lastChunk = letter.number();
-        return letter;
+        Transfer transfer = outgoing.compose(receiver, new Cargo.Ids(chunk));
+        lastChunk = transfer.number();
+        return transfer;
     }
 
-    Letter release(Dispatcher dispatcher, long logTime) {
-        return dispatcher.compose(receiver, new Cargo.Cell(cell, newestIds, logTime));
+    Transfer release(TransferSender outgoing, long logTime) {
+        return outgoing.compose(receiver, new Cargo.Cell(cell, newestIds, logTime));
     }
 }

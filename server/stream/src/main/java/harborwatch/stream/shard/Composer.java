@@ -8,8 +8,8 @@ import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.Ledger;
 import harborwatch.stream.commit.ShardCounters;
+import harborwatch.stream.message.Message.Delivery;
 import harborwatch.stream.message.Message.Ghosts;
-import harborwatch.stream.message.Message.Mail;
 import harborwatch.stream.message.Message.Receipt;
 import harborwatch.stream.shard.Backlog.Waiting;
 import harborwatch.tracking.Parcel;
@@ -22,15 +22,15 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Computes a shard's next record: takes letters, admits observations, runs the tracker and writes letters. Its
+ * Computes a shard's next record: takes transfers, admits observations, runs the tracker and writes transfers. Its
  * state runs ahead of the log, and nothing here sends anything.
  */
 final class Composer {
     private final int shard;
     private final long epoch;
     private final ShardContext context;
-    private final Inbox inbox;
-    private final Dispatcher dispatcher;
+    private final TransferReceiver incoming;
+    private final TransferSender outgoing;
     private final LoadMeter meter;
     private final ShardTerritory territory;
     private final Tracking tracker;
@@ -47,19 +47,19 @@ final class Composer {
             long epoch,
             ShardState state,
             ShardContext context,
-            Inbox inbox,
-            Dispatcher dispatcher,
+            TransferReceiver incoming,
+            TransferSender outgoing,
             LoadMeter meter) {
         this.shard = shard;
         this.epoch = epoch;
         this.context = context;
-        this.inbox = inbox;
-        this.dispatcher = dispatcher;
+        this.incoming = incoming;
+        this.outgoing = outgoing;
         this.meter = meter;
         logTime = state.logTime;
         tracksBorn = state.tracksBorn;
         dependencies = state.dependencies;
-        territory = new ShardTerritory(shard, state.ownership, dispatcher::isReachable);
+        territory = new ShardTerritory(shard, state.ownership, outgoing::isReachable);
         territory.useHint(context.directory().cells());
         tracker = context.trackers().apply(territory, () -> ++tracksBorn << ShardConfig.SHARD_BITS | shard);
         tracker.restore(state.tracks(), state.lessons, logTime);
@@ -75,14 +75,14 @@ final class Composer {
         CellMap ownershipBefore = territory.ownership();
         territory.useHint(context.directory().cells());
 
-        readInbox(record);
+        readIncoming(record);
         admit(record, backlog.takeStep(logTime, context.monotonicMs()), earlierIds);
         tracker.observe(admitted, logTime);
         CellMove releasing = advanceMove(record);
         Step step = tracker.finishStep(logTime);
         long[] released = writeToNeighbours(record, step);
         if (releasing != null) {
-            record.letters.add(releasing.release(dispatcher, logTime));
+            record.transfers.add(releasing.release(outgoing, logTime));
         }
 
         published = step.changes().size() > 0;
@@ -90,9 +90,9 @@ final class Composer {
         var ledger = new Ledger(
                 tracksBorn,
                 record.savedIds,
-                record.letters,
-                inbox.consumed(),
-                dispatcher.delivered(),
+                record.transfers,
+                incoming.consumed(),
+                outgoing.delivered(),
                 ownership,
                 step.lessons());
         return new Commit.Draft(
@@ -107,7 +107,7 @@ final class Composer {
 
     /** Standbys learn of a commit from the append after it, so a record with updates is followed promptly. */
     boolean wantsRecord() {
-        return published || (move != null && !move.awaitsReceipt(dispatcher));
+        return published || (move != null && !move.awaitsReceipt(outgoing));
     }
 
     boolean owns(long cell) {
@@ -126,15 +126,15 @@ final class Composer {
         return tracker.sensorEstimates();
     }
 
-    private void readInbox(Pending record) {
-        for (Ghosts update : inbox.takeGhosts()) {
+    private void readIncoming(Pending record) {
+        for (Ghosts update : incoming.takeGhosts()) {
             tracker.acceptGhosts(update.fromShard(), update.ghosts(), logTime);
         }
-        for (Mail mail : inbox.takeLetters()) {
-            switch (Cargo.decode(mail.letter().cargo())) {
+        for (Delivery delivery : incoming.takeTransfers()) {
+            switch (Cargo.decode(delivery.transfer().cargo())) {
                 case Cargo.Tracks(Parcel parcel, ShardCounters causes) -> {
                     dependencies = dependencies.raise(causes);
-                    tracker.acceptParcel(mail.fromShard(), parcel, logTime);
+                    tracker.acceptParcel(delivery.fromShard(), parcel, logTime);
                 }
                 case Cargo.Ids(IdSet savedIds) -> record.savedIds.addAll(savedIds);
                 case Cargo.Cell(long cell, IdSet newestIds, long releasedAt) -> {
@@ -144,8 +144,8 @@ final class Composer {
                 }
             }
         }
-        for (int sender : inbox.takeOwedReceipts()) {
-            record.notices.add(new Receipt(sender, shard, inbox.consumed().get(sender)));
+        for (int sender : incoming.takeOwedReceipts()) {
+            record.notices.add(new Receipt(sender, shard, incoming.consumed().get(sender)));
         }
     }
 
@@ -166,11 +166,11 @@ final class Composer {
             return null;
         }
         current.noteSaved(record.savedIds);
-        if (current.awaitsReceipt(dispatcher)) {
+        if (current.awaitsReceipt(outgoing)) {
             return null;
         }
         if (current.hasChunks()) {
-            record.letters.add(current.nextChunk(dispatcher));
+            record.transfers.add(current.nextChunk(outgoing));
             return null;
         }
         move = null;
@@ -179,7 +179,7 @@ final class Composer {
         return current;
     }
 
-    /** Turns the tracker's parcels into letters and its ghosts into notices. Returns the tracks that leave. */
+    /** Turns the tracker's parcels into transfers and its ghosts into notices. Returns the tracks that leave. */
     private long[] writeToNeighbours(Pending record, Step step) {
         var released = new LongArrayList();
         step.parcels().forEach((neighbour, parcel) -> {
@@ -189,7 +189,7 @@ final class Composer {
             // Forwarded observations have no published past, so they need not hold the receiver's updates back.
             ShardCounters causes =
                     parcel.tracks().size() == 0 ? ShardCounters.ZERO : dependencies.raise(shard, record.sequence);
-            record.letters.add(dispatcher.compose(neighbour, new Cargo.Tracks(parcel, causes)));
+            record.transfers.add(outgoing.compose(neighbour, new Cargo.Tracks(parcel, causes)));
         });
         step.ghosts()
                 .forEach((neighbour, ghosts) ->

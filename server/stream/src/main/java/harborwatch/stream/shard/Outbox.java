@@ -1,7 +1,7 @@
 package harborwatch.stream.shard;
 
-import harborwatch.stream.commit.Letter;
 import harborwatch.stream.commit.ShardCounters;
+import harborwatch.stream.commit.Transfer;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -9,25 +9,25 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** The committed letters that are not yet known to be committed by their receivers. */
+/** The committed transfers that are not yet known to be committed by their receivers. */
 final class Outbox {
-    private final SortedMap<Integer, Deque<Letter>> byReceiver = new TreeMap<>();
+    private final SortedMap<Integer, Deque<Transfer>> byReceiver = new TreeMap<>();
     private ShardCounters delivered = ShardCounters.ZERO;
 
-    void add(Letter letter) {
-        long expected = lastNumber(letter.toShard()) + 1;
-        if (letter.number() != expected) {
-            throw new IllegalStateException(
-                    "letter %d to shard %d should be number %d".formatted(letter.number(), letter.toShard(), expected));
+    void add(Transfer transfer) {
+        long expected = lastNumber(transfer.toShard()) + 1;
+        if (transfer.number() != expected) {
+            throw new IllegalStateException("transfer %d to shard %d should be number %d"
+                    .formatted(transfer.number(), transfer.toShard(), expected));
         }
-        byReceiver.computeIfAbsent(letter.toShard(), _ -> new ArrayDeque<>()).add(letter);
+        byReceiver.computeIfAbsent(transfer.toShard(), _ -> new ArrayDeque<>()).add(transfer);
     }
 
     void trim(ShardCounters nowDelivered) {
         delivered = nowDelivered;
-        byReceiver.forEach((receiver, letters) -> {
-            while (!letters.isEmpty() && letters.getFirst().number() <= delivered.get(receiver)) {
-                letters.removeFirst();
+        byReceiver.forEach((receiver, transfers) -> {
+            while (!transfers.isEmpty() && transfers.getFirst().number() <= delivered.get(receiver)) {
+                transfers.removeFirst();
             }
         });
     }
@@ -37,15 +37,15 @@ final class Outbox {
     }
 
     long lastNumber(int receiver) {
-        return delivered.get(receiver) + lettersTo(receiver).size();
+        return delivered.get(receiver) + transfersTo(receiver).size();
     }
 
-    Collection<Letter> lettersTo(int receiver) {
-        Deque<Letter> letters = byReceiver.get(receiver);
-        return letters == null ? List.of() : letters;
+    Collection<Transfer> transfersTo(int receiver) {
+        Deque<Transfer> transfers = byReceiver.get(receiver);
+        return transfers == null ? List.of() : transfers;
     }
 
-    List<Letter> letters() {
+    List<Transfer> transfers() {
         return byReceiver.values().stream().flatMap(Deque::stream).toList();
     }
 }

@@ -1,7 +1,7 @@
 package harborwatch.stream.shard;
 
 import harborwatch.stream.commit.IdSet;
-import harborwatch.stream.commit.Letter;
+import harborwatch.stream.commit.Transfer;
 import harborwatch.stream.message.Message.Answered;
 import harborwatch.stream.message.Message.ToShard;
 import java.util.ArrayList;
@@ -14,7 +14,7 @@ final class Pending {
 
     final long sequence;
     final IdSet savedIds = new IdSet();
-    final List<Letter> letters = new ArrayList<>();
+    final List<Transfer> transfers = new ArrayList<>();
     final List<Reply> replies = new ArrayList<>();
     final List<ToShard> notices = new ArrayList<>();
     long appendedAtMs;

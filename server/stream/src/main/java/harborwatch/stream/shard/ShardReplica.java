@@ -130,7 +130,7 @@ public final class ShardReplica implements LogMachine {
                 state.position,
                 state.logTime,
                 state.liveTracks(),
-                state.outbox.letters().size(),
+                state.outbox.transfers().size(),
                 state.ownership,
                 worker == null ? null : worker.load());
     }

@@ -3,7 +3,7 @@ package harborwatch.stream.shard;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.CellMap;
-import harborwatch.stream.commit.Position;
+import harborwatch.stream.commit.LogPosition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
 public record ShardReport(
         int shard,
         long epoch,
-        Position position,
+        LogPosition position,
         long logTime,
         int liveTracks,
-        int outboxLetters,
+        int outboxTransfers,
         CellMap ownership,
         @Nullable Load load) {
     private static final int VERSION = 1;
@@ -38,7 +38,7 @@ public record ShardReport(
     public void write(ByteWriter out) {
         out.putByte(VERSION).putVarint(shard).putVarint(epoch);
         out.putLong(position.index()).putVarint(position.sequence()).putLong(logTime);
-        ownership.write(out.putVarint(liveTracks).putVarint(outboxLetters));
+        ownership.write(out.putVarint(liveTracks).putVarint(outboxTransfers));
         out.putByte(load == null ? 0 : 1);
         if (load != null) {
             out.putFloat(load.observationsPerSecond()).putFloat(load.busyFraction());
@@ -51,7 +51,7 @@ public record ShardReport(
         return new ShardReport(
                 in.expectVersion("a shard's report", VERSION).getVarintAsInt(),
                 in.getVarint(),
-                new Position(in.getLong(), in.getVarint()),
+                new LogPosition(in.getLong(), in.getVarint()),
                 in.getLong(),
                 in.getVarintAsInt(),
                 in.getVarintAsInt(),

@@ -3,7 +3,7 @@ package harborwatch.stream.shard;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.TrackRows;
-import harborwatch.stream.commit.Position;
+import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.commit.ShardCounters;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,11 +13,11 @@ import java.util.List;
  *
  * @param tracks the tentative and live tracks that it owns
  * @param inTransit tracks that it has released, and does not yet know to have arrived
- * @param received by sender, the last letter that it has consumed. A sender's letters above this are still on the way.
+ * @param received by sender, the last transfer that it has consumed. A sender's transfers above this are still on the way.
  */
 public record ShardSnapshot(
         int shard,
-        Position position,
+        LogPosition position,
         long epoch,
         long logTime,
         ShardCounters dependencies,
@@ -26,16 +26,16 @@ public record ShardSnapshot(
         ShardCounters received) {
     private static final int VERSION = 1;
 
-    /** The tracks of one letter. */
-    public record InTransit(int toShard, long letterNumber, TrackRows tracks) {}
+    /** The tracks of one transfer. */
+    public record InTransit(int toShard, long transferNumber, TrackRows tracks) {}
 
     public void write(ByteWriter out) {
         out.putByte(VERSION).putVarint(shard).putLong(position.index()).putVarint(position.sequence());
         dependencies.write(out.putVarint(epoch).putLong(logTime));
         tracks.write(out);
         out.putVarint(inTransit.size());
-        for (InTransit letter : inTransit) {
-            letter.tracks().write(out.putVarint(letter.toShard()).putVarint(letter.letterNumber()));
+        for (InTransit transfer : inTransit) {
+            transfer.tracks().write(out.putVarint(transfer.toShard()).putVarint(transfer.transferNumber()));
         }
         received.write(out);
     }
@@ -43,7 +43,7 @@ public record ShardSnapshot(
     public static ShardSnapshot read(ByteReader in) {
         return new ShardSnapshot(
                 in.expectVersion("a shard's snapshot", VERSION).getVarintAsInt(),
-                new Position(in.getLong(), in.getVarint()),
+                new LogPosition(in.getLong(), in.getVarint()),
                 in.getVarint(),
                 in.getLong(),
                 ShardCounters.read(in),
@@ -53,10 +53,10 @@ public record ShardSnapshot(
     }
 
     private static List<InTransit> readInTransit(ByteReader in) {
-        var letters = new ArrayList<InTransit>();
+        var transfers = new ArrayList<InTransit>();
         for (int left = in.getCount(); left > 0; left--) {
-            letters.add(new InTransit(in.getVarintAsInt(), in.getVarint(), TrackRows.read(in)));
+            transfers.add(new InTransit(in.getVarintAsInt(), in.getVarint(), TrackRows.read(in)));
         }
-        return letters;
+        return transfers;
     }
 }

@@ -11,9 +11,9 @@ import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.CommitBatch;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.Ledger;
-import harborwatch.stream.commit.Letter;
-import harborwatch.stream.commit.Position;
+import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.commit.ShardCounters;
+import harborwatch.stream.commit.Transfer;
 import harborwatch.stream.shard.ShardSnapshot.InTransit;
 import java.util.ArrayList;
 import java.util.Objects;
@@ -27,7 +27,7 @@ final class ShardState {
 
     final IdSet savedIds = new IdSet();
     final Outbox outbox = new Outbox();
-    Position position = Position.START;
+    LogPosition position = LogPosition.START;
     long epoch;
     long logTime;
     long tracksBorn;
@@ -67,10 +67,10 @@ final class ShardState {
 
     ShardSnapshot snapshot(int shard) {
         var inTransit = new ArrayList<InTransit>();
-        for (Letter letter : outbox.letters()) {
-            if (Cargo.decode(letter.cargo()) instanceof Cargo.Tracks cargo) {
+        for (Transfer transfer : outbox.transfers()) {
+            if (Cargo.decode(transfer.cargo()) instanceof Cargo.Tracks cargo) {
                 inTransit.add(new InTransit(
-                        letter.toShard(), letter.number(), cargo.parcel().tracks()));
+                        transfer.toShard(), transfer.number(), cargo.parcel().tracks()));
             }
         }
         return new ShardSnapshot(shard, position, epoch, logTime, dependencies, tracks().copy(), inTransit, received);
@@ -85,14 +85,15 @@ final class ShardState {
                 .putLong(logTime);
         dependencies.write(out);
         tracks().write(out);
-        new Ledger(tracksBorn, savedIds, outbox.letters(), received, outbox.delivered(), ownership, lessons).write(out);
+        new Ledger(tracksBorn, savedIds, outbox.transfers(), received, outbox.delivered(), ownership, lessons)
+                .write(out);
         return out.toBytes();
     }
 
     static ShardState restore(CellMap foundingCells, byte[] checkpoint) {
         ByteReader in = new ByteReader(checkpoint).expectVersion("a shard's checkpoint", VERSION);
         var state = new ShardState(foundingCells);
-        state.position = new Position(in.getLong(), in.getVarint());
+        state.position = new LogPosition(in.getLong(), in.getVarint());
         state.epoch = in.getVarint();
         state.logTime = in.getLong();
         state.dependencies = ShardCounters.read(in);
@@ -112,7 +113,7 @@ final class ShardState {
         tracksBorn = ledger.tracksBorn();
         savedIds.addAll(ledger.savedIds());
         outbox.trim(ledger.delivered());
-        ledger.letters().forEach(outbox::add);
+        ledger.transfers().forEach(outbox::add);
         received = ledger.received();
         ownership = Objects.requireNonNullElse(ledger.ownership(), ownership);
         lessons = ledger.lessons().length > 0 ? ledger.lessons() : lessons;

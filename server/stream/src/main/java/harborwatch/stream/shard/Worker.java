@@ -7,10 +7,10 @@ import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.log.ReplicatedLog;
 import harborwatch.stream.message.Message;
+import harborwatch.stream.message.Message.Delivery;
 import harborwatch.stream.message.Message.Dropped;
 import harborwatch.stream.message.Message.Ghosts;
 import harborwatch.stream.message.Message.Inquiry;
-import harborwatch.stream.message.Message.Mail;
 import harborwatch.stream.message.Message.Receipt;
 import harborwatch.stream.message.Message.Submit;
 import harborwatch.tracking.SensorEstimate;
@@ -21,7 +21,7 @@ import java.util.Deque;
 import java.util.List;
 
 /**
- * A shard's leader for one epoch. It decides when to cut a record, and holds back every answer, letter and ghost
+ * A shard's leader for one epoch. It decides when to cut a record, and holds back every answer, transfer and ghost
  * until that record is committed and has passed the fence. It is thrown away whole when the epoch ends.
  */
 final class Worker {
@@ -41,8 +41,8 @@ final class Worker {
     private final ReplicatedLog log;
     private final ShardContext context;
     private final Backlog backlog = new Backlog();
-    private final Inbox inbox;
-    private final Dispatcher dispatcher;
+    private final TransferReceiver incoming;
+    private final TransferSender outgoing;
     private final LoadMeter meter;
     private final Composer composer;
     private final Tick tick;
@@ -59,10 +59,10 @@ final class Worker {
         this.log = log;
         this.context = context;
         tick = new Tick(config.tickMs());
-        inbox = new Inbox(state.received);
-        dispatcher = new Dispatcher(config.shard(), state.outbox, context);
+        incoming = new TransferReceiver(state.received);
+        outgoing = new TransferSender(config.shard(), state.outbox, context);
         meter = new LoadMeter(context.monotonicMs());
-        composer = new Composer(config.shard(), epoch, state, context, inbox, dispatcher, meter);
+        composer = new Composer(config.shard(), epoch, state, context, incoming, outgoing, meter);
         lastRecordAtMs = context.monotonicMs() - Tick.IDLE_MS;
         lastMessageAtMs = context.monotonicMs();
     }
@@ -73,16 +73,16 @@ final class Worker {
             // A longer wait was a pause of this thread, which is no sign of overload.
             case Submit submit -> backlog.add(submit, lastMessageAtMs - Math.min(waitedMs, tick.lengthMs()));
             case Inquiry inquiry -> reportLost(inquiry);
-            case Mail mail -> inbox.add(mail);
-            case Ghosts ghosts -> inbox.add(ghosts);
-            case Receipt receipt -> dispatcher.onReceipt(receipt);
+            case Delivery delivery -> incoming.add(delivery);
+            case Ghosts ghosts -> incoming.add(ghosts);
+            case Receipt receipt -> outgoing.onReceipt(receipt);
         }
     }
 
     /** Cuts a record if one is due, and returns the milliseconds until the next may be. */
     long poll() {
         long now = context.monotonicMs();
-        dispatcher.send(now);
+        outgoing.send(now);
         if (pending.size() >= MAX_PENDING_RECORDS) {
             return Tick.IDLE_MS;
         }
@@ -113,7 +113,7 @@ final class Worker {
             meter.noteLag(progressAtMs - reply.arrivedAtMs());
             context.network().send(reply.node(), reply.answer());
         }
-        dispatcher.send(progressAtMs);
+        outgoing.send(progressAtMs);
         for (Message.ToShard notice : record.notices) {
             int node = context.directory().leader(notice.shard()).node();
             if (node != Leader.UNKNOWN.node()) {
@@ -170,7 +170,7 @@ final class Worker {
         if (backlog.isBehind()) {
             return lastRecordAtMs;
         }
-        if (!backlog.isEmpty() || inbox.hasWork() || composer.wantsRecord()) {
+        if (!backlog.isEmpty() || incoming.hasWork() || composer.wantsRecord()) {
             return lastRecordAtMs + tick.lengthMs();
         }
         return lastRecordAtMs + (mayRest() ? RESTING_TICK_MS : Tick.IDLE_MS);
@@ -181,7 +181,7 @@ final class Worker {
                 && pending.isEmpty()
                 && !composer.isMovingCell()
                 && state.tracks().size() == 0
-                && state.outbox.letters().isEmpty();
+                && state.outbox.transfers().isEmpty();
     }
 
     private void appendRecord(long majorityTime) {

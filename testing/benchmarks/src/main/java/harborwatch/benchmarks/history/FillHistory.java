@@ -6,7 +6,7 @@ import harborwatch.model.TrackRows;
 import harborwatch.node.config.ClusterFolder;
 import harborwatch.simulator.scenario.Scenarios;
 import harborwatch.stream.commit.Commit;
-import harborwatch.stream.commit.Position;
+import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.commit.ShardCounters;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -99,6 +99,6 @@ public final class FillHistory implements Callable<Integer> {
 
     private static Commit commit(long logTime, TrackRows updates) {
         ByteBuffer none = ByteBuffer.allocate(0);
-        return new Commit(0, Position.START, 1, logTime, ShardCounters.ZERO, updates, new long[0], none, none, none);
+        return new Commit(0, LogPosition.START, 1, logTime, ShardCounters.ZERO, updates, new long[0], none, none, none);
     }
 }

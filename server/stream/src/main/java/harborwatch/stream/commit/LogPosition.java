@@ -6,7 +6,7 @@ package harborwatch.stream.commit;
  * @param index the log's index of the entry
  * @param sequence counts only the records that passed the fence, from 1 and without gaps
  */
-public record Position(long index, long sequence) {
+public record LogPosition(long index, long sequence) {
     /** Before the first commit. */
-    public static final Position START = new Position(-1, 0);
+    public static final LogPosition START = new LogPosition(-1, 0);
 }

@@ -9,12 +9,12 @@ import harborwatch.model.ByteWriter;
  * @param number counts from 1 for each pair of shards
  * @param cargo an encoded {@link Cargo}, which standbys store without reading
  */
-public record Letter(int toShard, long number, byte[] cargo) {
+public record Transfer(int toShard, long number, byte[] cargo) {
     public void write(ByteWriter out) {
         out.putVarint(toShard).putVarint(number).putBlob(cargo);
     }
 
-    public static Letter read(ByteReader in) {
-        return new Letter(in.getVarintAsInt(), in.getVarint(), in.getBlob());
+    public static Transfer read(ByteReader in) {
+        return new Transfer(in.getVarintAsInt(), in.getVarint(), in.getBlob());
     }
 }

@@ -2,19 +2,19 @@ package harborwatch.stream.shard;
 
 import harborwatch.stream.cluster.Directory.Leader;
 import harborwatch.stream.commit.Cargo;
-import harborwatch.stream.commit.Letter;
 import harborwatch.stream.commit.ShardCounters;
-import harborwatch.stream.message.Message.Mail;
+import harborwatch.stream.commit.Transfer;
+import harborwatch.stream.message.Message.Delivery;
 import harborwatch.stream.message.Message.Receipt;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The sending end of the outbox: numbers new letters, and sends committed ones until their receipts come. */
-final class Dispatcher {
+/** The sending end of the outbox: numbers new transfers, and sends committed ones until their receipts come. */
+final class TransferSender {
     private static final long RESEND_AFTER_MS = 400;
     private static final long UNREACHABLE_AFTER_MS = 1_000;
-    private static final int MAX_UNCONFIRMED_LETTERS = 64;
+    private static final int MAX_UNCONFIRMED_TRANSFERS = 64;
 
     /** The state of the line to one receiver. */
     private static final class Line {
@@ -32,21 +32,21 @@ final class Dispatcher {
     private final BitSet unreachable = new BitSet();
     private ShardCounters delivered;
 
-    Dispatcher(int shard, Outbox outbox, ShardContext context) {
+    TransferSender(int shard, Outbox outbox, ShardContext context) {
         this.shard = shard;
         this.outbox = outbox;
         this.context = context;
         delivered = outbox.delivered();
-        outbox.letters().forEach(letter -> lineTo(letter.toShard()));
+        outbox.transfers().forEach(transfer -> lineTo(transfer.toShard()));
     }
 
-    /** The next letter to a shard. It leaves only once it is in the committed outbox. */
-    Letter compose(int receiver, Cargo cargo) {
+    /** The next transfer to a shard. It leaves only once it is in the committed outbox. */
+    Transfer compose(int receiver, Cargo cargo) {
         Line line = lineTo(receiver);
         if (line.numbered == delivered.get(receiver)) {
             noteProgress(line);
         }
-        return new Letter(receiver, ++line.numbered, cargo.encode());
+        return new Transfer(receiver, ++line.numbered, cargo.encode());
     }
 
     void onReceipt(Receipt receipt) {
@@ -82,11 +82,11 @@ final class Dispatcher {
                 line.receiverEpoch = leader.epoch();
                 line.resendAtMs = nowMs + RESEND_AFTER_MS;
             }
-            long limit = Math.min(outbox.lastNumber(receiver), confirmed + MAX_UNCONFIRMED_LETTERS);
+            long limit = Math.min(outbox.lastNumber(receiver), confirmed + MAX_UNCONFIRMED_TRANSFERS);
             if (line.sent < limit) {
-                for (Letter letter : outbox.lettersTo(receiver)) {
-                    if (letter.number() > Math.max(line.sent, confirmed) && letter.number() <= limit) {
-                        context.network().send(leader.node(), new Mail(shard, letter));
+                for (Transfer transfer : outbox.transfersTo(receiver)) {
+                    if (transfer.number() > Math.max(line.sent, confirmed) && transfer.number() <= limit) {
+                        context.network().send(leader.node(), new Delivery(shard, transfer));
                     }
                 }
                 line.sent = limit;

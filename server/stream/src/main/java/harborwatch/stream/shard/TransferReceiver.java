@@ -1,8 +1,8 @@
 package harborwatch.stream.shard;
 
 import harborwatch.stream.commit.ShardCounters;
+import harborwatch.stream.message.Message.Delivery;
 import harborwatch.stream.message.Message.Ghosts;
-import harborwatch.stream.message.Message.Mail;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -10,30 +10,30 @@ import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
-/** What other shards have sent to a worker. This is the one place where repeated letters are removed. */
-final class Inbox {
-    private static final int MAX_LETTER_BYTES_PER_STEP = 2 << 20;
+/** What other shards have sent to a worker. This is the one place where repeated transfers are removed. */
+final class TransferReceiver {
+    private static final int MAX_TRANSFER_BYTES_PER_STEP = 2 << 20;
     private static final int MAX_WAITING_GHOSTS = 4_096;
 
-    private final Deque<Mail> letters = new ArrayDeque<>();
+    private final Deque<Delivery> transfers = new ArrayDeque<>();
     private final List<Ghosts> ghosts = new ArrayList<>();
     private final SortedSet<Integer> owedReceipts = new TreeSet<>();
     private ShardCounters queued;
     private ShardCounters consumed;
     private ShardCounters ghostSequences = ShardCounters.ZERO;
 
-    Inbox(ShardCounters received) {
+    TransferReceiver(ShardCounters received) {
         queued = received;
         consumed = received;
     }
 
-    /** Takes only the next letter in line. The sender repeats any that came too early. */
-    void add(Mail mail) {
-        int sender = mail.fromShard();
-        long number = mail.letter().number();
+    /** Takes only the next transfer in line. The sender repeats any that came too early. */
+    void add(Delivery delivery) {
+        int sender = delivery.fromShard();
+        long number = delivery.transfer().number();
         if (number == queued.get(sender) + 1) {
             queued = queued.raise(sender, number);
-            letters.add(mail);
+            transfers.add(delivery);
         } else if (number <= consumed.get(sender)) {
             owedReceipts.add(sender);
         }
@@ -49,18 +49,18 @@ final class Inbox {
 
     /** True if a sender is waiting for a commit. Ghosts alone are not worth one. */
     boolean hasWork() {
-        return !letters.isEmpty() || !owedReceipts.isEmpty();
+        return !transfers.isEmpty() || !owedReceipts.isEmpty();
     }
 
-    List<Mail> takeLetters() {
-        var taken = new ArrayList<Mail>();
+    List<Delivery> takeTransfers() {
+        var taken = new ArrayList<Delivery>();
         int bytes = 0;
-        while (!letters.isEmpty() && bytes < MAX_LETTER_BYTES_PER_STEP) {
-            Mail mail = letters.remove();
-            bytes += mail.letter().cargo().length;
-            consumed = consumed.raise(mail.fromShard(), mail.letter().number());
-            owedReceipts.add(mail.fromShard());
-            taken.add(mail);
+        while (!transfers.isEmpty() && bytes < MAX_TRANSFER_BYTES_PER_STEP) {
+            Delivery delivery = transfers.remove();
+            bytes += delivery.transfer().cargo().length;
+            consumed = consumed.raise(delivery.fromShard(), delivery.transfer().number());
+            owedReceipts.add(delivery.fromShard());
+            taken.add(delivery);
         }
         return taken;
     }
