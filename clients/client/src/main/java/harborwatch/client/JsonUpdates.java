@@ -1,9 +1,12 @@
 package harborwatch.client;
 
+import harborwatch.model.Condition;
 import harborwatch.model.Degrees;
+import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Lineage;
+import harborwatch.model.NavStatus;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.UpdateFrame.Updates;
@@ -63,7 +66,7 @@ final class JsonUpdates {
             switch (name) {
                 case "track" -> line.id = TrackRows.parseId(in.getString());
                 case "version" -> line.version = in.getLongValue();
-                case "status" -> line.status = Status.valueOf(in.getString().toUpperCase(Locale.ROOT));
+                case "status" -> line.status = Status.valueOf(constant());
                 case "into" -> line.into = TrackRows.parseId(in.getString());
                 case "time" -> line.time = in.getLongValue();
                 case "lat" -> line.latE7 = Degrees.toE7(in.getDoubleValue());
@@ -72,8 +75,11 @@ final class JsonUpdates {
                 case "speed_mps" -> line.speedMps = in.getDoubleValue();
                 case "course_deg" -> line.courseDeg = in.getDoubleValue();
                 case "err_m" -> line.errM = in.getFloatValue();
-                case "kind" -> line.kind = Kind.valueOf(in.getString().toUpperCase(Locale.ROOT));
+                case "kind" -> line.kind = Kind.valueOf(constant());
                 case "identity" -> line.identity = in.getString();
+                case "heading_deg" -> line.condition = Condition.withHeading(line.condition, in.getIntValue());
+                case "nav_status" -> line.condition = Condition.with(line.condition, NavStatus.valueOf(constant()));
+                case "emergency" -> line.condition = Condition.with(line.condition, Emergency.valueOf(constant()));
                 case "coasting" -> line.flags |= in.getBooleanValue() ? TrackRows.FLAG_COASTING : 0;
                 case "identity_conflict" -> line.flags |= in.getBooleanValue() ? TrackRows.FLAG_IDENTITY_CONFLICT : 0;
                 case "shard" -> line.shard = in.getIntValue();
@@ -83,6 +89,10 @@ final class JsonUpdates {
             }
         }
         return line;
+    }
+
+    private String constant() {
+        return in.getString().toUpperCase(Locale.ROOT);
     }
 
     private void readApplied() {
@@ -109,6 +119,7 @@ final class JsonUpdates {
         long epoch;
         int shard;
         int flags;
+        char condition;
         int latE7;
         int lonE7;
         float altM = Float.NaN;
@@ -122,6 +133,7 @@ final class JsonUpdates {
             rows.setHead(row, version, knownStatus, kind, flags);
             rows.setMergedInto(row, into);
             rows.setPosition(row, time, latE7, lonE7, errM, altM);
+            rows.setCondition(row, condition);
             double course = Math.toRadians(courseDeg);
             rows.setVelocity(row, (float) (speedMps * Math.sin(course)), (float) (speedMps * Math.cos(course)));
             if (identity != null) {

@@ -28,6 +28,16 @@ public final class ByteReader {
         return this;
     }
 
+    /** The version byte of a format whose every version, from 1 to {@code newest}, can be read. */
+    public int getVersion(String format, int newest) {
+        int found = getByte();
+        if (found < 1 || found > newest) {
+            throw new FormatException(
+                    "%s has format version %d; this program reads versions 1 to %d".formatted(format, found, newest));
+        }
+        return found;
+    }
+
     /** An unsigned byte. */
     public int getByte() {
         return need(1).get() & 0xff;
@@ -94,6 +104,10 @@ public final class ByteReader {
 
     public void getBytes(byte[] into, int count) {
         need(count).get(into, 0, count);
+    }
+
+    public void getChars(char[] into, int count) {
+        take((long) count * Character.BYTES).asCharBuffer().get(into, 0, count);
     }
 
     public void getInts(int[] into, int count) {

@@ -79,6 +79,11 @@ public final class ByteWriter {
         return this;
     }
 
+    public ByteWriter putChars(char[] values, int count) {
+        claim(count * Character.BYTES).asCharBuffer().put(values, 0, count);
+        return this;
+    }
+
     public ByteWriter putInts(int[] values, int count) {
         claim(count * Integer.BYTES).asIntBuffer().put(values, 0, count);
         return this;

@@ -31,6 +31,11 @@ public final class Identity {
         return ICAO | address;
     }
 
+    /** The number that {@link #mmsi} packed, or 0 for any other key. */
+    public static int mmsiOf(long key) {
+        return key >= MMSI && key < ICAO ? (int) key : 0;
+    }
+
     public static long keyOf(String text) {
         if (isPackable(text, "mmsi:", MMSI_DIGITS, '9')) {
             return mmsi(Integer.parseInt(text, PREFIX_LENGTH, text.length(), 10));

@@ -7,14 +7,16 @@ import java.util.Arrays;
  * it does not check the values.
  */
 public final class ObservationCodec {
-    private static final int VERSION = 1;
+    private static final int PLAIN = 1;
+    private static final int WITH_CONDITIONS = 2;
     private static final int REQUIRED_BYTES_PER_ROW = 24;
 
     private ObservationCodec() {}
 
     public static void write(ByteWriter out, Observations batch) {
         int rows = batch.size();
-        out.putByte(VERSION).putVarint(rows);
+        boolean conditions = hasCondition(batch.condition, rows);
+        out.putByte(conditions ? WITH_CONDITIONS : PLAIN).putVarint(rows);
         TextColumn.writeRuns(out, batch.sensor, rows);
         out.putLongs(batch.seq, rows).putLongs(batch.time, rows);
         out.putInts(batch.latE7, rows).putInts(batch.lonE7, rows);
@@ -26,10 +28,12 @@ public final class ObservationCodec {
         out.putBytes(batch.kind, rows);
         writeOptional(out, batch.identity, rows, Identity.NONE);
         TextColumn.writeSparse(out, batch.identityText, rows);
+        out.putChars(batch.condition, conditions ? rows : 0);
     }
 
     public static Observations read(ByteReader in) {
-        int rows = in.expectVersion("the batch of observations", VERSION).getCount();
+        int version = in.getVersion("the batch of observations", WITH_CONDITIONS);
+        int rows = in.getCount();
         if (rows > in.remaining() / REQUIRED_BYTES_PER_ROW) {
             throw new FormatException("the data is too short for " + rows + " observations");
         }
@@ -51,6 +55,7 @@ public final class ObservationCodec {
         in.getBytes(batch.kind, rows);
         readOptional(in, batch.identity, Identity.NONE);
         TextColumn.readSparse(in, batch.identityText, rows);
+        in.getChars(batch.condition, version == PLAIN ? 0 : rows);
         return batch;
     }
 
@@ -67,6 +72,14 @@ public final class ObservationCodec {
             }
         }
         return false;
+    }
+
+    private static boolean hasCondition(char[] column, int rows) {
+        int any = Condition.NONE;
+        for (int row = 0; row < rows; row++) {
+            any |= column[row];
+        }
+        return any != Condition.NONE;
     }
 
     private static void writeOptional(ByteWriter out, long[] column, int rows, long absent) {

@@ -3,6 +3,7 @@ package harborwatch.model;
 import java.io.OutputStream;
 import java.time.format.DateTimeParseException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
@@ -39,7 +40,10 @@ public final class ObservationJson {
         COURSE_DEG,
         SCAN,
         KIND,
-        IDENTITY;
+        IDENTITY,
+        HEADING_DEG,
+        NAV_STATUS,
+        EMERGENCY;
 
         final String label = name().toLowerCase(Locale.ROOT);
 
@@ -49,6 +53,8 @@ public final class ObservationJson {
 
     private static final Field[] FIELDS = Field.values();
     private static final Kind[] KINDS = Kind.values();
+    private static final NavStatus[] NAV_STATUSES = NavStatus.values();
+    private static final Emergency[] EMERGENCIES = Emergency.values();
     /** One bit for each field up to {@link Field#LON}. */
     private static final int REQUIRED = (2 << Field.LON.ordinal()) - 1;
 
@@ -144,8 +150,12 @@ public final class ObservationJson {
             case SPEED_MPS -> into.speedMps[row] = (float) number(in, field);
             case COURSE_DEG -> into.courseDeg[row] = (float) number(in, field);
             case SCAN -> into.scan[row] = scan(in);
-            case KIND -> into.kind[row] = kind(in).code();
+            case KIND -> into.kind[row] = choice(in, field, KINDS).code();
             case IDENTITY -> into.identityText[row] = text(in, field).isEmpty() ? null : in.getString();
+            case HEADING_DEG -> into.condition[row] = Condition.withHeading(into.condition[row], heading(in));
+            case NAV_STATUS ->
+                into.condition[row] = Condition.with(into.condition[row], choice(in, field, NAV_STATUSES));
+            case EMERGENCY -> into.condition[row] = Condition.with(into.condition[row], choice(in, field, EMERGENCIES));
         }
     }
 
@@ -203,14 +213,26 @@ public final class ObservationJson {
         }
     }
 
-    private static Kind kind(JsonParser in) {
-        String label = text(in, Field.KIND);
-        for (Kind kind : KINDS) {
-            if (kind.label().equalsIgnoreCase(label)) {
-                return kind;
+    private static double heading(JsonParser in) {
+        double heading = number(in, Field.HEADING_DEG);
+        ObservationRules.HEADING.check(heading);
+        return heading;
+    }
+
+    /** The first of the choices stands for an absent value, so a refusal does not offer it. */
+    private static <E extends Enum<E>> E choice(JsonParser in, Field field, E[] choices) {
+        String label = text(in, field);
+        for (E choice : choices) {
+            if (choice.name().equalsIgnoreCase(label)) {
+                return choice;
             }
         }
-        throw wrongValue(in, Field.KIND, "vessel, aircraft or drone");
+        List<String> labels = Arrays.stream(choices)
+                .skip(1)
+                .map(choice -> choice.name().toLowerCase(Locale.ROOT))
+                .toList();
+        throw wrongValue(
+                in, field, String.join(", ", labels.subList(0, labels.size() - 1)) + " or " + labels.getLast());
     }
 
     private static FormatException wrongValue(JsonParser in, Field field, String expected) {
@@ -249,7 +271,22 @@ public final class ObservationJson {
         if (identity != null) {
             out.writeName(Field.IDENTITY.key).writeString(identity);
         }
+        writeCondition(out, batch.condition[row]);
         out.writeEndObject();
+    }
+
+    private static void writeCondition(JsonGenerator out, char condition) {
+        if (Condition.headingDeg(condition) >= 0) {
+            out.writeName(Field.HEADING_DEG.key).writeNumber(Condition.headingDeg(condition));
+        }
+        if (Condition.navStatus(condition) != NavStatus.UNKNOWN) {
+            out.writeName(Field.NAV_STATUS.key)
+                    .writeString(Condition.navStatus(condition).label());
+        }
+        if (Condition.emergency(condition) != Emergency.NONE) {
+            out.writeName(Field.EMERGENCY.key)
+                    .writeString(Condition.emergency(condition).label());
+        }
     }
 
     private static void writeIfPresent(JsonGenerator out, Field field, float value) {

@@ -10,6 +10,7 @@ public final class ObservationRules {
 
     static final Range LAT = new Range("lat", -90, 90);
     static final Range LON = new Range("lon", -180, 180);
+    static final Range HEADING = new Range("heading_deg", -360, 360);
     static final Range SCAN = new Range("scan", 0, 1L << 53);
 
     private static final Range SEQ = new Range("seq", 0, 1L << 53);
@@ -81,6 +82,9 @@ public final class ObservationRules {
         }
         if (batch.kind[row] < 0 || batch.kind[row] >= KINDS) {
             throw new FormatException("kind code " + batch.kind[row] + " is not known");
+        }
+        if (!Condition.isValid(batch.condition[row])) {
+            throw new FormatException("condition code " + (int) batch.condition[row] + " is not known");
         }
         enforceIdentity(batch, row, batch.identityText[row]);
         if (Float.isNaN(batch.errM[row] + batch.errMinorM[row] + batch.errAxisDeg[row])) {

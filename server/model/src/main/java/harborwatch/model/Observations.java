@@ -29,6 +29,8 @@ public final class Observations {
     public long[] scan;
     /** {@link Kind} codes. */
     public byte[] kind;
+    /** Packed as {@link Condition} says. */
+    public char[] condition;
     /** {@link Identity} keys. */
     public long[] identity;
     /** Set only where {@link Identity#needsText} holds. */
@@ -55,6 +57,7 @@ public final class Observations {
         courseDeg = new float[capacity];
         scan = new long[capacity];
         kind = new byte[capacity];
+        condition = new char[capacity];
         identity = new long[capacity];
         identityText = new String[capacity];
     }
@@ -80,6 +83,7 @@ public final class Observations {
         courseDeg[row] = Float.NaN;
         scan[row] = NO_SCAN;
         kind[row] = Kind.UNKNOWN.code();
+        condition[row] = Condition.NONE;
         identity[row] = Identity.NONE;
         identityText[row] = null;
         return row;
@@ -102,6 +106,7 @@ public final class Observations {
         courseDeg[row] = source.courseDeg[sourceRow];
         scan[row] = source.scan[sourceRow];
         kind[row] = source.kind[sourceRow];
+        condition[row] = source.condition[sourceRow];
         identity[row] = source.identity[sourceRow];
         identityText[row] = source.identityText[sourceRow];
         return row;
@@ -123,6 +128,7 @@ public final class Observations {
         System.arraycopy(source.courseDeg, 0, courseDeg, size, source.size);
         System.arraycopy(source.scan, 0, scan, size, source.size);
         System.arraycopy(source.kind, 0, kind, size, source.size);
+        System.arraycopy(source.condition, 0, condition, size, source.size);
         System.arraycopy(source.identity, 0, identity, size, source.size);
         System.arraycopy(source.identityText, 0, identityText, size, source.size);
         size += source.size;
@@ -169,6 +175,7 @@ public final class Observations {
         courseDeg = Arrays.copyOf(courseDeg, capacity);
         scan = Arrays.copyOf(scan, capacity);
         kind = Arrays.copyOf(kind, capacity);
+        condition = Arrays.copyOf(condition, capacity);
         identity = Arrays.copyOf(identity, capacity);
         identityText = Arrays.copyOf(identityText, capacity);
     }

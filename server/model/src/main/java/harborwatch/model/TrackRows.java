@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * word 0      id
  *      1      version (40 bits), status (8), kind (8), flags (8)
- *      2      time
+ *      2      {@link Condition} (16 bits), time (48)
  *      3      latitude, longitude
  *      4      velocity east, velocity north
  *      5      position error, altitude
@@ -35,6 +35,8 @@ public final class TrackRows {
     private static final int IDENTITY = 6;
     private static final int MEMO = 7;
     private static final int WORDS = MEMO + MEMO_WORDS;
+    private static final int TIME_BITS = 48;
+    private static final long TIME_MASK = (1L << TIME_BITS) - 1;
 
     private long[] words;
     private @Nullable String[] identityText;
@@ -101,14 +103,27 @@ public final class TrackRows {
         return copy;
     }
 
+    /** A copy for the first binary stream format, whose readers take the whole of word 2 for the time. */
+    public TrackRows withoutConditions() {
+        TrackRows copy = copy();
+        for (int row = 0; row < size; row++) {
+            copy.setCondition(row, Condition.NONE);
+        }
+        return copy;
+    }
+
     public void setHead(int row, long version, Status status, Kind kind, int flags) {
         words[row * WORDS + HEAD] = version << 24 | (long) status.ordinal() << 16 | (long) kind.ordinal() << 8 | flags;
     }
 
     public void setPosition(int row, long timeMs, int latE7, int lonE7, float errM, float altM) {
-        words[row * WORDS + TIME] = timeMs;
+        words[row * WORDS + TIME] = (words[row * WORDS + TIME] & ~TIME_MASK) | Math.clamp(timeMs, 0, TIME_MASK);
         words[row * WORDS + POSITION] = pair(latE7, lonE7);
         words[row * WORDS + ERROR_AND_ALTITUDE] = pair(Float.floatToRawIntBits(errM), Float.floatToRawIntBits(altM));
+    }
+
+    public void setCondition(int row, char condition) {
+        words[row * WORDS + TIME] = (long) condition << TIME_BITS | time(row);
     }
 
     public void setVelocity(int row, float eastMps, float northMps) {
@@ -150,7 +165,12 @@ public final class TrackRows {
 
     /** The moment that the position and velocity describe. */
     public long time(int row) {
-        return words[row * WORDS + TIME];
+        return words[row * WORDS + TIME] & TIME_MASK;
+    }
+
+    /** Packed as {@link Condition} says. */
+    public char condition(int row) {
+        return (char) (words[row * WORDS + TIME] >>> TIME_BITS);
     }
 
     public int latE7(int row) {

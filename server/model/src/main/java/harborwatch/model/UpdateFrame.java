@@ -15,7 +15,8 @@ public sealed interface UpdateFrame {
 
         /** The same as {@link #toBytes}, for a lineage that is encoded already. Composes in {@code scratch}. */
         public static byte[] toBytes(ByteWriter scratch, int shard, long epoch, TrackRows tracks, ByteBuffer lineage) {
-            tracks.write(begin(scratch, TAG).putVarint(shard).putVarint(epoch));
+            tracks.withoutConditions()
+                    .write(begin(scratch, TAG).putVarint(shard).putVarint(epoch));
             return end(scratch.putBytes(lineage));
         }
     }

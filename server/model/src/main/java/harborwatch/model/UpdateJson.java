@@ -26,6 +26,9 @@ public final class UpdateJson {
     private static final byte[] IDENTITY = key("identity");
     private static final byte[] NAME = key("name");
     private static final byte[] CALLSIGN = key("callsign");
+    private static final byte[] HEADING = key("heading_deg");
+    private static final byte[] NAV_STATUS = key("nav_status");
+    private static final byte[] EMERGENCY = key("emergency");
     private static final byte[] COASTING = literal(",\"coasting\":true");
     private static final byte[] CONFLICT = literal(",\"identity_conflict\":true");
     private static final byte[] SHARD = key("shard");
@@ -63,6 +66,7 @@ public final class UpdateJson {
         writeMotion(out, rows, row);
         out.put(KIND[rows.kind(row).ordinal()]);
         writeIfPresent(out, IDENTITY, Identity.text(rows.identity(row), rows.identityText(row)));
+        writeCondition(out, rows.condition(row));
         if (name != null) {
             writeIfPresent(out, NAME, name.name());
             writeIfPresent(out, CALLSIGN, name.callsign());
@@ -91,6 +95,18 @@ public final class UpdateJson {
             out.put(COURSE).putFixed(Math.floorMod(course, TENTHS_IN_A_CIRCLE), 1);
         }
         writeTenths(out, ERROR, rows.errM(row));
+    }
+
+    private static void writeCondition(JsonBytes out, char condition) {
+        if (Condition.headingDeg(condition) >= 0) {
+            out.put(HEADING).putNumber(Condition.headingDeg(condition));
+        }
+        if (Condition.navStatus(condition) != NavStatus.UNKNOWN) {
+            out.put(NAV_STATUS).putString(Condition.navStatus(condition).label());
+        }
+        if (Condition.emergency(condition) != Emergency.NONE) {
+            out.put(EMERGENCY).putString(Condition.emergency(condition).label());
+        }
     }
 
     private static void writeTenths(JsonBytes out, byte[] key, float value) {

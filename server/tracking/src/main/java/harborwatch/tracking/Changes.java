@@ -1,5 +1,6 @@
 package harborwatch.tracking;
 
+import harborwatch.model.Condition;
 import harborwatch.model.Kind;
 import harborwatch.model.Lineage;
 import harborwatch.model.Observations;
@@ -68,6 +69,10 @@ final class Changes {
         if (!Float.isNaN(report.altM)) {
             track.altM = report.altM;
         }
+        char condition = observations.condition[report.row];
+        if (report.hasIdentity() || condition != Condition.NONE) {
+            Conditions.hear(track, condition, report.identity, report.timeMs);
+        }
         if (report.hasIdentity()) {
             track.fixReachM = (float) report.reachM();
             Track loser = tracks.identities.hear(track, report);
@@ -110,6 +115,9 @@ final class Changes {
             tracks.identities.bind(survivor, merged.identity, merged.identityText);
             survivor.identityTimeMs = merged.identityTimeMs;
             survivor.identityIntervalS = Math.max(survivor.identityIntervalS, merged.identityIntervalS);
+        }
+        if (merged.condition != Condition.NONE) {
+            Conditions.hear(survivor, merged.condition, merged.identity, merged.conditionTimeMs);
         }
         survivor.kind = survivor.kind == Kind.UNKNOWN ? merged.kind : survivor.kind;
         survivor.score = Math.max(survivor.score, merged.score);

@@ -42,6 +42,7 @@ final class RowCodec {
                 track.kind == Kind.UNKNOWN && track.isLive() && track.speedMps() > SURELY_FLYING_MPS + 3 * track.errMps;
         rows.setHead(row, track.version, track.status, flies ? Kind.AIRCRAFT : track.kind, track.flags);
         rows.setPosition(row, track.timeMs, track.latE7, track.lonE7, track.errM, track.altM);
+        rows.setCondition(row, track.condition);
         rows.setVelocity(row, track.eastMps, track.northMps);
         rows.setIdentity(row, track.identity, track.identityText);
 
@@ -96,6 +97,8 @@ final class RowCodec {
         track.timeMs = rows.time(row);
         track.latE7 = rows.latE7(row);
         track.lonE7 = rows.lonE7(row);
+        track.condition = rows.condition(row);
+        track.conditionTimeMs = track.timeMs;
         track.altM = rows.altM(row);
         track.heardAwakeMs = clock.awakeMs();
         track.leap = null;

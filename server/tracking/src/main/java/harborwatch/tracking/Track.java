@@ -1,5 +1,7 @@
 package harborwatch.tracking;
 
+import harborwatch.model.Condition;
+import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Status;
@@ -122,6 +124,11 @@ final class Track {
     @Nullable
     Track nextWithIdentity;
 
+    /** Its {@link Condition}, and when that was stated. */
+    char condition;
+
+    long conditionTimeMs;
+
     long identityTimeMs;
     float identityIntervalS;
 
@@ -187,6 +194,10 @@ final class Track {
 
     boolean hasIdentity() {
         return identity != Identity.NONE;
+    }
+
+    boolean isInDistress() {
+        return Condition.emergency(condition) != Emergency.NONE;
     }
 
     boolean isLoneFix() {
