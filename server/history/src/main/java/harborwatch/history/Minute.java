@@ -129,7 +129,7 @@ final class Minute {
 
     /** Predictions are not history, and an update from a minute that is already final adds nothing to it. */
     private boolean isMeasured(TrackRows updates, int row) {
-        return updates.status(row) == Status.LIVE
+        return updates.isOnScreen(row)
                 && (updates.flags(row) & TrackRows.FLAG_COASTING) == 0
                 && of(updates.time(row)) == number;
     }

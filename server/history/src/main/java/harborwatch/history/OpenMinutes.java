@@ -3,7 +3,6 @@ package harborwatch.history;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Lineage;
-import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackTable;
 import harborwatch.model.Verdict;
@@ -112,7 +111,7 @@ final class OpenMinutes {
         for (int row = 0; row < slotOfRow.length; row++) {
             boolean wanted = slotOfRow[row] != ELSEWHERE && isWorthKeeping(updates, row);
             slotOfRow[row] = wanted ? minute.record(slotOfRow[row], updates, row, commit.epoch()) : TrackTable.ABSENT;
-            if (wanted && updates.status(row) == Status.LIVE && minute.markShown(slotOfRow[row])) {
+            if (wanted && updates.isOnScreen(row) && minute.markShown(slotOfRow[row])) {
                 shown.add(updates.id(row));
             }
         }
@@ -124,7 +123,7 @@ final class OpenMinutes {
         long id = updates.id(row);
         return switch (updates.status(row)) {
             case LIVE -> true;
-            case TENTATIVE -> shown.contains(id);
+            case TENTATIVE -> updates.isUnconfirmed(row) || shown.contains(id);
             case ENDED -> shown.remove(id);
             case MERGED -> {
                 shown.remove(id);

@@ -93,6 +93,13 @@ class HistoryTest {
     }
 
     @Test
+    void aTrailGoesOnWhileItsTrackIsUnconfirmed() {
+        run(60, now -> update(0, 7, Status.TENTATIVE, now, 23, TrackRows.FLAG_UNCONFIRMED));
+        run(60, now -> update(0, 7, Status.TENTATIVE, now, 24, 0));
+        assertThat(seconds(trail(7).orElseThrow().track())).containsExactly(0, 20, 40, 59);
+    }
+
+    @Test
     void aSurvivorInheritsTheTrailsOfAChainOfMergesWithoutZigzag() {
         run(900, now -> {
             live(0, 1, now, 0, 200, 2);

@@ -25,6 +25,8 @@ public final class TrackRows {
     public static final int FLAG_IDENTITY_CONFLICT = 1;
     /** Reports that were due have not come: the position is a prediction. */
     public static final int FLAG_COASTING = 2;
+    /** On a tentative track: it is probably a real object, but not surely a distinct one. (The binary view uses 4.) */
+    public static final int FLAG_UNCONFIRMED = 8;
 
     private static final int ID = 0;
     private static final int HEAD = 1;
@@ -161,6 +163,15 @@ public final class TrackRows {
 
     public int flags(int row) {
         return (int) words[row * WORDS + HEAD] & 0xff;
+    }
+
+    public boolean isUnconfirmed(int row) {
+        return (flags(row) & FLAG_UNCONFIRMED) != 0;
+    }
+
+    /** True if screens draw the track as an object: it is live or unconfirmed. */
+    public boolean isOnScreen(int row) {
+        return status(row) == Status.LIVE || isUnconfirmed(row);
     }
 
     /** The moment that the position and velocity describe. */

@@ -15,6 +15,7 @@ public final class UpdateJson {
     private static final byte[][] KIND = Arrays.stream(Kind.values())
             .map(kind -> literal(kind == Kind.UNKNOWN ? "" : ",\"kind\":\"" + kind.label() + '"'))
             .toArray(byte[][]::new);
+    private static final byte[] UNCONFIRMED = literal(",\"unconfirmed\":true");
     private static final byte[] INTO = key("into");
     private static final byte[] TIME = key("time");
     private static final byte[] LAT = key("lat");
@@ -60,6 +61,9 @@ public final class UpdateJson {
         out.put(TRACK).putId(rows.id(row));
         out.put(VERSION).putNumber(rows.version(row));
         out.put(STATUS[status.ordinal()]);
+        if (rows.isUnconfirmed(row)) {
+            out.put(UNCONFIRMED);
+        }
         if (status == Status.MERGED) {
             out.put(INTO).putId(rows.mergedInto(row));
         }

@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 public final class ViewReader {
     private static final int TILE_SIZE_BITS = 19;
     private static final int GONE = 3;
+    private static final int UNCONFIRMED_TILE = 4;
 
     /** A track on the screen. It changes in place as frames are read. */
     public static final class Track {
@@ -115,7 +116,7 @@ public final class ViewReader {
         track.northMps = in.getSignedVarint() * 0.05f;
         track.errM = (float) Math.pow(2, in.getByte() / 16.0) / 4;
         int flags = in.getByte();
-        track.flags = flags & 3;
+        track.flags = (flags & 3) | (tile.section() == UNCONFIRMED_TILE ? TrackRows.FLAG_UNCONFIRMED : 0);
         track.altM = (flags & 4) != 0 ? (float) in.getSignedVarint() : Float.NaN;
     }
 }

@@ -50,6 +50,16 @@ class UpdateFormatsTest {
     }
 
     @Test
+    void anUnconfirmedTrackSaysSo() {
+        rows.setHead(0, 412, Status.TENTATIVE, Kind.VESSEL, TrackRows.FLAG_UNCONFIRMED);
+        var out = new JsonBytes();
+
+        UpdateJson.writeLines(out, rows, null, 5, 9, _ -> null);
+
+        assertThat(new String(out.take(), UTF_8)).containsOnlyOnce("\"status\":\"tentative\",\"unconfirmed\":true,");
+    }
+
+    @Test
     void numbersAndIdsAgreeWithTheLibrarys() {
         var random = new Random(1);
         var out = new JsonBytes();

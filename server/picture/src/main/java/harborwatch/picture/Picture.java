@@ -89,10 +89,15 @@ public final class Picture implements CommitListener {
      * @param mayBePartial leave out a shard that has no quorum, where the read would otherwise fail
      */
     public CompletableFuture<TrackList> tracks(Bbox box, boolean mayBePartial) {
-        return views.reads().tracks(box, mayBePartial);
+        return views.reads().tracks(box, false, mayBePartial);
     }
 
-    /** The live tracks whose name, callsign, identity or id matches, the best first. May be partial. */
+    /** As {@link #tracks}, with the unconfirmed ones too. */
+    public CompletableFuture<TrackList> tracksWithUnconfirmed(Bbox box, boolean mayBePartial) {
+        return views.reads().tracks(box, true, mayBePartial);
+    }
+
+    /** The live or unconfirmed tracks whose name, callsign, identity or id matches, the best first. May be partial. */
     public CompletableFuture<TrackList> search(String text, int limit) {
         return views.reads().search(text, limit);
     }

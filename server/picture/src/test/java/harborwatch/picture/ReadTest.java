@@ -88,6 +88,26 @@ class ReadTest {
         assertThat(search(TrackRows.idText(rows.id(7)), 1)).containsExactly(rows.id(7));
     }
 
+    @Test
+    void unconfirmedTracksAreListedOnRequestAndAlwaysFoundBySearch() {
+        cluster.world.tracksPerShard = 50;
+        cluster.run(1_000);
+        cluster.settle();
+        TrackRows all = cluster.world.newest.rows();
+        long[] unconfirmed = IntStream.range(0, all.size())
+                .filter(all::isUnconfirmed)
+                .mapToLong(all::id)
+                .toArray();
+
+        TrackRows live = tracks(cluster.node(1), Bbox.WORLD).rows();
+        TrackRows both = cluster.await(cluster.node(1).picture.tracksWithUnconfirmed(Bbox.WORLD, false))
+                .rows();
+
+        assertThat(IntStream.range(0, live.size()).mapToObj(live::status)).containsOnly(Status.LIVE);
+        assertThat(both.size()).isEqualTo(live.size() + unconfirmed.length);
+        assertThat(search(TrackRows.idText(unconfirmed[0]), 1)).containsExactly(unconfirmed[0]);
+    }
+
     private TrackList tracks(FakeCluster.Node node, Bbox box) {
         return cluster.await(node.picture.tracks(box, false));
     }

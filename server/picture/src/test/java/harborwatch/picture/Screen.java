@@ -3,9 +3,9 @@ package harborwatch.picture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.ViewReader;
+import harborwatch.picture.view.Layer;
 import harborwatch.picture.view.ViewQuery;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -48,8 +48,7 @@ final class Screen {
         var expected = new HashMap<Long, Long>();
         TrackRows rows = world.newest.rows();
         for (int row = 0; row < rows.size(); row++) {
-            boolean isShown =
-                    rows.status(row) == Status.LIVE || (query.plots() && rows.status(row) == Status.TENTATIVE);
+            boolean isShown = !rows.status(row).isFinal() && query.layers().contains(Layer.of(rows, row));
             if (isShown && query.box().contains(rows.latE7(row), rows.lonE7(row))) {
                 expected.put(rows.id(row), rows.version(row));
             }

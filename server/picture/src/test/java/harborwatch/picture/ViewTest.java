@@ -11,10 +11,13 @@ import harborwatch.model.TrackRows;
 import harborwatch.model.TrackTable;
 import harborwatch.model.ViewReader;
 import harborwatch.picture.port.PictureException.Reason;
+import harborwatch.picture.view.Layer;
 import harborwatch.picture.view.ViewQuery;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.assertj.core.data.Percentage;
 import org.junit.jupiter.api.Test;
@@ -43,7 +46,9 @@ class ViewTest {
             int lon = cluster.world.centreLon;
             var box = step % 4 == 0 ? Bbox.WORLD : new Bbox(lon - reach, LAT - reach, lon + reach, LAT + reach);
             FakeCluster.Node node = cluster.node(1 + random.nextInt(4));
-            screens.add(new Screen(node, new ViewQuery(box, random.nextBoolean(), random.nextBoolean())));
+            Set<Layer> layers = EnumSet.range(
+                    Layer.LIVE, random.nextBoolean() ? Layer.PLOTS : step % 2 == 0 ? Layer.UNCONFIRMED : Layer.LIVE);
+            screens.add(new Screen(node, new ViewQuery(box, layers, random.nextBoolean())));
             screens.get(random.nextInt(screens.size())).connection.pause();
             node.stuck.add(random.nextInt(4));
             cluster.run(random.nextInt(2_000));

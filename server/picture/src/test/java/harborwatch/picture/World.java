@@ -154,7 +154,9 @@ final class World {
     }
 
     private void publish(int number, TrackRows changes, int row, Status status) {
-        changes.setHead(row, changes.version(row) + 1, status, changes.kind(row), random.nextInt(4));
+        int flags = random.nextInt(4);
+        flags |= status == Status.TENTATIVE && changes.id(row) % 2 == 0 ? TrackRows.FLAG_UNCONFIRMED : 0;
+        changes.setHead(row, changes.version(row) + 1, status, changes.kind(row), flags);
         newest.put(changes, row);
         owners.put(changes.id(row), number);
         if (status.isFinal()) {

@@ -7,12 +7,16 @@ import harborwatch.api.http.Outlet;
 import harborwatch.api.http.Params;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
+import harborwatch.model.Bbox;
 import harborwatch.picture.Picture;
 import harborwatch.picture.updates.Cursor;
 import harborwatch.picture.updates.UpdateQuery;
+import harborwatch.picture.view.Layer;
 import harborwatch.picture.view.ViewQuery;
 import io.vertx.ext.web.RoutingContext;
+import java.util.EnumSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
@@ -56,7 +60,16 @@ public final class PictureEndpoints implements Endpoints {
     }
 
     private void view(RoutingContext request, Outlet outlet) {
-        var query = new ViewQuery(Params.bbox(request), Params.flag(request, "plots"), isBinary(request));
+        Set<Layer> layers = EnumSet.of(Layer.LIVE);
+        boolean plots = Params.flag(request, "plots");
+        if (plots) {
+            layers.add(Layer.PLOTS);
+        }
+        // A binary reader gets a kind of section only by asking for it, since it cannot skip one that it does not know.
+        if (Params.flag(request, "unconfirmed") || (plots && !isBinary(request))) {
+            layers.add(Layer.UNCONFIRMED);
+        }
+        var query = new ViewQuery(Params.bbox(request), layers, isBinary(request));
         picture.subscribe(query, subscriber(request, outlet, query.binary()));
     }
 
@@ -73,9 +86,13 @@ public final class PictureEndpoints implements Endpoints {
     }
 
     private void tracks(RoutingContext request) {
+        Bbox box = Params.bbox(request);
+        boolean partial = Params.flag(request, "partial");
         Replies.when(
                 request,
-                picture.tracks(Params.bbox(request), Params.flag(request, "partial")),
+                Params.flag(request, "unconfirmed")
+                        ? picture.tracksWithUnconfirmed(box, partial)
+                        : picture.tracks(box, partial),
                 tracks -> replies.geoJson(request, tracks));
     }
 

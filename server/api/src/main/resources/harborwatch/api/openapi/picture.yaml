@@ -41,6 +41,7 @@ paths:
       summary: The live tracks in a box, and then frames of what changed
       parameters:
         - {name: bbox, in: query, description: 'west,south,east,north; else the world.', schema: {type: string}}
+        - {name: unconfirmed, in: query, description: Adds unconfirmed tracks., schema: {type: boolean, default: false}}
         - {name: plots, in: query, description: Adds tentative tracks., schema: {type: boolean, default: false}}
         - {name: format, in: query, schema: {type: string, enum: [json, binary], default: json}}
         - name: compress
@@ -72,6 +73,7 @@ paths:
       summary: The live tracks, never older than anything that a client has seen
       parameters:
         - {name: bbox, in: query, description: 'west,south,east,north; else the world.', schema: {type: string}}
+        - {name: unconfirmed, in: query, description: Adds unconfirmed tracks., schema: {type: boolean, default: false}}
         - name: partial
           in: query
           description: Leaves out a shard that has no quorum, where the status would otherwise be 503.
@@ -138,6 +140,7 @@ components:
         identity: {type: string}
         name: {type: string}
         callsign: {type: string}
+        unconfirmed: {type: boolean}
         coasting: {type: boolean}
         identity_conflict: {type: boolean}
         shard: {type: integer}

@@ -23,6 +23,7 @@ final class BinaryView implements ViewFormat {
     private static final int LIVE_TILE = 1;
     private static final int PLOT_TILE = 2;
     private static final int GONE = 3;
+    private static final int UNCONFIRMED_TILE = 4;
     private static final int LEFT = 0;
     private static final int ENDED = 1;
     private static final int MERGED = 2;
@@ -56,7 +57,12 @@ final class BinaryView implements ViewFormat {
 
     @Override
     public byte[] tile(Tile tile, List<byte[]> records) {
-        out.putByte(tile.holdsPlots() ? PLOT_TILE : LIVE_TILE);
+        out.putByte(
+                switch (tile.layer()) {
+                    case LIVE -> LIVE_TILE;
+                    case UNCONFIRMED -> UNCONFIRMED_TILE;
+                    case PLOTS -> PLOT_TILE;
+                });
         out.putSignedVarint(tile.y()).putSignedVarint(tile.x());
         records.forEach(record -> out.putBytes(record, record.length));
         out.putByte(0);

@@ -2,11 +2,12 @@ package harborwatch.picture.view;
 
 import harborwatch.model.Bbox;
 import harborwatch.model.Name;
-import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.picture.port.PictureException;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -38,13 +39,15 @@ public final class Reads {
         this.mirror = mirror;
     }
 
-    public CompletableFuture<TrackList> tracks(Bbox box, boolean mayBePartial) {
-        return read(box, mayBePartial, scope -> copy(liveIn(box, scope), scope));
+    public CompletableFuture<TrackList> tracks(Bbox box, boolean unconfirmed, boolean mayBePartial) {
+        return read(box, mayBePartial, scope -> copy(find(box, unconfirmed, scope), scope));
     }
 
     public CompletableFuture<TrackList> search(String text, int limit) {
         return read(
-                Bbox.WORLD, true, scope -> copy(new Search(table, text).best(liveIn(Bbox.WORLD, scope), limit), scope));
+                Bbox.WORLD,
+                true,
+                scope -> copy(new Search(table, text).best(find(Bbox.WORLD, true, scope), limit), scope));
     }
 
     void poll(long nowMs) {
@@ -57,14 +60,15 @@ public final class Reads {
         return result;
     }
 
-    private List<Entry> liveIn(Bbox box, Scope scope) {
+    private List<Entry> find(Bbox box, boolean unconfirmed, Scope scope) {
+        Set<Layer> layers = unconfirmed ? EnumSet.of(Layer.LIVE, Layer.UNCONFIRMED) : EnumSet.of(Layer.LIVE);
         var found = new ArrayList<Entry>();
-        List<Tile> tiles = table.tilesIn(box, false);
+        List<Tile> tiles = table.tilesIn(box, layers);
         tiles.add(table.overdue());
         for (Tile tile : tiles) {
             for (Entry entry : tile.entries) {
                 if (entry != null
-                        && tile.rows.status(entry.slot) == Status.LIVE
+                        && layers.contains(Layer.of(tile.rows, entry.slot))
                         && entry.isIn(box)
                         && !scope.withholds(entry)) {
                     found.add(entry);

@@ -1,7 +1,6 @@
 package harborwatch.picture.view;
 
 import harborwatch.model.Bbox;
-import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
@@ -11,10 +10,12 @@ import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** The live tracks, or the plots, in a square of about 0.05 degrees. A track keeps its slot while it stays. */
+/** The tracks of one {@link Layer} in a square of about 0.05 degrees. A track keeps its slot while it stays. */
 final class Tile {
     /** A tile is 2 to this power units of 1e-7 degrees wide. */
     static final int SIZE_BITS = 19;
+
+    private static final int LAYER_BITS = 2;
 
     private record Departure(long id, long stamp) {}
 
@@ -37,12 +38,12 @@ final class Tile {
         bounds = new Bbox(x() * size, y() * size, x() * size + size - 1, y() * size + size - 1);
     }
 
-    static long key(int y, int x, boolean plots) {
-        return (long) y << 32 | Integer.toUnsignedLong(x << 1) | (plots ? 1 : 0);
+    static long key(int y, int x, Layer layer) {
+        return (long) y << 32 | Integer.toUnsignedLong(x << LAYER_BITS) | layer.ordinal();
     }
 
     static long keyOf(TrackRows rows, int row) {
-        return key(rows.latE7(row) >> SIZE_BITS, rows.lonE7(row) >> SIZE_BITS, rows.status(row) == Status.TENTATIVE);
+        return key(rows.latE7(row) >> SIZE_BITS, rows.lonE7(row) >> SIZE_BITS, Layer.of(rows, row));
     }
 
     int y() {
@@ -50,11 +51,11 @@ final class Tile {
     }
 
     int x() {
-        return (int) key >> 1;
+        return (int) key >> LAYER_BITS;
     }
 
-    boolean holdsPlots() {
-        return (key & 1) != 0;
+    Layer layer() {
+        return Layer.of((int) key & ((1 << LAYER_BITS) - 1));
     }
 
     boolean liesWithin(Bbox box) {

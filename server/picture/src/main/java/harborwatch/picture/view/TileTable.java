@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -83,7 +84,7 @@ final class TileTable {
         return overdue;
     }
 
-    List<Tile> tilesIn(Bbox box, boolean plots) {
+    List<Tile> tilesIn(Bbox box, Set<Layer> layers) {
         int south = box.southE7() >> Tile.SIZE_BITS;
         int north = box.northE7() >> Tile.SIZE_BITS;
         int west = box.westE7() >> Tile.SIZE_BITS;
@@ -91,15 +92,14 @@ final class TileTable {
         var found = new ArrayList<Tile>();
         if (box.crossesAntimeridian() || (long) (north - south + 1) * (east - west + 1) > tiles.size()) {
             tiles.values().stream()
-                    .filter(tile -> (plots || !tile.holdsPlots()) && box.intersects(tile.bounds))
+                    .filter(tile -> layers.contains(tile.layer()) && box.intersects(tile.bounds))
                     .forEach(found::add);
             return found;
         }
         for (int y = south; y <= north; y++) {
             for (int x = west; x <= east; x++) {
-                addIfPresent(found, Tile.key(y, x, false));
-                if (plots) {
-                    addIfPresent(found, Tile.key(y, x, true));
+                for (Layer layer : layers) {
+                    addIfPresent(found, Tile.key(y, x, layer));
                 }
             }
         }

@@ -105,7 +105,7 @@ final class Viewer {
         }
         // What was withheld must be sent once it is confirmed, whether or not it has changed.
         boolean looksAtAll = hasWithheld || !scope.isConfirmed();
-        for (Tile tile : table.tilesIn(query.box(), query.plots())) {
+        for (Tile tile : table.tilesIn(query.box(), query.layers())) {
             tile.forEachDeparture(hasStarted() ? since : frame.stamp, id -> dropIfOutOfView(id, pieces));
             if (looksAtAll) {
                 addOneByOne(tile, frame, pieces);
@@ -183,7 +183,7 @@ final class Viewer {
         boolean isInView = entry != null
                 && entry.tile != table.overdue()
                 && entry.isIn(query.box())
-                && (query.plots() || !entry.tile.holdsPlots());
+                && query.layers().contains(entry.tile.layer());
         if (!isInView && shown.remove(id)) {
             pieces.add(format.gone(id, table.tombstone(id)));
         }
