@@ -4,7 +4,7 @@ import static harborwatch.tracking.Numbers.square;
 
 import java.util.Arrays;
 
-/** A place in a {@link Roadstead} where a ship may lie, and what a round through the kept scans says of it. */
+/** A place in a {@link CrowdedArea} where a ship may lie, and what a round through the kept scans says of it. */
 final class Berth {
     static final int MOST_RADARS = 16;
 

@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** A roadstead's berths, listed by place in a grid that wraps round. */
+/** A area's berths, listed by place in a grid that wraps round. */
 final class BerthGrid {
     private static final double CELLS_PER_M = 1.0 / 64;
     private static final int SIDE = 128;

@@ -62,21 +62,21 @@ final class Births {
         lifecycle.welcome(track);
         if (!report.hasIdentity()) {
             tracks.looks.recordHit(track, report);
-            guessAtFastObject(report, track);
+            proposeFastObject(report, track);
         }
     }
 
     /** The plot's own track allows for a vessel's speed. If it lines up with earlier strays, a second one flies. */
-    private void guessAtFastObject(Report report, Track slow) {
+    private void proposeFastObject(Report report, Track slow) {
         if (report.hasVelocity() || report.kind == Kind.VESSEL || report.isAirborne()) {
             return;
         }
-        FastStarter.Guess guess = fastStarter.offer(report, slow, clock);
-        if (guess != null) {
+        FastStarter.Line line = fastStarter.offer(report, slow, clock);
+        if (line != null) {
             Track track = tracks.add();
-            place(track, report, guess.eastMps(), guess.northMps(), guess.variance());
+            place(track, report, line.eastMps(), line.northMps(), line.variance());
             track.hits = 2;
-            track.score = (float) guess.score();
+            track.score = (float) line.score();
             tracks.looks.recordHit(track, report);
             tracks.index.follow(track);
         }

@@ -21,22 +21,22 @@ final class Census {
     private static final double MARGIN_M = 400;
     private static final long WATCHED_MS = 60_000;
     private static final long UPKEEP_MS = 1_000;
-    private static final double ROADSTEAD_M = 20_000;
+    private static final double AREA_M = 20_000;
     /** A faster sensor that is not known to rotate is a camera, and the edge of its frame would look like misses. */
     private static final double SLOW_SCAN_MS = 1_500;
 
     // These bound the memory and the work, whatever is sent.
-    private static final int MOST_ROADSTEADS = 64;
+    private static final int MOST_AREAS = 64;
     private static final int MOST_PLOTS = 300_000;
     private static final double LARGEST_ERROR_M = 150;
     private static final double LARGEST_ERROR_M2 = 1_600;
 
     private final Tracks tracks;
     private final AwakeClock clock;
-    private final RollCall rollCall;
-    private final List<Roadstead> roadsteads = new ArrayList<>();
+    private final BerthAssigner assigner;
+    private final List<CrowdedArea> areas = new ArrayList<>();
     private final ScanFit fit = new ScanFit();
-    private final Long2ObjectOpenHashMap<Roadstead> byTile = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectOpenHashMap<CrowdedArea> byTile = new Long2ObjectOpenHashMap<>();
     private final Long2LongOpenHashMap crowdedAwakeMs = new Long2LongOpenHashMap();
     private final Long2IntOpenHashMap stillTracks = new Long2IntOpenHashMap();
     private final LongArrayList tiles = new LongArrayList();
@@ -46,7 +46,7 @@ final class Census {
     Census(Tracks tracks, AwakeClock clock) {
         this.tracks = tracks;
         this.clock = clock;
-        rollCall = new RollCall(tracks, clock);
+        assigner = new BerthAssigner(tracks, clock);
     }
 
     /** Call it for each track once a second. */
@@ -55,11 +55,11 @@ final class Census {
         if (track.hits > 2 && tracks.filters.stillness(track) > 0.5) {
             stillTracks.addTo(tile, 1);
         }
-        Roadstead roadstead = byTile.get(tile);
-        if (roadstead == null) {
+        CrowdedArea area = byTile.get(tile);
+        if (area == null) {
             track.mooring = null;
-        } else if (track.mooring == null || track.mooring.roadstead != roadstead) {
-            Mooring.enrol(track, roadstead);
+        } else if (track.mooring == null || track.mooring.area != area) {
+            Mooring.enrol(track, area);
         } else {
             track.mooring.age(clock.awakeMs());
         }
@@ -67,10 +67,10 @@ final class Census {
 
     /** Call it for each plot, with the track that has won it. */
     void note(Report plot, @Nullable Track winner) {
-        Roadstead roadstead =
+        CrowdedArea area =
                 byTile.isEmpty() ? null : byTile.get(TILING.tileAt(plot.position.latE7, plot.position.lonE7));
         Rhythm rhythm = plot.sensor.rhythm;
-        if (roadstead == null || rhythm.periodMs() == 0) {
+        if (area == null || rhythm.periodMs() == 0) {
             return;
         }
         if (plot.sensor.radar == null && rhythm.periodMs() < SLOW_SCAN_MS) {
@@ -79,7 +79,7 @@ final class Census {
             }
         } else if (rhythm.isRegular() && keptPlots < MOST_PLOTS && isSharpEnough(plot.error)) {
             keptPlots++;
-            roadstead.add(plot, winner != null && (winner.isGhost() || rollCall.isUnderWay(winner)));
+            area.add(plot, winner != null && (winner.isGhost() || assigner.isUnderWay(winner)));
         }
     }
 
@@ -89,10 +89,10 @@ final class Census {
         if (awakeMs / UPKEEP_MS != workedAwakeMs / UPKEEP_MS) {
             upkeep();
         }
-        for (Roadstead roadstead : roadsteads) {
-            if (roadstead.work(fit, awakeMs - workedAwakeMs)) {
-                roadstead.berthing.decide();
-                rollCall.hold(roadstead);
+        for (CrowdedArea area : areas) {
+            if (area.work(fit, awakeMs - workedAwakeMs)) {
+                area.berthing.decide();
+                assigner.assign(area);
             }
         }
         workedAwakeMs = awakeMs;
@@ -112,35 +112,35 @@ final class Census {
         stillTracks.clear();
         crowdedAwakeMs.values().removeIf(awakeMs -> clock.awakeMs() - awakeMs > WATCHED_MS);
         byTile.keySet().retainAll(crowdedAwakeMs.keySet());
-        roadsteads.removeIf(roadstead -> !byTile.containsValue(roadstead));
+        areas.removeIf(area -> !byTile.containsValue(area));
         keptPlots = 0;
-        for (Roadstead roadstead : roadsteads) {
-            roadstead.moorings.removeIf(mooring -> !rollCall.isCurrent(mooring));
-            keptPlots += roadstead.keptPlots();
+        for (CrowdedArea area : areas) {
+            area.moorings.removeIf(mooring -> !assigner.isCurrent(mooring));
+            keptPlots += area.keptPlots();
         }
     }
 
     private void watch(int latE7, int lonE7) {
-        Roadstead roadstead = roadsteadFor(latE7, lonE7);
-        if (roadstead != null) {
+        CrowdedArea area = areaFor(latE7, lonE7);
+        if (area != null) {
             TILING.cover(latE7, lonE7, MARGIN_M, MARGIN_M, tiles);
             for (long tile : tiles) {
-                byTile.putIfAbsent(tile, roadstead);
+                byTile.putIfAbsent(tile, area);
                 crowdedAwakeMs.put(tile, clock.awakeMs());
             }
         }
     }
 
-    private @Nullable Roadstead roadsteadFor(int latE7, int lonE7) {
-        for (Roadstead known : roadsteads) {
-            if (known.placeOf(latE7, lonE7).length() < ROADSTEAD_M) {
+    private @Nullable CrowdedArea areaFor(int latE7, int lonE7) {
+        for (CrowdedArea known : areas) {
+            if (known.placeOf(latE7, lonE7).length() < AREA_M) {
                 return known;
             }
         }
-        if (roadsteads.size() == MOST_ROADSTEADS) {
+        if (areas.size() == MOST_AREAS) {
             return null;
         }
-        roadsteads.add(new Roadstead(latE7, lonE7, clock));
-        return roadsteads.getLast();
+        areas.add(new CrowdedArea(latE7, lonE7, clock));
+        return areas.getLast();
     }
 }

@@ -46,7 +46,7 @@ final class Changes {
 
     void touch(Track track) {
         if (track.row == Track.NONE) {
-            if (track.isGuess()) {
+            if (track.isCandidate()) {
                 tracks.name(track, newTrackIds.getAsLong());
             }
             track.version++;

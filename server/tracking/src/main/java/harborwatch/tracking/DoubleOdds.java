@@ -34,49 +34,49 @@ final class DoubleOdds {
         this.clock = clock;
     }
 
-    double of(Track track, double vagueM, Track rival, Company company, Looks.Overlap looks) {
+    double of(Track track, double vagueM, Track rival, Neighbourhood neighbourhood, Looks.Overlap looks) {
         wedged = WEDGED;
         spare = SPARE;
         adrift = ADRIFT;
         deserted = DESERTED;
-        weighItsPlace(track, company);
-        weighItsPlots(track, company, looks);
-        weighItsMotion(track, vagueM, company);
-        weighItsRival(track, rival, company.toRival);
+        weighItsPlace(track, neighbourhood);
+        weighItsPlots(track, neighbourhood, looks);
+        weighItsMotion(track, vagueM, neighbourhood);
+        weighItsRival(track, rival, neighbourhood.toRival);
         return Math.exp(wedged) + Math.exp(spare) + Math.exp(adrift) + Math.exp(deserted);
     }
 
-    private void weighItsPlace(Track track, Company company) {
-        weigh(logShare(company.gapM, 50, 15, 300), -3.75, -2.73, -3.54, 1.23);
+    private void weighItsPlace(Track track, Neighbourhood neighbourhood) {
+        weigh(logShare(neighbourhood.gapM, 50, 15, 300), -3.75, -2.73, -3.54, 1.23);
         weigh(logShare(track.nearestM, 50, 15, 300), -0.96, -0.85, 0.31, 1.96);
-        weigh(logShare(company.secondGapM, 50, 15, 150), -6.64, -0.73, -0.79, 0.78);
-        weigh(logShare(company.crowd, 1, 0, 20), 1.25, -2.62, -0.46, -0.08);
-        weigh(Math.min(company.contenders, 4), -0.29, -2.82, -1.74, 0.88);
+        weigh(logShare(neighbourhood.secondGapM, 50, 15, 150), -6.64, -0.73, -0.79, 0.78);
+        weigh(logShare(neighbourhood.crowd, 1, 0, 20), 1.25, -2.62, -0.46, -0.08);
+        weigh(Math.min(neighbourhood.contenders, 4), -0.29, -2.82, -1.74, 0.88);
         weigh(track.isMoored() ? 1 : 0, -0.94, 0.15, 0.18, 5.71);
         weigh(track.mooring != null && track.isMoored() ? track.mooring.absence : 0, 0.37, -0.18, -0.63, 0.76);
     }
 
-    private void weighItsPlots(Track track, Company company, Looks.Overlap looks) {
+    private void weighItsPlots(Track track, Neighbourhood neighbourhood, Looks.Overlap looks) {
         double plots = Pace.recentPlots(track, clock.awakeMs());
         weigh((looks.both() + 1) / (looks.either() + 1.3) - 0.75, -0.72, -7.5, -0.08, -1.52);
         weigh(logShare(plots, 8, 0, 40), 0.29, -1.94, -1.51, -0.71);
-        weigh(logShare(plots, company.plots, 0, Double.MAX_VALUE), -4.93, -3.15, -0.06, -3.06);
-        weigh(logShare(company.plots, 8, 0, 30), 0.27, -0.67, 0.43, -0.69);
+        weigh(logShare(plots, neighbourhood.plots, 0, Double.MAX_VALUE), -4.93, -3.15, -0.06, -3.06);
+        weigh(logShare(neighbourhood.plots, 8, 0, 30), 0.27, -0.67, 0.43, -0.69);
         weigh(logShare((clock.nowMs() - track.timeMs) * 1e-3, 1, 0, 20), 0.26, 0.87, 1.73, 0.96);
         weigh(track.score - 15, -0.11, -0.28, -0.21, 0.14);
         weigh(track.certainty - 0.8, -5.68, -11.07, -1, 2.17);
         weigh(track.evidence - 3, -0.77, -0.92, -0.14, -0.45);
-        weigh(track.evidence - company.evidence, -0.15, -0.64, -0.07, -1.65);
+        weigh(track.evidence - neighbourhood.evidence, -0.15, -0.64, -0.07, -1.65);
         weigh(track.lastingEvidence - 3, -0.51, 0.41, 0.31, -0.31);
         weigh(track.misfit - 2, 0.18, 1.14, -0.18, -0.26);
-        weigh(company.misfit - 2, -0.53, 2.31, 0.7, -0.33);
+        weigh(neighbourhood.misfit - 2, -0.53, 2.31, 0.7, -0.33);
     }
 
-    private void weighItsMotion(Track track, double vagueM, Company company) {
+    private void weighItsMotion(Track track, double vagueM, Neighbourhood neighbourhood) {
         double stillness = tracks.filters.stillness(track);
         weigh(logShare(vagueM, 25, 0, 150), -0.17, 0.91, 2.17, 0.05);
         weigh(logShare(track.errM, 10, 0, 25), -0.23, 3.25, 3.09, 0.34);
-        weigh(roughLog(track.errM / company.errM), 2.36, -0.07, -2.01, -5.63);
+        weigh(roughLog(track.errM / neighbourhood.errM), 2.36, -0.07, -2.01, -5.63);
         weigh(logShare(track.errMps, 1, 0, 8), -2.18, -1.62, -0.64, 0.14);
         weigh(stillness, -0.08, 0.78, -2.21, -0.3);
         weigh(stillness * (1 - (track.patch == null ? 0.4 : track.patch.stillShare)), -0.06, -0.95, 7.24, 0.9);

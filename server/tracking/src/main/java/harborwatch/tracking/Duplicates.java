@@ -135,10 +135,10 @@ final class Duplicates {
         }
         Looks.Overlap looks = tracks.looks.overlap(track, other, sensors, PROBATION_MS, LEAST_LOOKS);
         if (looks.both() > 0 || (!isClose() && areSeenBySensorsOfTheirOwn(looks))) {
-            track.isProvenInCompany |= looks.both() != 1;
+            track.isProvenDistinct |= looks.both() != 1;
             return false;
         }
-        return !track.isProvenInCompany || looks.either() >= LOOKS_TO_MERGE;
+        return !track.isProvenDistinct || looks.either() >= LOOKS_TO_MERGE;
     }
 
     private static boolean areSeenBySensorsOfTheirOwn(Looks.Overlap looks) {

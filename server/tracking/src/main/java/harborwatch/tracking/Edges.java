@@ -168,7 +168,9 @@ final class Edges {
     void releaseCell(long cell, int neighbour) {
         shipment(parcels, neighbour).lessons = Lessons.write(sensors, clock.awakeMs());
         tracks.forEach(track -> {
-            if (!track.isGhost() && !track.isGuess() && Cells.contains(cell, Cells.leafAt(track.latE7, track.lonE7))) {
+            if (!track.isGhost()
+                    && !track.isCandidate()
+                    && Cells.contains(cell, Cells.leafAt(track.latE7, track.lonE7))) {
                 release(track, neighbour, 0);
             }
         });

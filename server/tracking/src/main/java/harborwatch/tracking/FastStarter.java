@@ -39,13 +39,13 @@ final class FastStarter {
     private int count;
 
     /** A velocity for the newest plot, with the log odds that the line is one object's. */
-    record Guess(double eastMps, double northMps, double variance, double score) {}
+    record Line(double eastMps, double northMps, double variance, double score) {}
 
     private record Stray(int latE7, int lonE7, long timeMs, float variance, Track track) {}
 
     /** Remembers a plot that has started a track, and returns the best line that it completes. */
     @Nullable
-    Guess offer(Report plot, Track started, AwakeClock clock) {
+    Line offer(Report plot, Track started, AwakeClock clock) {
         if (clock.awakeMs() - sweptMs > MEMORY_MS || byTile.size() > MOST_TILES) {
             sweptMs = clock.awakeMs();
             boolean full = byTile.size() > MOST_TILES;
@@ -118,7 +118,7 @@ final class FastStarter {
         variance[place] = stray.variance;
     }
 
-    private @Nullable Guess bestLine(Report plot, double ownVariance, double clutterCost) {
+    private @Nullable Line bestLine(Report plot, double ownVariance, double clutterCost) {
         int best = Track.NONE;
         double bestScore = LEAST_SCORE;
         // Among many strays, three line up by chance.
@@ -137,7 +137,7 @@ final class FastStarter {
         }
         double span = ageS[best];
         double doubt = (ownVariance + variance[best]) / (span * span) + square(TURN_MPS2 * span / 2);
-        return new Guess(-east[best] / span, -north[best] / span, 2 * doubt, Math.min(bestScore, MOST_SCORE));
+        return new Line(-east[best] / span, -north[best] / span, 2 * doubt, Math.min(bestScore, MOST_SCORE));
     }
 
     /** How much better the strays between one and the plot are explained by a line than as clutter. */

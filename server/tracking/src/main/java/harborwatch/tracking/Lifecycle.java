@@ -35,10 +35,10 @@ final class Lifecycle {
     private static final long SHIP_QUIET_TO_END_MS = 1_800_000;
 
     private static final double PLOTS_DUE_TO_END = 6;
-    private static final double PLOTS_DUE_TO_DROP_GUESS = 3;
+    private static final double PLOTS_DUE_TO_DROP_CANDIDATE = 3;
     private static final double PLOTS_DUE_TO_END_UNMISSED = 7.8;
     private static final long RESTORED_STRAY_MS = 5_000;
-    private static final long GUESS_LIFE_MS = 25_000;
+    private static final long CANDIDATE_LIFE_MS = 25_000;
     private static final int CROWDED_TRACKS = 200_000;
     private static final long CROWDED_QUIET_TO_END_MS = 3_000;
 
@@ -114,10 +114,10 @@ final class Lifecycle {
         if (vouchedFor && track.wasEverLive) {
             track.score = (float) Math.max(track.score, Score.VOUCHED);
         }
-        if (track.isGuess()) {
-            if (quietMs > GUESS_LIFE_MS
+        if (track.isCandidate()) {
+            if (quietMs > CANDIDATE_LIFE_MS
                     || track.missesInARow > 1
-                    || Pace.missedPlots(track) > PLOTS_DUE_TO_DROP_GUESS) {
+                    || Pace.missedPlots(track) > PLOTS_DUE_TO_DROP_CANDIDATE) {
                 tracks.remove(track);
             }
         } else if (isOver(track, quietMs)) {

@@ -2,7 +2,7 @@ package harborwatch.tracking;
 
 import org.jspecify.annotations.Nullable;
 
-/** What the {@link Census} knows of one track in a roadstead. Times in {@code AwakeMs} are when each was last so. */
+/** What the {@link Census} knows of one track in a crowded area. Times in {@code AwakeMs} are when each was last so. */
 final class Mooring {
     private static final long HOLDS_MS = 15_000;
     private static final long SPARE_MS = 3_000;
@@ -10,7 +10,7 @@ final class Mooring {
     private static final double SHARP_REACH_M = 50;
 
     final Track track;
-    final Roadstead roadstead;
+    final CrowdedArea area;
 
     /** It has lately been put on a berth, and its ship is not known to have left. */
     boolean holds;
@@ -31,7 +31,7 @@ final class Mooring {
 
     boolean isRafted;
 
-    boolean wasCalled;
+    boolean wasAssigned;
     boolean cameFromOpenWater;
     long underWayAwakeMs = Long.MIN_VALUE;
     long filmedAwakeMs = Long.MIN_VALUE;
@@ -39,15 +39,15 @@ final class Mooring {
     private long judgedAwakeMs;
     private long spareAwakeMs;
 
-    private Mooring(Track track, Roadstead roadstead) {
+    private Mooring(Track track, CrowdedArea area) {
         this.track = track;
-        this.roadstead = roadstead;
+        this.area = area;
     }
 
-    static Mooring enrol(Track track, Roadstead roadstead) {
-        var mooring = new Mooring(track, roadstead);
+    static Mooring enrol(Track track, CrowdedArea area) {
+        var mooring = new Mooring(track, area);
         track.mooring = mooring;
-        roadstead.moorings.add(mooring);
+        area.moorings.add(mooring);
         return mooring;
     }
 

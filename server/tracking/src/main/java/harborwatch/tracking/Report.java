@@ -13,7 +13,7 @@ final class Report {
     private static final double LEAST_ERROR_M = 1.5;
     private static final double LARGEST_ERROR_M = 20_000;
     private static final double REACH_SIGMAS = 4;
-    private static final double GUESSED_REACH_M = 400;
+    private static final double ASSUMED_REACH_M = 400;
 
     private static final double SPEED_ERROR_MPS = 0.4;
     private static final double COURSE_ERROR_RADIANS = 0.05;
@@ -98,13 +98,13 @@ final class Report {
     }
 
     /** True for a fix whose error is neither stated nor learnt. */
-    boolean isErrorGuessed() {
+    boolean isErrorAssumed() {
         return !statesError && !sensor.fixScatter.isLearnt();
     }
 
     /** How far from its object a fix may lie. */
     double reachM() {
-        return Math.max(REACH_SIGMAS * Math.sqrt(error.ee), isErrorGuessed() ? GUESSED_REACH_M : 0);
+        return Math.max(REACH_SIGMAS * Math.sqrt(error.ee), isErrorAssumed() ? ASSUMED_REACH_M : 0);
     }
 
     boolean hasVelocity() {

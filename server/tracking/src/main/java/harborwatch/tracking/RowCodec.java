@@ -23,9 +23,9 @@ final class RowCodec {
     private static final int IDENTITY_AGE_UNIT_MS = 100;
     private static final double SHORTEST_GAP_MS = 500;
     /** A kind that was only read off the speed must not come back as one that a sensor stated. */
-    private static final int KIND_GUESSED = 0x20;
+    private static final int KIND_INFERRED = 0x20;
 
-    private static final int IN_COMPANY = 0x40;
+    private static final int PROVEN_DISTINCT = 0x40;
     private static final int EVER_LIVE = 0x80;
     /** No vessel is this fast, whatever its track's velocity error. */
     private static final double SURELY_FLYING_MPS = 55;
@@ -70,9 +70,9 @@ final class RowCodec {
                         | octet(track.score * SCORE_UNITS + 128) << 16
                         | octet(Math.min(track.hits, 15)) << 24
                         | nibble(track.usualGapMs) << 28
-                        | octet(Math.min(track.missesInARow, KIND_GUESSED - 1)
-                                        | (flies ? KIND_GUESSED : 0)
-                                        | (track.isProvenInCompany ? IN_COMPANY : 0)
+                        | octet(Math.min(track.missesInARow, KIND_INFERRED - 1)
+                                        | (flies ? KIND_INFERRED : 0)
+                                        | (track.isProvenDistinct ? PROVEN_DISTINCT : 0)
                                         | (track.wasEverLive ? EVER_LIVE : 0))
                                 << 32
                         | octet(Math.ceil(track.identityIntervalS)) << 40
@@ -92,7 +92,7 @@ final class RowCodec {
         }
         track.version = rows.version(row);
         track.status = rows.status(row);
-        track.kind = (octet(rows.memo(row, 3), 4) & KIND_GUESSED) != 0 ? Kind.UNKNOWN : rows.kind(row);
+        track.kind = (octet(rows.memo(row, 3), 4) & KIND_INFERRED) != 0 ? Kind.UNKNOWN : rows.kind(row);
         track.flags = rows.flags(row);
         track.timeMs = rows.time(row);
         track.latE7 = rows.latE7(row);
@@ -109,8 +109,8 @@ final class RowCodec {
         track.score = (float) ((octet(counts, 2) - 128) / SCORE_UNITS);
         track.hits = octet(counts, 3) & 0xf;
         track.usualGapMs = (float) (SHORTEST_GAP_MS * Math.pow(2, (octet(counts, 3) >> 4) / 2.0));
-        track.missesInARow = octet(counts, 4) & (KIND_GUESSED - 1);
-        track.isProvenInCompany = (octet(counts, 4) & IN_COMPANY) != 0;
+        track.missesInARow = octet(counts, 4) & (KIND_INFERRED - 1);
+        track.isProvenDistinct = (octet(counts, 4) & PROVEN_DISTINCT) != 0;
         // The track of a lone fix lies exactly on it.
         track.fixBefore = Report.fingerprint(track.latE7, track.lonE7);
         track.wasEverLive = (octet(counts, 4) & EVER_LIVE) != 0;

@@ -2,7 +2,7 @@ package harborwatch.tracking;
 
 import java.util.Arrays;
 
-/** The plots of one radar's pass over a {@link Roadstead}, kept so that they can be weighed again and again. */
+/** The plots of one radar's pass over a {@link CrowdedArea}, kept so that they can be weighed again and again. */
 final class Scan {
     private static final int X = 0;
     private static final int Y = 1;

@@ -5,16 +5,16 @@ import harborwatch.model.ByteWriter;
 
 /** The error that is assumed for reports that state none. It follows what their residuals show, fast at first. */
 final class Scatter {
-    private static final double FIRST_GUESS_M = 32;
+    private static final double PRIOR_M = 32;
     private static final double LARGEST_M = 300;
     private static final double LARGEST_SQUARED = 12;
 
     private final double leastM;
     private final int priorWeight;
     private final int memory;
-    private double metres = FIRST_GUESS_M;
+    private double metres = PRIOR_M;
     /** What the look in hand was given. Its later reports must not teach again what its earlier ones have. */
-    private double assumedM = FIRST_GUESS_M;
+    private double assumedM = PRIOR_M;
 
     private int samples;
 

@@ -33,14 +33,14 @@ final class Suspicion {
     private final Sensors sensors;
     private final AwakeClock clock;
     private final Gaussian belief = new Gaussian();
-    private final Company company;
+    private final Neighbourhood neighbourhood;
     private final DoubleOdds doubleOdds;
 
     Suspicion(Tracks tracks, Sensors sensors, AwakeClock clock) {
         this.tracks = tracks;
         this.sensors = sensors;
         this.clock = clock;
-        company = new Company(tracks, clock);
+        neighbourhood = new Neighbourhood(tracks, clock);
         doubleOdds = new DoubleOdds(tracks, clock);
     }
 
@@ -68,8 +68,8 @@ final class Suspicion {
         }
         double vagueM =
                 Math.min(tracks.filters.predict(track, clock.nowMs(), belief).spreadM(), VAGUEST_M);
-        Track rival = company.survey(track, track.isFlying() ? FORMATION_M : SEARCH_M + 2 * vagueM);
-        track.nearestM = (float) Math.min(company.gapM, track.nearestM + PARTING_M);
+        Track rival = neighbourhood.survey(track, track.isFlying() ? FORMATION_M : SEARCH_M + 2 * vagueM);
+        track.nearestM = (float) Math.min(neighbourhood.gapM, track.nearestM + PARTING_M);
         if (rival == null) {
             return 0;
         }
@@ -78,7 +78,7 @@ final class Suspicion {
             // Aircraft fly this close only in formation, and looks then see both.
             return looks.both() <= FORMATION_SHARE * looks.either() ? 1 : 0;
         }
-        return doubleOdds.of(track, vagueM, rival, company, looks);
+        return doubleOdds.of(track, vagueM, rival, neighbourhood, looks);
     }
 
     /** A tug and its tow, or ships moored side by side, give one plot, but each says where it is. */

@@ -15,7 +15,7 @@ final class Track {
     static final int NONE = -1;
 
     final int slot;
-    /** Zero for a guess that no observation has met yet. */
+    /** Zero for a candidate that no observation has met yet. */
     long id;
 
     long version;
@@ -101,7 +101,7 @@ final class Track {
     boolean mayLieInConvoy = true;
     boolean wasEverLive;
     /** True once looks have told it from a near neighbour. It outlives a failover, which the looks do not. */
-    boolean isProvenInCompany;
+    boolean isProvenDistinct;
     /** The low bits of its first report's time. It never changes, so every tracker ranks two tracks alike. */
     int birthMs;
     /** The low bits of the time from which its looks are known: its birth, or the last failover. */
@@ -183,7 +183,7 @@ final class Track {
         return status == Status.LIVE;
     }
 
-    boolean isGuess() {
+    boolean isCandidate() {
         return id == 0;
     }
 

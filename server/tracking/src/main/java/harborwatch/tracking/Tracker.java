@@ -139,7 +139,7 @@ public final class Tracker implements Tracking {
             return;
         }
         lifecycle.review(track);
-        if (tracks.holds(track) && !track.isGuess() && !track.isGhost()) {
+        if (tracks.holds(track) && !track.isCandidate() && !track.isGhost()) {
             edges.review(track);
         }
     }

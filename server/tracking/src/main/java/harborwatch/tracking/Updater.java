@@ -177,7 +177,7 @@ final class Updater {
         if (!wasFarOff && track.hits > 2 && seconds < Gate.LONG_SILENCE_S / 3) {
             return gate.distanceSquared;
         }
-        boolean ledAstrayByPlots = wasFarOff && track.timeMs > track.identityTimeMs && !report.isErrorGuessed();
+        boolean ledAstrayByPlots = wasFarOff && track.timeMs > track.identityTimeMs && !report.isErrorAssumed();
         if (ledAstrayByPlots) {
             tracks.filters.loosen(track, gate.residual.length(), Filters.LOOSE_MPS);
             track.correctedMs = report.timeMs;

@@ -8,10 +8,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Pairs a roadstead's tracks with its berths after a round. A track is moved to its berth, a track with none loses
+ * Pairs a crowded area's tracks with its berths after a round. A track is moved to its berth, a track with none loses
  * score, and a berth with none gets a track.
  */
-final class RollCall {
+final class BerthAssigner {
     private static final double REACH_M = 40;
     private static final double USUAL_GAP_M = 30;
     private static final double UNPAIRED_COST = 4;
@@ -53,7 +53,7 @@ final class RollCall {
     private final Measurement spread = new Measurement();
     private final Gaussian belief = new Gaussian();
 
-    RollCall(Tracks tracks, AwakeClock clock) {
+    BerthAssigner(Tracks tracks, AwakeClock clock) {
         this.tracks = tracks;
         this.clock = clock;
     }
@@ -70,8 +70,8 @@ final class RollCall {
         return track.isFlying() || saysSo || (moves && !mayBeWeaving(track));
     }
 
-    void hold(Roadstead roadstead) {
-        pair(roadstead);
+    void assign(CrowdedArea area) {
+        pair(area);
         for (int row = 0; row < rows.size(); row++) {
             Mooring mooring = rows.get(row);
             Track track = mooring.track;
@@ -92,14 +92,14 @@ final class RollCall {
             } else if (!track.isGhost()) {
                 judgePaired(mooring, columns.get(assignment.column(edge)));
             }
-            mooring.wasCalled = true;
+            mooring.wasAssigned = true;
         }
         for (Berth berth : columns) {
             if (!assignment.isTaken(berth.column)
                     && berth.evidence > EVIDENCE_FOR_A_TRACK
                     && berth.absence() < ABSENCE_FOR_A_TRACK
-                    && roadstead.berthing.isTelling(berth)) {
-                moor(guess(roadstead), berth, roadstead.positionOf(berth, position));
+                    && area.berthing.isTelling(berth)) {
+                moor(newCandidate(area), berth, area.positionOf(berth, position));
             }
             berth.column = Track.NONE;
         }
@@ -107,7 +107,7 @@ final class RollCall {
 
     /** A boat that passes close can take a ship's track with it. The radars then still see the ship at its berth. */
     private static boolean wasCarriedOff(Mooring mooring, Berth reported) {
-        Offset place = mooring.roadstead.placeOf(mooring.track.latE7, mooring.track.lonE7);
+        Offset place = mooring.area.placeOf(mooring.track.latE7, mooring.track.lonE7);
         return reported.distanceTo(place.east, place.north) > CARRIED_M
                 && reported.absence() < ABSENCE_FOR_A_TRACK
                 && reported.wasOccupiedThroughout();
@@ -120,12 +120,12 @@ final class RollCall {
                 && !track.hasIdentity()
                 && (mooring == null
                         || (!mooring.cameFromOpenWater
-                                && (track.evidence < NEEDED_EVIDENCE || mooring.roadstead.ageMs() < YOUNG_MS)));
+                                && (track.evidence < NEEDED_EVIDENCE || mooring.area.ageMs() < YOUNG_MS)));
     }
 
-    private void pair(Roadstead roadstead) {
+    private void pair(CrowdedArea area) {
         columns.clear();
-        for (Berth berth : roadstead.berths.all) {
+        for (Berth berth : area.berths.all) {
             if (berth.isOccupied()) {
                 berth.column = columns.size();
                 berth.names = 0;
@@ -134,7 +134,7 @@ final class RollCall {
         }
         rows.clear();
         assignment.clear();
-        for (Mooring mooring : roadstead.moorings) {
+        for (Mooring mooring : area.moorings) {
             if (isCurrent(mooring) && !mooring.track.isFlying()) {
                 rows.add(mooring);
                 findReportedBerth(mooring);
@@ -147,7 +147,7 @@ final class RollCall {
     /** Of two tracks on one berth, the one that officers know is kept. */
     private void addRow(Mooring mooring) {
         Track track = mooring.track;
-        Roadstead roadstead = mooring.roadstead;
+        CrowdedArea area = mooring.area;
         double lackOfStanding = (track.isLive() ? 0 : track.wasEverLive ? 0.5 : 1)
                 + (track.hasIdentity() ? 0 : 0.3)
                 + (isUnderWay(track) ? 1 : 0);
@@ -158,8 +158,8 @@ final class RollCall {
             return;
         }
         track.positionAt(clock.nowMs(), position);
-        Offset place = roadstead.placeOf(position.latE7, position.lonE7);
-        for (Berth berth : roadstead.berths.within(place.east, place.north, REACH_M)) {
+        Offset place = area.placeOf(position.latE7, position.lonE7);
+        for (Berth berth : area.berths.within(place.east, place.north, REACH_M)) {
             if (berth.column != Track.NONE) {
                 assignment.addEdge(berth.column, square(berth.distanceTo(place.east, place.north) / USUAL_GAP_M));
             }
@@ -174,8 +174,8 @@ final class RollCall {
         if (!track.hasIdentity() || track.isGhost() || clock.nowMs() - FIX_HOLDS_MS > mooring.stillFixMs) {
             return;
         }
-        Offset place = mooring.roadstead.placeOf(mooring.fix.latE7, mooring.fix.lonE7);
-        mooring.reportedBerth = occupiedBerthAt(mooring.roadstead, place);
+        Offset place = mooring.area.placeOf(mooring.fix.latE7, mooring.fix.lonE7);
+        mooring.reportedBerth = occupiedBerthAt(mooring.area, place);
         if (mooring.reportedBerth != null) {
             mooring.reportedBerth.names++;
         } else if (hadOne) {
@@ -184,8 +184,8 @@ final class RollCall {
         }
     }
 
-    private static @Nullable Berth occupiedBerthAt(Roadstead roadstead, Offset place) {
-        for (Berth berth : roadstead.berths.within(place.east, place.north, RAFT_M)) {
+    private static @Nullable Berth occupiedBerthAt(CrowdedArea area, Offset place) {
+        for (Berth berth : area.berths.within(place.east, place.north, RAFT_M)) {
             if (berth.isOccupied()) {
                 return berth;
             }
@@ -195,26 +195,26 @@ final class RollCall {
 
     private void judgePaired(Mooring mooring, Berth berth) {
         Track track = mooring.track;
-        Offset place = mooring.roadstead.placeOf(track.latE7, track.lonE7);
+        Offset place = mooring.area.placeOf(track.latE7, track.lonE7);
         boolean knownBetter = clock.awakeMs() - FILMED_MS < mooring.filmedAwakeMs
                 && berth.distanceTo(place.east, place.north) < FILMED_REACH_M;
         if (!knownBetter
                 && (tracks.filters.stillness(track) > SURELY_STILL || mayBeWeaving(track))
-                && mooring.roadstead.berthing.isTelling(berth)) {
-            moor(mooring, berth, mooring.roadstead.positionOf(berth, position));
+                && mooring.area.berthing.isTelling(berth)) {
+            moor(mooring, berth, mooring.area.positionOf(berth, position));
         }
     }
 
     private void judgeUnpaired(Mooring mooring) {
         Track track = mooring.track;
-        Offset place = mooring.roadstead.placeOf(track.latE7, track.lonE7);
+        Offset place = mooring.area.placeOf(track.latE7, track.lonE7);
         if (track.hits > 2 && tracks.filters.stillness(track) > 0.3) {
             seedBerth(mooring, place);
         }
-        if (mooring.wasCalled
+        if (mooring.wasAssigned
                 && (track.evidence < NEEDED_EVIDENCE || liesOnABerth(mooring, place))
                 && clock.awakeMs() - SETTLING_MS > mooring.underWayAwakeMs
-                && mooring.roadstead.berthing.isWellKnown(place.east, place.north)) {
+                && mooring.area.berthing.isWellKnown(place.east, place.north)) {
             mooring.markSpare(clock.awakeMs());
             track.score = (float) (Math.min(track.score, Score.TO_HIDE) - SPARE_PENALTY);
         }
@@ -223,14 +223,14 @@ final class RollCall {
     private boolean liesOnABerth(Mooring mooring, Offset place) {
         return !mooring.track.hasIdentity()
                 && tracks.filters.stillness(mooring.track) > SURELY_STILL
-                && occupiedBerthAt(mooring.roadstead, place) != null;
+                && occupiedBerthAt(mooring.area, place) != null;
     }
 
     /** A new census starts from the tracks that are shown, and after a failover those know more than it does. */
     private static void seedBerth(Mooring mooring, Offset place) {
-        Berth berth = mooring.roadstead.berthing.propose(place.east, place.north, SEED_CLEARANCE_M);
+        Berth berth = mooring.area.berthing.propose(place.east, place.north, SEED_CLEARANCE_M);
         Track track = mooring.track;
-        if (berth != null && track.isLive() && !mooring.wasCalled) {
+        if (berth != null && track.isLive() && !mooring.wasAssigned) {
             berth.state = State.HELD;
             berth.repute = MOST_REPUTE * Math.min(1, track.spanMs() / REPUTABLE_MS);
             berth.variance = Math.min(berth.variance, 2 * square(track.errM));
@@ -238,14 +238,14 @@ final class RollCall {
     }
 
     /** It gets an id with its first plot, and can be shown at once. */
-    private Mooring guess(Roadstead roadstead) {
+    private Mooring newCandidate(CrowdedArea area) {
         Track track = tracks.add();
         track.begin(clock.nowMs() - 1_000, clock.awakeMs());
         track.hits = 2;
         track.anchorage = 0.9f;
         track.crowding = 0.7f;
-        Mooring mooring = Mooring.enrol(track, roadstead);
-        mooring.wasCalled = true;
+        Mooring mooring = Mooring.enrol(track, area);
+        mooring.wasAssigned = true;
         return mooring;
     }
 

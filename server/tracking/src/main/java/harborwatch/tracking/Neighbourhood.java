@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  * The tracks around one track, and how they fare. When a storm leaves one distant radar, every track fares badly, so
  * only the comparison says anything about one of them. Reused, to save garbage.
  */
-final class Company {
-    private static final double COMPANY_M = 130;
+final class Neighbourhood {
+    private static final double RADIUS_M = 130;
     private static final double CROWD_M = 80;
     private static final double CONTENDER_M = 60;
     private static final double FLIGHT_LEVEL_M = 250;
@@ -37,7 +37,7 @@ final class Company {
     private final Offset offset = new Offset();
     private int members;
 
-    Company(Tracks tracks, AwakeClock clock) {
+    Neighbourhood(Tracks tracks, AwakeClock clock) {
         this.tracks = tracks;
         this.clock = clock;
     }
@@ -46,7 +46,7 @@ final class Company {
     @Nullable
     Track survey(Track track, double withinM) {
         long nowMs = clock.nowMs();
-        double variance = square(Math.max(withinM, COMPANY_M));
+        double variance = square(Math.max(withinM, RADIUS_M));
         IntArrayList slots =
                 tracks.index.near(track.positionAt(nowMs, centre), nowMs, reach.spread(variance, 0, variance), 1);
         Track rival = null;
@@ -65,7 +65,7 @@ final class Company {
                 continue;
             }
             crowd += distanceM < CROWD_M ? 1 : 0;
-            if (distanceM < COMPANY_M && !other.isGhost()) {
+            if (distanceM < RADIUS_M && !other.isGhost()) {
                 include(other);
             }
             if (distanceM < gapM) {
@@ -78,7 +78,7 @@ final class Company {
                 secondGapM = Math.min(secondGapM, distanceM);
             }
         }
-        secondGapM = secondGapM < COMPANY_M ? secondGapM : Double.MAX_VALUE;
+        secondGapM = secondGapM < RADIUS_M ? secondGapM : Double.MAX_VALUE;
         return rival;
     }
 

@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Crowded anchorages that lie close enough to share one flat chart, with their recent scans and their berths. */
-final class Roadstead {
+final class CrowdedArea {
     /** Of each radar, unless that would be too few in all. */
     private static final int KEPT_SCANS = 10;
 
@@ -41,7 +41,7 @@ final class Roadstead {
     private double plotsPerMs;
     private double plotsDue;
 
-    Roadstead(int latE7, int lonE7, AwakeClock clock) {
+    CrowdedArea(int latE7, int lonE7, AwakeClock clock) {
         this.clock = clock;
         foundedAwakeMs = clock.awakeMs();
         origin.set(latE7, lonE7);
