@@ -1,5 +1,6 @@
 package harborwatch.simulator;
 
+import harborwatch.simulator.scenario.Mishap;
 import harborwatch.simulator.scenario.Scenario;
 import harborwatch.simulator.sensor.Packet;
 import harborwatch.simulator.sensor.RadarSite;
@@ -30,7 +31,11 @@ public final class Simulation {
         Plane plane = planeOf(scenario);
         var random = new SplittableRandom(scenario.seed() * 1_000_003 + scenario.coast());
         world = new World(scenario.traffic(), plane, startMs, random.split());
-        sensors = new SensorNetwork(scenario, plane, world, random.split(), unsent::add);
+        sensors = new SensorNetwork(scenario, plane, world, random.split(), packet -> {
+            if (!scenario.suffers(Mishap.OUTAGE, packet.sendMs() - startMs)) {
+                unsent.add(packet);
+            }
+        });
         observedUntilMs = startMs;
     }
 

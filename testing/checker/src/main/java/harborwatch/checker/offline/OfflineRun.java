@@ -4,6 +4,7 @@ import harborwatch.checker.score.PictureScorer;
 import harborwatch.checker.score.Score;
 import harborwatch.model.Observations;
 import harborwatch.simulator.Simulation;
+import harborwatch.simulator.scenario.Mishap;
 import harborwatch.simulator.scenario.Scenario;
 import harborwatch.simulator.sensor.Packet;
 import harborwatch.tracking.Step;
@@ -15,6 +16,7 @@ public final class OfflineRun {
     private static final long STEP_MS = 40;
     private static final long OLDEST_ADMITTED_MS = 30_000;
 
+    private final Scenario scenario;
     private final Simulation simulation;
     private final PictureScorer scorer;
     private final TrackerGroup trackers;
@@ -22,6 +24,7 @@ public final class OfflineRun {
     private long observations;
 
     public OfflineRun(Scenario scenario, Partitioning partitioning) {
+        this.scenario = scenario;
         simulation = new Simulation(scenario, START_MS);
         scorer = new PictureScorer(scenario, START_MS);
         trackers = new TrackerGroup(partitioning);
@@ -35,6 +38,10 @@ public final class OfflineRun {
     public OfflineRun play(int seconds, Consumer<Step> onlooker) {
         for (long endMs = nowMs + seconds * 1000L; nowMs < endMs; ) {
             nowMs += STEP_MS;
+            if (scenario.suffers(Mishap.OUTAGE, nowMs - START_MS)) {
+                sitOutOutage();
+                endMs += nowMs - START_MS - Mishap.START_MS;
+            }
             simulation.advanceTo(nowMs, this::admit, scorer::sample);
             trackers.step(nowMs, step -> {
                 scorer.published(step.changes(), step.lineage(), nowMs);
@@ -58,6 +65,15 @@ public final class OfflineRun {
 
     public Score score() {
         return scorer.score();
+    }
+
+    /** Nobody has a picture meanwhile, so this time is neither scored nor counted as played. */
+    private void sitOutOutage() {
+        while (scenario.suffers(Mishap.OUTAGE, nowMs - START_MS)) {
+            simulation.advanceTo(nowMs, _ -> {}, _ -> {});
+            nowMs += STEP_MS;
+        }
+        trackers.restartAll(nowMs);
     }
 
     /** A cluster drops repeats and refuses late reports before its trackers see them. */

@@ -47,7 +47,7 @@ public final class QualityTable {
         OfflineRun run = new OfflineRun(scenario, partitioning).play(seconds);
         Score shared = run.score();
         var figures = new ArrayList<>(shared.figures());
-        double loss = 100 * (alone.completeness() - shared.completeness());
+        double loss = 100 * (alone.screen().completeness() - shared.screen().completeness());
         figures.add(new Figure("completeness lost to partitioning, points", loss, false, LARGEST_PARTITION_LOSS));
         figures.add(new Figure(
                 "id switches added by partitioning, an hour",

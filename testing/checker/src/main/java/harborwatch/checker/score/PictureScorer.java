@@ -42,11 +42,13 @@ public final class PictureScorer {
     private final Long2ObjectOpenHashMap<SeenTrack> tracks = new Long2ObjectOpenHashMap<>();
     private final Careers careers;
     private final Doubles doubles = new Doubles();
+    private final ScreenScorer screen = new ScreenScorer();
 
     private final List<SeenTrack> appliedTo = new ArrayList<>();
     private final IntArrayList appliedFrom = new IntArrayList();
     private final IntArrayList objectsOfEndedTracks = new IntArrayList();
     private int hides;
+    private int demoted;
 
     private final Mean complete = new Mean();
     private final Mean harborComplete = new Mean();
@@ -59,24 +61,7 @@ public final class PictureScorer {
     private final Mean ownTrack = new Mean();
     private final Mean switches = new Mean();
     private final Mean blinks = new Mean();
-
-    private static final class Mean {
-        private double sum;
-        private long count;
-
-        void add(double value, long cases) {
-            sum += value;
-            count += cases;
-        }
-
-        void add(boolean value) {
-            add(value ? 1 : 0, 1);
-        }
-
-        double get() {
-            return sum / count;
-        }
-    }
+    private final Mean demotions = new Mean();
 
     public PictureScorer(Scenario scenario, long startMs) {
         this.startMs = startMs;
@@ -124,10 +109,14 @@ public final class PictureScorer {
 
     /** Compares the picture as published so far with the truth. Call it once a second. */
     public void sample(Truth truth) {
-        List<Shown> shown = shownAt(truth.timeMs());
+        boolean warm = truth.timeMs() > startMs + WARM_UP_MS;
+        List<Shown> onScreen = shownAt(truth.timeMs());
+        screen.add(truth, onScreen, new Sample(truth, onScreen, grid), careers, truth.timeMs() - startMs, warm);
+        List<Shown> shown = onScreen.stream()
+                .filter(one -> one.track().status == Status.LIVE)
+                .toList();
         var sample = new Sample(truth, shown, grid);
         doubles.add(truth, sample, truth.timeMs() - startMs);
-        boolean warm = truth.timeMs() > startMs + WARM_UP_MS;
         for (int slot = 0; slot < truth.ids().length; slot++) {
             if (truth.ids()[slot] != Truth.NOBODY && careers.wasReported(truth.ids()[slot])) {
                 countObject(truth, sample, slot, warm);
@@ -139,9 +128,11 @@ public final class PictureScorer {
             long dropped =
                     objectsOfEndedTracks.intStream().filter(truth::isPresent).count();
             blinks.add((double) (hides + dropped), 0);
+            demotions.add(demoted, 0);
             countReports(truth);
         }
         hides = 0;
+        demoted = 0;
         objectsOfEndedTracks.clear();
         appliedTo.clear();
         appliedFrom.clear();
@@ -165,8 +156,10 @@ public final class PictureScorer {
                 ownTrack.get(),
                 switches.get() * 3_600,
                 blinks.get() * 3_600,
+                demotions.get() * 3_600,
                 careers.medianWarmWaitS(),
-                careers.medianColdWaitS());
+                careers.medianColdWaitS(),
+                screen.score());
     }
 
     private SeenTrack update(TrackRows rows, int row, long nowMs) {
@@ -179,11 +172,13 @@ public final class PictureScorer {
         Status status = rows.status(row);
         if (track.status != Status.LIVE && status == Status.LIVE) {
             track.liveSinceMs = nowMs;
-        } else if (track.status == Status.LIVE && status == Status.TENTATIVE) {
-            hides++;
-        } else if (track.status == Status.LIVE && status == Status.ENDED) {
-            objectsOfEndedTracks.add(track.object);
+        } else if (track.status == Status.LIVE && rows.isUnconfirmed(row)) {
+            demoted++;
         }
+        if (track.isOnScreen && !rows.isOnScreen(row)) {
+            noteLeaving(track, status);
+        }
+        track.isOnScreen = rows.isOnScreen(row);
         track.status = status;
         track.moveTo(rows, row);
         if (status != Status.LIVE) {
@@ -196,10 +191,20 @@ public final class PictureScorer {
         return track;
     }
 
+    private void noteLeaving(SeenTrack track, Status status) {
+        screen.noteLeaving(track);
+        if (status == Status.TENTATIVE) {
+            hides++;
+        } else if (status == Status.ENDED) {
+            objectsOfEndedTracks.add(track.objectOnScreen);
+        }
+        track.objectOnScreen = Truth.NOBODY;
+    }
+
     private List<Shown> shownAt(long timeMs) {
         var shown = new ArrayList<Shown>(tracks.size());
         for (SeenTrack track : tracks.values()) {
-            if (track.status == Status.LIVE) {
+            if (track.isOnScreen) {
                 Point at = track.positionAt(timeMs, plane);
                 if (Math.abs(at.x()) < reachX && Math.abs(at.y()) < MARGIN_M) {
                     shown.add(new Shown(track, at));
@@ -225,6 +230,7 @@ public final class PictureScorer {
         }
         switches.add(switched);
         blinks.add(0, 1);
+        demotions.add(0, 1);
         if (shown == null) {
             gospa.add(sample.gateSquared(slot) / 2, 1);
         } else {
@@ -237,7 +243,7 @@ public final class PictureScorer {
         for (int report = 0; report < appliedTo.size(); report++) {
             int source = appliedFrom.getInt(report);
             if (truth.isPresent(source)) {
-                ownTrack.add(appliedTo.get(report).survivor().object == source);
+                ownTrack.add(appliedTo.get(report).survivor().objectOnScreen == source);
             }
         }
     }

@@ -11,7 +11,7 @@ import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The live tracks at one moment, matched one to one with the true objects. */
+/** Some tracks at one moment, matched one to one with the true objects. */
 final class Sample {
     static final double SURFACE_GATE_M = 50;
     static final double AIR_GATE_M = 300;

@@ -13,7 +13,9 @@ import java.util.stream.Collectors;
  * @param spurious the share of live tracks that match no object
  * @param gospaM GOSPA (p = 2, alpha = 2, cut off at the gates), as a root mean square over the objects
  * @param ownTrack the share of reports that went to the track that matches their source at the next sample
- * @param blinksPerHour live tracks that were hidden, or that ended while their object was still there
+ * @param blinksPerHour tracks on the screen that were hidden, or that ended while their object was still there
+ * @param demotionsPerHour live tracks that became unconfirmed
+ * @param screen the figures with the unconfirmed tracks counted in; completeness, spells and errors here are of live ones
  */
 public record Score(
         long allSpells,
@@ -29,8 +31,10 @@ public record Score(
         double ownTrack,
         double switchesPerHour,
         double blinksPerHour,
+        double demotionsPerHour,
         double secondsToLive,
-        double secondsToLiveAtColdStart) {
+        double secondsToLiveAtColdStart,
+        Screen screen) {
     static final int PROMISED_S = 10;
 
     /**
@@ -39,6 +43,22 @@ public record Score(
      * @param tracks the object's tracks at the moment that the spell broke the promise; else empty
      */
     public record Spell(int object, Kind kind, long startMs, int seconds, float x, float y, String tracks) {}
+
+    /**
+     * The live and the unconfirmed tracks together.
+     *
+     * @param unconfirmed their share of the tracks on the screen
+     * @param unmatchedUnconfirmed the share of those that match no object
+     * @param lossesPerHour objects that were left with no track when theirs left the screen
+     */
+    public record Screen(
+            double completeness,
+            double harborCompleteness,
+            double aircraftCompleteness,
+            double unconfirmed,
+            double unmatchedUnconfirmed,
+            double lossesPerHour,
+            List<Spell> spells) {}
 
     /** One line of the table. A figure that only informs has a limit of NaN. */
     public record Figure(String name, double value, boolean atLeast, double limit) {
@@ -58,6 +78,10 @@ public record Score(
     }
 
     public long spellsOverPromise() {
+        return overPromise(spells);
+    }
+
+    private static long overPromise(List<Spell> spells) {
         return spells.stream().filter(spell -> spell.seconds() > PROMISED_S).count();
     }
 
@@ -70,17 +94,29 @@ public record Score(
                 new Figure("objects shown twice for over 10 s", (double) spellsOverPromise(), false, 0),
                 new Figure("longest spell shown twice, s", longestSpellS(), false, 7),
                 new Figure("spells of any length", (double) allSpells, false, Double.NaN),
-                new Figure("completeness, %", 100 * completeness, true, 99),
-                new Figure("  in the harbor mouth", 100 * harborCompleteness, true, 98),
-                new Figure("  of aircraft", 100 * aircraftCompleteness, true, 97),
+                new Figure("objects on the screen, %", 100 * screen.completeness, true, 99.7),
+                new Figure("  in the harbor mouth", 100 * screen.harborCompleteness, true, 99.3),
+                new Figure("  of aircraft", 100 * screen.aircraftCompleteness, true, 97),
+                new Figure("objects with a live track, %", 100 * completeness, true, 98.5),
+                new Figure("  in the harbor mouth", 100 * harborCompleteness, true, 93),
+                new Figure("  of aircraft", 100 * aircraftCompleteness, true, 95),
                 new Figure("  with the cold start", 100 * completenessWithColdStart, true, Double.NaN),
                 new Figure("spurious live tracks, %", 100 * spurious, false, 0.5),
+                new Figure("unconfirmed tracks, % of those on the screen", 100 * screen.unconfirmed, false, Double.NaN),
+                new Figure("  of which match no object, %", 100 * screen.unmatchedUnconfirmed, false, Double.NaN),
+                new Figure(
+                        "  spells over 10 s with them counted in",
+                        (double) overPromise(screen.spells),
+                        false,
+                        Double.NaN),
                 new Figure("RMS position error, m", rmsErrorM, false, rawRmsErrorM / 3),
                 new Figure("  of the raw reports", rawRmsErrorM, false, Double.NaN),
                 new Figure("GOSPA per object, m", gospaM, false, Double.NaN),
                 new Figure("observations on their own object's track, %", 100 * ownTrack, true, 96),
                 new Figure("id switches per object-hour", switchesPerHour, false, 2),
                 new Figure("blinks per object-hour", blinksPerHour, false, 2),
+                new Figure("real objects leaving the screen, an hour each", screen.lossesPerHour, false, 0.3),
+                new Figure("demotions to unconfirmed per object-hour", demotionsPerHour, false, Double.NaN),
                 new Figure("first report to live track, median s", secondsToLive, false, 5),
                 new Figure("  at the cold start", secondsToLiveAtColdStart, false, 5));
     }

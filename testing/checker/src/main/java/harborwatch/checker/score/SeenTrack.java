@@ -16,10 +16,16 @@ final class SeenTrack {
 
     final long id;
     Status status = Status.TENTATIVE;
+    boolean isOnScreen;
     long version;
     long liveSinceMs;
     /** The object that it matched at the last sample. */
     int object = Truth.NOBODY;
+
+    /** The same, with the unconfirmed tracks matched too, and the last object that it matched so. */
+    int objectOnScreen = Truth.NOBODY;
+
+    int lastObjectOnScreen = Truth.NOBODY;
 
     @Nullable
     SeenTrack mergedInto;

@@ -29,7 +29,11 @@ class PictureScorerTest {
     private static final long CLONE = 1L << 32;
 
     /** A track drawn some way from its object. The object's reports are dealt out among its tracks. */
-    private record Drawn(long id, double offsetM) {}
+    private record Drawn(long id, double offsetM, boolean unconfirmed) {
+        Drawn(long id, double offsetM) {
+            this(id, offsetM, false);
+        }
+    }
 
     private interface Painter {
         List<Drawn> tracksOf(int object, int second);
@@ -79,6 +83,36 @@ class PictureScorerTest {
     }
 
     @Test
+    void anUnconfirmedTrackIsOnTheScreenButNotLive() {
+        Score score = score((object, second) -> List.of(new Drawn(object, 0, object % 10 == 0 && second > 30)));
+
+        assertThat(score.completeness()).isCloseTo(0.9, within(0.005));
+        assertThat(score.demotionsPerHour()).isCloseTo(360.0 / 30, within(1.0));
+        assertThat(score.blinksPerHour()).isZero();
+        assertThat(score.screen().completeness()).isEqualTo(1);
+        assertThat(score.screen().unconfirmed()).isCloseTo(0.1, within(0.005));
+        assertThat(score.screen().unmatchedUnconfirmed()).isZero();
+    }
+
+    @Test
+    void unconfirmedClonesKeepThePromiseButAreReported() {
+        Score score = withClones(40, (id, _) -> List.of(new Drawn(id, 150, true)));
+
+        assertThat(score.allSpells()).isZero();
+        assertThat(score.screen().spells())
+                .filteredOn(spell -> spell.seconds() > 10)
+                .hasSize(10);
+        assertThat(score.screen().unmatchedUnconfirmed()).isGreaterThan(0.5);
+    }
+
+    @Test
+    void anObjectWhoseTrackEndsLeavesTheScreen() {
+        Score score = score((object, second) -> second < 45 ? List.of(new Drawn(object, 0, true)) : List.of());
+
+        assertThat(score.screen().lossesPerHour()).isCloseTo(3_600.0 / 30, within(1.0));
+    }
+
+    @Test
     void misplacedTracksAreSpurious() {
         Score score = score((object, _) -> List.of(new Drawn(object, object % 10 == 0 ? 5_000 : 0)));
 
@@ -92,6 +126,7 @@ class PictureScorerTest {
 
         assertThat(score.switchesPerHour()).isCloseTo(3_600.0 / 30, within(1.0));
         assertThat(score.blinksPerHour()).isCloseTo(3_600.0 / 30, within(1.0));
+        assertThat(score.screen().lossesPerHour()).isZero();
     }
 
     @Test
@@ -139,7 +174,8 @@ class PictureScorerTest {
                 double x = truth.x()[truth.slotOf(object)] + drawn.offsetM();
                 double y = truth.y()[truth.slotOf(object)];
                 int row = rows.add(drawn.id());
-                rows.setHead(row, second, Status.LIVE, Kind.UNKNOWN, 0);
+                Status status = drawn.unconfirmed() ? Status.TENTATIVE : Status.LIVE;
+                rows.setHead(row, second, status, Kind.UNKNOWN, drawn.unconfirmed() ? TrackRows.FLAG_UNCONFIRMED : 0);
                 rows.setPosition(row, truth.timeMs(), PLANE.latE7(x, y), PLANE.lonE7(x, y), 1, Float.NaN);
                 rowsOf.computeIfAbsent(object, _ -> new ArrayList<>()).add(row);
                 live.add(drawn.id());

@@ -1,5 +1,6 @@
 package harborwatch.simulator.scenario;
 
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,42 +16,59 @@ public record Scenario(
         Sensors sensors,
         Quirks quirks,
         Storms storms,
-        @Nullable HotSpot hotSpot) {
+        @Nullable HotSpot hotSpot,
+        Set<Mishap> mishaps) {
     /** Under Tessaly's cover, at a tempo of 1. */
     private static final double REPORTS_PER_OBJECT_SECOND = 2.5;
 
     /** The traffic off Tessaly, under Tessaly's cover, in calm weather. */
     public static Scenario of(Traffic traffic) {
         return new Scenario(
-                1, 0, Site.TESSALY, traffic, Sensors.along(traffic.lengthM()), Quirks.USUAL, Storms.NONE, null);
+                1,
+                0,
+                Site.TESSALY,
+                traffic,
+                Sensors.along(traffic.lengthM()),
+                Quirks.USUAL,
+                Storms.NONE,
+                null,
+                Set.of());
     }
 
     public Scenario withSeed(long value) {
-        return new Scenario(value, coast, site, traffic, sensors, quirks, storms, hotSpot);
+        return new Scenario(value, coast, site, traffic, sensors, quirks, storms, hotSpot, mishaps);
     }
 
     public Scenario withCoast(int value) {
-        return new Scenario(seed, value, site, traffic, sensors, quirks, storms, hotSpot);
+        return new Scenario(seed, value, site, traffic, sensors, quirks, storms, hotSpot, mishaps);
     }
 
     public Scenario with(Site value) {
-        return new Scenario(seed, coast, value, traffic, sensors, quirks, storms, hotSpot);
+        return new Scenario(seed, coast, value, traffic, sensors, quirks, storms, hotSpot, mishaps);
     }
 
     public Scenario with(Sensors value) {
-        return new Scenario(seed, coast, site, traffic, value, quirks, storms, hotSpot);
+        return new Scenario(seed, coast, site, traffic, value, quirks, storms, hotSpot, mishaps);
     }
 
     public Scenario with(Quirks value) {
-        return new Scenario(seed, coast, site, traffic, sensors, value, storms, hotSpot);
+        return new Scenario(seed, coast, site, traffic, sensors, value, storms, hotSpot, mishaps);
     }
 
     public Scenario with(Storms value) {
-        return new Scenario(seed, coast, site, traffic, sensors, quirks, value, hotSpot);
+        return new Scenario(seed, coast, site, traffic, sensors, quirks, value, hotSpot, mishaps);
     }
 
     public Scenario with(HotSpot value) {
-        return new Scenario(seed, coast, site, traffic, sensors, quirks, storms, value);
+        return new Scenario(seed, coast, site, traffic, sensors, quirks, storms, value, mishaps);
+    }
+
+    public Scenario with(Mishap... values) {
+        return new Scenario(seed, coast, site, traffic, sensors, quirks, storms, hotSpot, Set.of(values));
+    }
+
+    public boolean suffers(Mishap mishap, long elapsedMs) {
+        return mishap.covers(elapsedMs) && mishaps.contains(mishap);
     }
 
     /** Speeds the sensors up or down, to about this many reports a second under Tessaly's cover. */

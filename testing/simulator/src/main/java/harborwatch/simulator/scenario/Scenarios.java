@@ -39,6 +39,11 @@ public final class Scenarios {
         add("storm-oldest-first", SMALL, n -> mixed(n).with(Storms.blackout(FlushOrder.OLDEST_FIRST)));
         add("storm-newest-first", SMALL, n -> mixed(n).with(Storms.blackout(FlushOrder.NEWEST_FIRST)));
         add("storm-mixed", SMALL, n -> mixed(n).with(Storms.blackout(FlushOrder.MIXED)));
+        add("coarse-sensor", SMALL, n -> mixed(n).with(Mishap.COARSE_SENSOR));
+        add("heavy-rain", SMALL, n -> mixed(n).with(Mishap.HEAVY_RAIN));
+        add("knocked-radar", SMALL, n -> mixed(n).with(Mishap.KNOCKED_RADAR));
+        add("silent-radars", SMALL, n -> mixed(n).with(Mishap.SILENT_RADARS));
+        add("outage", SMALL, n -> mixed(n).with(Mishap.OUTAGE));
         add("edges", 1_000, Scenarios::edges);
         add("antimeridian", 1_000, n -> edges(n).with(Site.ANTIMERIDIAN));
         add("arctic", 1_000, n -> edges(n).with(Site.ARCTIC));

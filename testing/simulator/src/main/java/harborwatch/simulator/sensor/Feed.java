@@ -1,6 +1,7 @@
 package harborwatch.simulator.sensor;
 
 import harborwatch.model.Observations;
+import harborwatch.simulator.scenario.Mishap;
 import harborwatch.simulator.scenario.Quirks;
 import harborwatch.simulator.scenario.Scenario;
 import harborwatch.simulator.world.Plane;
@@ -30,7 +31,11 @@ final class Feed {
     private long nextSeq;
 
     /** What all the feeds of one simulation share. */
-    record Context(Scenario scenario, Plane plane, long startMs, RandomGenerator random, Consumer<Packet> out) {}
+    record Context(Scenario scenario, Plane plane, long startMs, RandomGenerator random, Consumer<Packet> out) {
+        boolean suffers(Mishap mishap, long timeMs) {
+            return scenario.suffers(mishap, timeMs - startMs);
+        }
+    }
 
     Feed(String name, boolean shuffles, Context context) {
         int coast = context.scenario().coast();

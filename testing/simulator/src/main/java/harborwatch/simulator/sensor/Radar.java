@@ -2,6 +2,7 @@ package harborwatch.simulator.sensor;
 
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
+import harborwatch.simulator.scenario.Mishap;
 import harborwatch.simulator.scenario.Quirks;
 import harborwatch.simulator.world.Coast;
 import harborwatch.simulator.world.Craft;
@@ -28,7 +29,13 @@ final class Radar implements Sensor {
     private static final double TURN_RAD = 2 * Math.PI;
     private static final double USUAL_PERIOD_MS = 2_500;
     private static final double SECTOR_MS = 100;
+    private static final double KNOCK_RAD = Math.toRadians(0.7);
+    private static final double SQUALL_SIDE_M = 4_000;
+    private static final double SQUALL_NEAR_Y = 2_000;
+    private static final double RAIN_PER_M2 = 1.8e-4;
 
+    private final Feed.Context context;
+    private final boolean isMiddle;
     private final World world;
     private final Plane plane;
     private final List<Craft> aircraft;
@@ -64,6 +71,8 @@ final class Radar implements Sensor {
 
     Radar(String name, Point site, World world, List<Craft> aircraft, Feed.Context context) {
         Quirks quirks = context.scenario().quirks();
+        this.context = context;
+        isMiddle = site.x() == 0;
         this.world = world;
         this.aircraft = aircraft;
         this.site = site;
@@ -97,7 +106,9 @@ final class Radar implements Sensor {
     @Override
     public void observe(long nowMs) {
         while (nowMs >= scanStartMs + periodMs * (sector + 1) / sectors.size()) {
-            sweep(sectors.get(sector));
+            if (!context.suffers(Mishap.SILENT_RADARS, nowMs)) {
+                sweep(sectors.get(sector), nowMs);
+            }
             feed.send(nowMs);
             if (++sector == sectors.size()) {
                 sector = 0;
@@ -132,7 +143,8 @@ final class Radar implements Sensor {
         }
     }
 
-    private void sweep(List<Echo> echoes) {
+    private void sweep(List<Echo> echoes, long nowMs) {
+        double knockRad = isMiddle && context.suffers(Mishap.KNOCKED_RADAR, nowMs) ? KNOCK_RAD : 0;
         echoes.sort(Comparator.comparingDouble(echo -> echo.bearingAtStart));
         byResolutionCell.clear();
         plots.clear();
@@ -144,7 +156,7 @@ final class Radar implements Sensor {
         }
         for (Echo echo : plots) {
             double range = echo.range + rangeBiasM + RANGE_ERROR_M * random.nextGaussian();
-            double bearing = echo.bearing + bearingBiasRad + bearingErrorRad * random.nextGaussian();
+            double bearing = echo.bearing + bearingBiasRad + bearingErrorRad * random.nextGaussian() + knockRad;
             double x = site.x() + range * Math.sin(bearing);
             double y = site.y() + range * Math.cos(bearing);
             double dx = x - echo.craft.xAt(echo.timeMs);
@@ -152,6 +164,22 @@ final class Radar implements Sensor {
             describe(feed.report(echo.timeMs, x, y, echo.craft.id(), Math.sqrt(dx * dx + dy * dy)), range, x, y);
             if (random.nextDouble() < clutterShare) {
                 falsePlot(echo.bearingAtStart);
+            }
+        }
+        if (isMiddle && context.suffers(Mishap.HEAVY_RAIN, nowMs)) {
+            rain();
+        }
+    }
+
+    /** Draws the whole squall's echoes, and keeps those in this sector. */
+    private void rain() {
+        for (int drop = 0; drop < RAIN_PER_M2 * SQUALL_SIDE_M * SQUALL_SIDE_M; drop++) {
+            double x = SQUALL_SIDE_M * random.nextDouble(-0.5, 0.5);
+            double y = SQUALL_NEAR_Y + SQUALL_SIDE_M * random.nextDouble();
+            double bearing = Math.atan2(site.x() - x, site.y() - y) + Math.PI;
+            if ((int) (bearing / TURN_RAD * sectors.size()) == sector) {
+                double range = Math.hypot(x - site.x(), y - site.y());
+                describe(feed.report(beamTime(bearing), x, y, Truth.NOBODY, Double.NaN), range, x, y);
             }
         }
     }

@@ -2,6 +2,7 @@ package harborwatch.simulator.sensor;
 
 import harborwatch.model.Kind;
 import harborwatch.simulator.scenario.HotSpot;
+import harborwatch.simulator.scenario.Mishap;
 import harborwatch.simulator.scenario.Scenario;
 import harborwatch.simulator.world.Coast;
 import harborwatch.simulator.world.Craft;
@@ -10,6 +11,7 @@ import harborwatch.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -35,6 +37,11 @@ public final class SensorNetwork {
                 var camera = new Camera(String.format(Locale.ROOT, "drone-%03d", index + 1), world, context);
                 sensors.add(new Patrol(drones.get(index), camera, context));
             }
+        }
+        if (scenario.mishaps().contains(Mishap.COARSE_SENSOR)) {
+            // Its own stream of numbers leaves the other sensors' reports as they are without it.
+            var own = new SplittableRandom(scenario.seed());
+            sensors.add(new CoarseSensor(world.fleet(), new Feed.Context(scenario, plane, world.timeMs(), own, out)));
         }
         HotSpot hotSpot = scenario.hotSpot();
         if (hotSpot != null) {

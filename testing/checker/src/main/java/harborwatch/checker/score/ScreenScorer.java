@@ -1,0 +1,71 @@
+package harborwatch.checker.score;
+
+import harborwatch.checker.score.Sample.Shown;
+import harborwatch.checker.score.Score.Screen;
+import harborwatch.model.Kind;
+import harborwatch.model.Status;
+import harborwatch.simulator.world.Truth;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.List;
+
+/** Scores all that an officer sees: the live and the unconfirmed tracks together. */
+final class ScreenScorer {
+    private final Doubles doubles = new Doubles();
+    private final IntOpenHashSet objectsOfLeavers = new IntOpenHashSet();
+    private final Mean complete = new Mean();
+    private final Mean harborComplete = new Mean();
+    private final Mean aircraftComplete = new Mean();
+    private final Mean unconfirmed = new Mean();
+    private final Mean unmatchedUnconfirmed = new Mean();
+    private final Mean losses = new Mean();
+
+    void noteLeaving(SeenTrack track) {
+        objectsOfLeavers.add(track.lastObjectOnScreen);
+    }
+
+    void add(Truth truth, List<Shown> shown, Sample sample, Careers careers, long elapsedMs, boolean warm) {
+        doubles.add(truth, sample, elapsedMs);
+        for (Shown one : shown) {
+            SeenTrack track = one.track();
+            track.objectOnScreen = track.object;
+            track.lastObjectOnScreen = track.object == Truth.NOBODY ? track.lastObjectOnScreen : track.object;
+            if (warm) {
+                unconfirmed.add(track.status != Status.LIVE);
+            }
+            if (track.status != Status.LIVE) {
+                if (warm) {
+                    unmatchedUnconfirmed.add(track.object == Truth.NOBODY);
+                }
+                track.object = Truth.NOBODY;
+            }
+        }
+        for (int slot = 0; warm && slot < truth.ids().length; slot++) {
+            if (truth.ids()[slot] != Truth.NOBODY && careers.wasReported(truth.ids()[slot])) {
+                countObject(truth, slot, sample.trackOf(slot) != null);
+            }
+        }
+        objectsOfLeavers.clear();
+    }
+
+    Screen score() {
+        return new Screen(
+                complete.get(),
+                harborComplete.get(),
+                aircraftComplete.get(),
+                unconfirmed.get(),
+                unmatchedUnconfirmed.get(),
+                losses.get() * 3_600,
+                doubles.spells());
+    }
+
+    private void countObject(Truth truth, int slot, boolean isShown) {
+        complete.add(isShown);
+        if (truth.inHarbor()[slot]) {
+            harborComplete.add(isShown);
+        }
+        if (truth.kinds()[slot] == Kind.AIRCRAFT) {
+            aircraftComplete.add(isShown);
+        }
+        losses.add(!isShown && objectsOfLeavers.contains(truth.ids()[slot]));
+    }
+}

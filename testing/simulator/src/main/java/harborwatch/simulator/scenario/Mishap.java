@@ -1,0 +1,27 @@
+package harborwatch.simulator.scenario;
+
+/** Something that goes wrong once the picture has settled. Times are from the start of the run. */
+public enum Mishap {
+    /** A sensor joins that is 5 km off, and says so. */
+    COARSE_SENSOR(Long.MAX_VALUE),
+    /** The middle radar gets 180 false plots a scan on each square kilometre of a squall. */
+    HEAVY_RAIN(Long.MAX_VALUE),
+    /** The middle radar is turned by 0.7 degrees. */
+    KNOCKED_RADAR(Long.MAX_VALUE),
+    /** No radar reports, and none keeps a backlog. */
+    SILENT_RADARS(15_000),
+    /** Every report is lost. A run with no cluster also stops its trackers, and restores them afterwards. */
+    OUTAGE(120_000);
+
+    public static final long START_MS = 45_000;
+
+    private final long durationMs;
+
+    Mishap(long durationMs) {
+        this.durationMs = durationMs;
+    }
+
+    boolean covers(long elapsedMs) {
+        return elapsedMs >= START_MS && elapsedMs - START_MS < durationMs;
+    }
+}
