@@ -159,11 +159,10 @@ class IngestTest {
     }
 
     @Test
-    void aNewSensorPastTheLimitIsRefusedAndKnownOnesAreNot() {
+    void aFullTableOfNamesLocksNoSensorOut() {
         assertThat(post(line("a", 1) + line("b", 1) + line("c", 1) + line("d", 1) + line("a", 2))
                         .body())
-                .startsWith("{\"saved\":4,\"refused\":[{\"line\":4,\"reason\":\"overload\"")
-                .contains("limit of 3 sensors");
+                .isEqualTo("{\"saved\":5,\"refused\":[]}");
     }
 
     private HttpResponse<String> post(String body) {

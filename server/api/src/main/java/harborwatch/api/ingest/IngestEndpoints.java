@@ -95,9 +95,8 @@ public final class IngestEndpoints implements Endpoints {
             }
             if (!caller.mayWriteAs(sensor)) {
                 submission.refuse(start, end, Verdict.FORBIDDEN, "this token may not write as " + sensor);
-            } else if (!sensors.hear(batch, start, end)) {
-                submission.refuse(
-                        start, end, Verdict.OVERLOAD, "this node knows its limit of " + sensors.limit() + " sensors");
+            } else {
+                sensors.hear(batch, start, end);
             }
         }
         submission.dropRefused();

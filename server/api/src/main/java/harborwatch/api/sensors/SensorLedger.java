@@ -8,9 +8,11 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 
-/** The sensors that have sent to this node in the last hour, up to a limit. Thread-safe. */
+/**
+ * The sensors that have sent to this node in the last hour. Past its limit it forgets those that had the fewest reports
+ * saved, so no flood of names can lock a sensor out or hide one that works. Thread-safe.
+ */
 public final class SensorLedger {
     private static final long FORGET_AFTER_MS = Duration.ofHours(1).toMillis();
     private static final long SWEEP_INTERVAL_MS = 10_000;
@@ -25,24 +27,15 @@ public final class SensorLedger {
         this.clock = clock;
     }
 
-    public int limit() {
-        return limit;
-    }
-
-    /** Counts the rows {@code [from, to)}, all of one sensor. False if it is new and there is no room for it. */
-    public boolean hear(Observations batch, int from, int to) {
+    /** Counts the rows {@code [from, to)}, all of one sensor. */
+    public void hear(Observations batch, int from, int to) {
         long now = clock.millis();
-        SensorTally tally = tally(batch.sensor[from], limit, now);
-        if (tally == null) {
-            return false;
-        }
         double latenessMs = 0;
         for (int row = from; row < to; row++) {
             // One report with a wild time would otherwise swamp the mean for minutes.
             latenessMs += Math.clamp(now - batch.time[row], -Verdict.REPEAT_WINDOW_MS, Verdict.REPEAT_WINDOW_MS);
         }
-        tally.onReports(to - from, latenessMs, now);
-        return true;
+        tally(batch.sensor[from], now).onReports(to - from, latenessMs, now);
     }
 
     public void onRefused(String sensor, int reports, Verdict reason, String detail) {
@@ -50,11 +43,7 @@ public final class SensorLedger {
             return;
         }
         long now = clock.millis();
-        // Any token can put any name on a refused line, so those names must not crowd real sensors out.
-        SensorTally tally = tally(sensor, limit / 10, now);
-        if (tally != null) {
-            tally.onRefused(reports, reason, detail, now);
-        }
+        tally(sensor, now).onRefused(reports, reason, detail, now);
     }
 
     long now() {
@@ -68,13 +57,25 @@ public final class SensorLedger {
         current.forEach((sensor, tally) -> tally.write(out.putString(sensor)));
     }
 
-    private @Nullable SensorTally tally(String sensor, int room, long now) {
+    private SensorTally tally(String sensor, long now) {
         SensorTally known = tallies.get(sensor);
         if (known != null) {
             return known;
         }
         sweep(now);
-        return tallies.size() < room ? tallies.computeIfAbsent(sensor, name -> new SensorTally()) : null;
+        makeRoom();
+        return tallies.computeIfAbsent(sensor, name -> new SensorTally());
+    }
+
+    /** Forgets a quarter at once, so that the sorting is rare. */
+    private synchronized void makeRoom() {
+        if (tallies.size() >= limit) {
+            tallies.entrySet().stream()
+                    .map(entry -> Map.entry(entry.getKey(), entry.getValue().notRefused()))
+                    .sorted(Map.Entry.comparingByValue())
+                    .limit(Math.ceilDiv(limit, 4))
+                    .forEach(least -> tallies.remove(least.getKey()));
+        }
     }
 
     private void sweep(long now) {

@@ -3,6 +3,7 @@ package harborwatch.api.sensors;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Verdict;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -31,6 +32,10 @@ final class SensorTally {
         refused[reason.ordinal()] += reports;
         lastRefusal = detail;
         lastRefusedAt = now;
+    }
+
+    synchronized long notRefused() {
+        return received - Arrays.stream(refused).sum();
     }
 
     synchronized long lastActive() {
