@@ -44,19 +44,27 @@ export async function fetchRecording(
   for (let positions = 0; next !== undefined && positions < 3 * WANTED_POSITIONS;) {
     const part = await ask(`${box}&from=${next}&to=${toMs}&step_ms=${stepMs}`);
     for (const track of part.tracks) {
-      const earlier = byId.get(track.track)?.points ?? [];
-      const lastMs = earlier.at(-1)?.[0] ?? -Infinity;
-      byId.set(track.track, { ...track, points: earlier.concat(track.points.filter(([time]) => time > lastMs)) });
+      const { points = [], identities = [], before } = byId.get(track.track) ?? { before: track.before };
+      const lastMs = points.at(-1)?.[0] ?? -Infinity;
+      byId.set(track.track, {
+        ...track,
+        before,
+        points: points.concat(track.points.filter(([time]) => time > lastMs)),
+        identities: track.identities && identities.concat(track.identities),
+      });
       positions += track.points.length;
     }
     next = part.next;
   }
 
-  const tracks = [...byId.values()].filter(({ points }) => points.length > 0);
+  const tracks = [...byId.values()].filter(({ points, before }) => points.length > 0 || before);
   const endMs = next ?? toMs;
   const summary: Summary = {
     tracks: tracks.length,
-    fromMs: tracks.reduce((first, { points }) => Math.min(first, points[0]?.[0] ?? first), endMs),
+    fromMs: tracks.reduce(
+      (first, { points, before }) => Math.min(first, before ? fromMs : (points[0]?.[0] ?? first)),
+      endMs,
+    ),
     toMs: endMs,
     stepMs,
     keptFromMs: oldest,

@@ -3,8 +3,17 @@ import { Mover } from '../picture/mover';
 import type { RecordedTrack } from '../server/shapes';
 import { trackOf } from '../server/updates';
 
-/** Ships at anchor report every three minutes. Over a longer gap nobody knows where the object was. */
+/** Over a longer gap nobody knows where the object was. */
 const LONGEST_GAP_MS = 200_000;
+/** A ship at anchor that says who it is stays on the live screen for this long without a report. */
+const LONGEST_GAP_AT_ANCHOR_MS = 600_000;
+const ANCHORED_MPS = 1;
+
+/** The identity that a track had at one of its positions, with the names only if they go with it. */
+export function namesAt({ identities, identity, name, callsign }: RecordedTrack, timeMs: number) {
+  const then = identities ? identities.find(({ from, to }) => from <= timeMs && timeMs <= to)?.identity : identity;
+  return then === identity ? { identity, name, callsign } : { identity: then, name: undefined, callsign: undefined };
+}
 
 /** An area's past, which can be shown at any moment of its period. */
 export class Recording {
@@ -13,18 +22,23 @@ export class Recording {
     private readonly stepMs: number,
   ) {}
 
-  /** Each track between two of its positions, or for one step after its last. */
+  /** Each track between two of its positions. After its last, it stays for one step, or on if it was still shown. */
   moversAt(timeMs: number): Mover[] {
-    return this.tracks.flatMap(({ points, ...named }) => {
+    return this.tracks.flatMap((recorded) => {
+      const { points, before, after, status, unconfirmed, track: id, kind } = recorded;
       const index = points.findLastIndex(([time]) => time <= timeMs);
-      const point = points[index];
+      const point = points[index] ?? before;
       if (!point) return [];
       const [time, lat, lon, speed_mps, course_deg, alt] = point;
-      const [nextTime = Infinity, nextLat = lat, nextLon = lon] = points[index + 1] ?? [];
-      const continues = nextTime - time <= 2 * this.stepMs + LONGEST_GAP_MS;
-      if (!continues && timeMs - time > this.stepMs) return [];
+      const names = namesAt(recorded, time);
+      const anchored = names.identity !== undefined && speed_mps < ANCHORED_MPS;
+      const gapMs = 2 * this.stepMs + (anchored ? LONGEST_GAP_AT_ANCHOR_MS : LONGEST_GAP_MS);
+      const [nextTime = Infinity, nextLat = lat, nextLon = lon] = points[index + 1] ?? after ?? [];
+      const continues = nextTime - time <= gapMs;
+      const stays = nextTime === Infinity && (status === 'live' || unconfirmed === true);
+      if (!continues && timeMs - time > (stays ? gapMs : this.stepMs)) return [];
       const state = { time, lat, lon, speed_mps, course_deg, alt_m: alt ?? undefined };
-      const track = trackOf({ ...named, ...state, version: 0, status: 'live' });
+      const track = trackOf({ track: id, kind, ...names, ...state, version: 0, status: 'live' });
       if (!track) return [];
       const mover = new Mover(track);
       if (continues) mover.headFor(nextLon, nextLat, nextTime);

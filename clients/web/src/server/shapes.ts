@@ -68,7 +68,14 @@ export interface TrackRecord extends TrackUpdate {
 }
 
 export interface RecordedTrack extends Pick<TrackUpdate, 'track' | 'into' | 'kind' | 'identity' | 'name' | 'callsign'> {
+  /** As of the end of the period. */
+  status?: TrackUpdate['status'];
+  unconfirmed?: boolean;
   points: TrailPoint[];
+  /** The nearest positions outside the period. */
+  before?: TrailPoint;
+  after?: TrailPoint;
+  identities?: { identity: string; from: number; to: number }[];
 }
 
 export interface History {

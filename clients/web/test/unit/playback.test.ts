@@ -15,6 +15,24 @@ test('a track moves between its positions, and is absent before, after and over 
   expect(seen).toEqual([[], ['23.005'], ['23.010'], [], ['24.000'], []]);
 });
 
+test('ships are there at both ends of the period, under the identity that they had then', () => {
+  const identities = [
+    { identity: 'mmsi:1', from: 0, to: 60_000 },
+    { identity: 'mmsi:2', from: 70_000, to: 110_000 },
+  ];
+  const tracks: RecordedTrack[] = [
+    { track: 'a', before: at(0, 23), points: [at(60, 23), at(70, 23)], after: at(110, 23), identities },
+    { track: 'b', status: 'live', identity: 'mmsi:3', before: at(-400, 24), points: [] },
+    { track: 'c', status: 'ended', points: [at(50, 25)] },
+  ];
+  const recording = new Recording(tracks, 2000);
+  const seenAt = (seconds: number) => recording.moversAt(seconds * 1000).map(({ track }) => track.identity);
+  expect([10, 100].map(seenAt)).toEqual([
+    ['mmsi:1', 'mmsi:3'],
+    ['mmsi:2', 'mmsi:3'],
+  ]);
+});
+
 test('the selection follows a merge when the playhead reaches it', () => {
   const recording = new Recording([{ track: 'a', into: 'b', points: [at(10, 23), at(20, 23)] }], 2000);
   expect([15_000, 25_000].map((timeMs) => recording.survivorOf('a', timeMs))).toEqual(['a', 'b']);

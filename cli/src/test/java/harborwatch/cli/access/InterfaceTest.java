@@ -151,6 +151,14 @@ final class InterfaceTest {
             JsonNode detail = json(client.get("/v1/tracks/" + track));
             assertThat(detail.at("/trail/0/1").asDouble()).isEqualTo(39.1);
             assertThat(detail.at("/sensors/0/sensor").asString()).isEqualTo("ais");
+            String identity = detail.path("identity").asString();
+            assertThat(detail.at("/identities/0/identity").asString()).isEqualTo(identity);
+            assertThat(json(client.get("/v1/history?identity=" + identity))
+                            .at("/tracks/0/track")
+                            .asString())
+                    .isEqualTo(track);
+            assertThat(json(client.get("/v1/history?identity=mmsi:999999999")).path("tracks"))
+                    .isEmpty();
             assertThat(json(client.get("/v1/sensors")).path("sensors"))
                     .anyMatch(sensor -> sensor.path("sensor").asString().equals("ais")
                             && sensor.path("rate").asDouble() > 0);

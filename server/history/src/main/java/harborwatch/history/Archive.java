@@ -6,7 +6,9 @@ import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.stream.log.KeyValueStore;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,9 +21,16 @@ import java.util.function.LongPredicate;
 
 /** One shard's final minutes, in its store. The shard's thread changes it, and any thread reads. */
 final class Archive {
+    /** Follows a minute's size if its tracks are indexed by identity. */
+    private static final int INDEXED = 1;
+    /** In place of a minute's size: the eras before this one were dropped. It sorts after every minute. */
+    private static final long DROPPED_MARK = Long.MAX_VALUE;
+
     private final KeyValueStore store;
     private final NavigableMap<Long, Long> bytesByMinute = new ConcurrentSkipListMap<>();
     private final AtomicLong bytes = new AtomicLong();
+    private volatile long lastUnindexedMinute;
+    private volatile int firstKeptEra;
 
     Archive(KeyValueStore store) {
         this.store = store;
@@ -32,10 +41,20 @@ final class Archive {
         bytesByMinute.clear();
         bytes.set(0);
         for (int era = firstEraFrom(0); era != Integer.MAX_VALUE; era = firstEraFrom(era + 1)) {
-            scan(
-                    Keys.of(era, Table.SIZE),
-                    Keys.of(era, Table.BOUNDS),
-                    (key, value) -> count(Keys.field(key, 0), new ByteReader(value).getVarint()));
+            scan(Keys.of(era, Table.SIZE), Keys.of(era, Table.BOUNDS), this::loadSize);
+        }
+    }
+
+    private void loadSize(byte[] key, byte[] value) {
+        long minute = Keys.field(key, 0);
+        if (minute == DROPPED_MARK) {
+            firstKeptEra = Keys.era(key);
+            return;
+        }
+        var in = new ByteReader(value);
+        count(minute, in.getVarint());
+        if (in.remaining() == 0) {
+            lastUnindexedMinute = minute;
         }
     }
 
@@ -46,7 +65,7 @@ final class Archive {
     void onWritten(long minute, long size) {
         store.put(
                 Keys.of(Keys.eraOfMinute(minute), Table.SIZE, minute),
-                new ByteWriter().putVarint(size).toBytes());
+                new ByteWriter().putVarint(size).putByte(INDEXED).toBytes());
         count(minute, size);
     }
 
@@ -70,9 +89,45 @@ final class Archive {
         if (!dropped.isEmpty()) {
             bytes.addAndGet(
                     -dropped.values().stream().mapToLong(Long::longValue).sum());
+            firstKeptEra = era;
+            store.put(Keys.of(era, Table.SIZE, DROPPED_MARK), new byte[0]);
             dropped.clear();
             store.deleteRange(Keys.startOf(0), Keys.startOf(era));
         }
+    }
+
+    /** Updates from before this time may have been dropped. */
+    long droppedBefore() {
+        return (long) firstKeptEra * Keys.MINUTES_PER_ERA * Minute.LENGTH_MS;
+    }
+
+    /** False for the minutes of releases before 0.5.0. */
+    boolean indexesIdentities(long minute) {
+        return minute > lastUnindexedMinute;
+    }
+
+    /** The tracks that had one of some identities at some time of an era; {@code limit} at most for each. */
+    LongSet tracksWith(long[] identities, int era, int limit) {
+        var ids = new LongLinkedOpenHashSet();
+        for (long identity : identities) {
+            int enough = ids.size() + limit;
+            store.scan(
+                    Keys.of(era, Table.IDENTITY, identity, 0), Keys.of(era, Table.IDENTITY, identity, -1), (key, _) -> {
+                        ids.add(Keys.field(key, 1));
+                        return ids.size() < enough;
+                    });
+        }
+        return ids;
+    }
+
+    /** The blocks of a minute that hold any of some tracks. */
+    LongSet blocksOf(LongSet ids, long minute) {
+        var blocks = new LongLinkedOpenHashSet();
+        for (long id : ids) {
+            indexEntries(Keys.eraOfMinute(minute), Table.TRACK, id, minute, minute)
+                    .forEach(key -> blocks.add(Keys.field(key, 2)));
+        }
+        return blocks;
     }
 
     /** Oldest first. Both ends are included here and below. */
@@ -100,8 +155,7 @@ final class Archive {
         scan(
                 key,
                 Arrays.copyOf(key, key.length + 1),
-                (found, value) -> chunks.addAll(
-                        Chunk.read(new ByteReader(value).expectVersion("a block of history", Keys.VERSION), wanted)));
+                (found, value) -> chunks.addAll(Chunk.read(new ByteReader(value), wanted)));
         return chunks;
     }
 
@@ -127,7 +181,7 @@ final class Archive {
         return ids;
     }
 
-    private List<Integer> erasNewestFirst(long first, long last) {
+    List<Integer> erasNewestFirst(long first, long last) {
         var eras = new ArrayList<Integer>();
         Long minute = bytesByMinute.floorKey(last);
         while (minute != null && minute >= first) {

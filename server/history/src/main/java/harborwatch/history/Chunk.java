@@ -1,19 +1,31 @@
 package harborwatch.history;
 
+import com.google.common.base.Strings;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.Identity;
 import harborwatch.model.TrackRows;
+import it.unimi.dsi.fastutil.longs.LongArraySet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A stretch of one track's past.
  *
  * @param last one row: the newest update of that stretch, which {@code shard} committed in {@code epoch}
  * @param points oldest first
+ * @param sensors those that fed it
  */
-public record Chunk(int shard, long epoch, TrackRows last, List<Point> points) {
+public record Chunk(int shard, long epoch, TrackRows last, List<Point> points, List<Contribution> sensors) {
+    /** Version 1 has no sensors, and one identity for all of a chunk's points. */
+    private static final int VERSION = 2;
+
     public long id() {
         return last.id(0);
     }
@@ -22,33 +34,99 @@ public record Chunk(int shard, long epoch, TrackRows last, List<Point> points) {
         return last.version(0);
     }
 
-    Chunk withPoints(List<Point> others) {
-        return new Chunk(shard, epoch, last, others);
+    @Nullable
+    String identity() {
+        return Identity.text(last.identity(0), last.identityText(0));
     }
 
-    /** Each chunk follows its id and length, so that a reader can skip it. */
+    /** The keys of all the identities that the track had. */
+    LongSet identities() {
+        var keys = new LongArraySet();
+        if (last.identity(0) != Identity.NONE) {
+            keys.add(last.identity(0));
+        }
+        String previous = identity();
+        for (Point point : points) {
+            if (point.identity() != null && !point.identity().equals(previous)) {
+                previous = point.identity();
+                keys.add(Identity.keyOf(previous));
+            }
+        }
+        return keys;
+    }
+
+    Chunk with(List<Point> otherPoints, List<Contribution> otherSensors) {
+        return new Chunk(shard, epoch, last, otherPoints, otherSensors);
+    }
+
+    /** The sensors' names come first. Each chunk follows its id and length, so that a reader can skip it. */
     static void write(ByteWriter out, List<Chunk> chunks) {
+        var sensorNumbers = new LinkedHashMap<String, Integer>();
+        chunks.forEach(
+                chunk -> chunk.sensors.forEach(each -> sensorNumbers.putIfAbsent(each.sensor(), sensorNumbers.size())));
+        out.putByte(VERSION).putVarint(sensorNumbers.size());
+        sensorNumbers.keySet().forEach(out::putString);
         var body = new ByteWriter();
         out.putVarint(chunks.size());
         for (Chunk chunk : chunks) {
             body.clear();
             chunk.last.write(body.putVarint(chunk.shard).putVarint(chunk.epoch));
             Point.write(body, chunk.points);
+            chunk.writeOtherIdentities(body);
+            body.putVarint(chunk.sensors.size());
+            for (Contribution each : chunk.sensors) {
+                body.putVarint(Objects.requireNonNull(sensorNumbers.get(each.sensor())))
+                        .putVarint(each.reports());
+                body.putSignedVarint(each.last() - chunk.last.time(0));
+            }
             out.putLong(chunk.id()).putVarint(body.size()).putBytes(body.view().array(), body.size());
         }
     }
 
     static List<Chunk> read(ByteReader in, LongPredicate wanted) {
+        int version = in.getVersion("a block of history", VERSION);
+        List<String> sensorNames = Stream.generate(in::getString)
+                .limit(version == 1 ? 0 : in.getCount())
+                .toList();
         var chunks = new ArrayList<Chunk>();
         for (int left = in.getCount(); left > 0; left--) {
             long id = in.getLong();
             int length = in.getCount();
             if (wanted.test(id)) {
-                chunks.add(new Chunk(in.getVarintAsInt(), in.getVarint(), TrackRows.read(in), Point.read(in)));
+                chunks.add(readBody(in, version, sensorNames));
             } else {
                 in.take(length);
             }
         }
         return chunks;
+    }
+
+    /** Of the points whose identity is not that of the last update, which are few. */
+    private void writeOtherIdentities(ByteWriter out) {
+        String usual = identity();
+        for (int i = 0; i < points.size(); i++) {
+            if (!Objects.equals(points.get(i).identity(), usual)) {
+                out.putVarint(i + 1).putString(Strings.nullToEmpty(points.get(i).identity()));
+            }
+        }
+        out.putVarint(0);
+    }
+
+    private static Chunk readBody(ByteReader in, int version, List<String> sensorNames) {
+        var head = new Chunk(in.getVarintAsInt(), in.getVarint(), TrackRows.read(in), List.of(), List.of());
+        List<Point> points = Point.read(in, head.identity());
+        var sensors = new ArrayList<Contribution>();
+        if (version > 1) {
+            for (int next = in.getVarintAsInt(); next > 0; next = in.getVarintAsInt()) {
+                points.set(next - 1, points.get(next - 1).withIdentity(Strings.emptyToNull(in.getString())));
+            }
+            for (int left = in.getCount(); left > 0; left--) {
+                sensors.add(new Contribution(
+                        sensorNames.get(in.getVarintAsInt()),
+                        in.getVarintAsInt(),
+                        head.last.time(0) + in.getSignedVarint()));
+            }
+        }
+        return head.with(points, sensors);
     }
 }

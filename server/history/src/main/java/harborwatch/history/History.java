@@ -38,13 +38,35 @@ public final class History implements AutoCloseable {
     private final Map<Integer, ShardHistory> hosted = new ConcurrentHashMap<>();
     private final AtomicInteger budgetHorizon = new AtomicInteger();
     // Apart, so that a long playback never holds up an officer's click on a track.
-    private final ExecutorService trackReaders = readers("history-tracks-");
-    private final ExecutorService areaReaders = readers("history-areas-");
-    private final ExecutorService searches = Executors.newVirtualThreadPerTaskExecutor();
+    private final ExecutorService trackReaders;
+    private final ExecutorService areaReaders;
+    private final ExecutorService searches;
 
     /** {@code barrier} is {@link harborwatch.stream.gateway.Router#barrier}. */
     public History(
             Peers peers, Directory directory, IntFunction<CompletableFuture<Long>> barrier, Retention retention) {
+        this(
+                peers,
+                directory,
+                barrier,
+                retention,
+                readers("history-tracks-"),
+                readers("history-areas-"),
+                Executors.newVirtualThreadPerTaskExecutor());
+    }
+
+    /** A simulation passes executors that run each task at once. */
+    public History(
+            Peers peers,
+            Directory directory,
+            IntFunction<CompletableFuture<Long>> barrier,
+            Retention retention,
+            ExecutorService trackReaders,
+            ExecutorService areaReaders,
+            ExecutorService searches) {
+        this.trackReaders = trackReaders;
+        this.areaReaders = areaReaders;
+        this.searches = searches;
         this.peers = peers;
         this.directory = directory;
         this.barrier = barrier;
@@ -74,26 +96,25 @@ public final class History implements AutoCloseable {
         return search(shards -> new TrailSearch(shards, id).find(from, to));
     }
 
-    /** Both times are included. */
-    public CompletableFuture<Playback> playback(Bbox box, long from, long to, long stepMs) {
+    /** The newest updates of the last tracks that had one of some identities, the latest first. */
+    public CompletableFuture<List<Chunk>> tracksOf(List<String> identities, int limit) {
+        return search(shards -> new NewestUpdates(shards).ofIdentities(identities, limit));
+    }
+
+    /** Both times are included. If there are identities, only points that have one of them are given. */
+    public CompletableFuture<Playback> playback(Bbox box, List<String> identities, long from, long to, long stepMs) {
         return search(shards -> {
-            List<Answer> answers =
-                    shards.ask(new Question.Area(box, from, to, stepMs, POINTS_PER_PLAYBACK / shards.count()));
+            List<Answer> answers = shards.ask(
+                    new Question.Area(box, identities, from, to, stepMs, POINTS_PER_PLAYBACK / shards.count()));
             long coveredTo = answers.stream().mapToLong(Answer::coveredTo).min().orElseThrow();
-            var paths = new Paths(stepMs);
-            answers.stream()
-                    .flatMap(answer -> answer.chunks().stream())
-                    .forEach(chunk -> paths.add(
-                            chunk,
-                            chunk.points().stream()
-                                    .filter(point -> point.time() <= coveredTo)
-                                    .toList()));
+            var paths = new Paths(from, coveredTo, stepMs);
+            answers.forEach(answer -> answer.chunks().forEach(paths::add));
             return new Playback(
                     answers.stream().mapToLong(Answer::oldest).min().orElseThrow(),
                     answers.stream().mapToLong(Answer::logTime).max().orElseThrow(),
                     coveredTo,
                     paths.joined().stream()
-                            .filter(track -> !track.points().isEmpty())
+                            .filter(track -> wasThere(track, from, coveredTo))
                             .toList());
         });
     }
@@ -101,6 +122,14 @@ public final class History implements AutoCloseable {
     @Override
     public void close() {
         List.of(searches, trackReaders, areaReaders).forEach(ExecutorService::shutdownNow);
+    }
+
+    /** A track with no point in the span was there if it had one before, and was still shown afterwards. */
+    private static boolean wasThere(Chunk track, long from, long to) {
+        List<Point> points = track.points();
+        return !points.isEmpty()
+                && points.getFirst().time() <= to
+                && (points.getLast().time() >= from || track.last().isOnScreen(0));
     }
 
     private <T> CompletableFuture<T> search(Function<Shards, T> search) {

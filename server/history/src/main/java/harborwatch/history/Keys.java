@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
  * version, era, BLOCK,  minute, block            the chunks of some neighbouring tracks
  * version, era, TRACK,  track, minute, block     (empty) the block that holds a track's chunk
  * version, era, MERGE,  survivor, minute, track  (empty) a track was merged into the survivor
+ * version, era, IDENTITY, identity key, track  (empty) the track had that identity
  * </pre>
  */
 final class Keys {
@@ -25,7 +26,8 @@ final class Keys {
         BOUNDS,
         BLOCK,
         TRACK,
-        MERGE
+        MERGE,
+        IDENTITY
     }
 
     private Keys() {}

@@ -30,13 +30,14 @@ final class Minute {
     private static final int KEPT_LAT = 2;
     private static final int KEPT_LON = 3;
     private static final int EPOCH = 4;
-    private static final int SHOWN = 5;
-    private static final int[] EMPTY_SLOT = {NONE, -LONGEST_GAP_MS, 0, 0, 0, 0};
+    private static final int[] EMPTY_SLOT = {NONE, -LONGEST_GAP_MS, 0, 0, 0};
 
     /** Minutes since 1970. */
     final long number;
 
     final Contributors contributors = new Contributors();
+
+    final FormerIdentities formerIdentities = new FormerIdentities();
 
     private final int shard;
     private final TrackTable newest = new TrackTable();
@@ -70,6 +71,9 @@ final class Minute {
             slot = slotOf(updates.id(row));
             slots.addElements(slots.size(), EMPTY_SLOT, 0, rows().size() * EMPTY_SLOT.length - slots.size());
         } else {
+            if (rows().identity(slot) != updates.identity(row)) {
+                formerIdentities.add(rows(), slot);
+            }
             rows().set(slot, updates, row);
         }
         int at = slot * EMPTY_SLOT.length;
@@ -78,17 +82,6 @@ final class Minute {
             keep(at, Point.of(updates, row));
         }
         return slot;
-    }
-
-    /** True if the mark is new. It saves looking each update up in the set of tracks that have been live. */
-    boolean markShown(int slot) {
-        return slots.set(slot * EMPTY_SLOT.length + SHOWN, 1) == 0;
-    }
-
-    void unmarkShown(long id) {
-        if (slotOf(id) != TrackTable.ABSENT) {
-            slots.set(slotOf(id) * EMPTY_SLOT.length + SHOWN, 0);
-        }
     }
 
     /** A track's points end with its newest position, whether or not that was due. */
@@ -104,7 +97,8 @@ final class Minute {
                     number * LENGTH_MS + all[p + 1], all[p + 2], all[p + 3], all[p + 4], all[p + 5], all[p + 6]));
         }
         Collections.reverse(trail);
-        return new Chunk(shard, slots.getInt(at + EPOCH), withoutMemo(slot), trail);
+        formerIdentities.label(trail, rows(), slot);
+        return new Chunk(shard, slots.getInt(at + EPOCH), withoutMemo(slot), trail, contributors.of(slot));
     }
 
     void write(ByteWriter out) {
@@ -112,9 +106,11 @@ final class Minute {
         for (IntArrayList list : List.of(slots, points)) {
             out.putVarint(list.size()).putInts(list.elements(), list.size());
         }
+        contributors.write(out, rows().size());
+        formerIdentities.write(out);
     }
 
-    static Minute read(int shard, ByteReader in) {
+    static Minute read(int shard, ByteReader in, int version) {
         var minute = new Minute(shard, in.getLong());
         TrackRows rows = TrackRows.read(in);
         for (int row = 0; row < rows.size(); row++) {
@@ -123,6 +119,17 @@ final class Minute {
         for (IntArrayList list : List.of(minute.slots, minute.points)) {
             list.size(in.getCount());
             in.getInts(list.elements(), list.size());
+        }
+        if (version == 1) {
+            // Each slot had one more number, at its end.
+            int[] wide = minute.slots.toIntArray();
+            minute.slots.size(0);
+            for (int at = 0; at < wide.length; at += EMPTY_SLOT.length + 1) {
+                minute.slots.addElements(minute.slots.size(), wide, at, EMPTY_SLOT.length);
+            }
+        } else {
+            minute.contributors.read(in, rows.size());
+            minute.formerIdentities.read(in);
         }
         return minute;
     }

@@ -57,12 +57,15 @@ final class MinuteWriter {
         List<Chunk> chunks = IntStream.range(from, Math.min(from + TRACKS_PER_BLOCK, slotsAlongCurve.length))
                 .mapToObj(i -> minute.chunk(slotsAlongCurve[i]))
                 .toList();
-        var out = new ByteWriter(32 << 10).putByte(Keys.VERSION);
+        var out = new ByteWriter(32 << 10);
         Chunk.write(out, chunks);
         put(Keys.of(era, Table.BLOCK, minute.number, block), out.toBytes());
         writeBounds(block, chunks);
         for (Chunk chunk : chunks) {
             put(Keys.of(era, Table.TRACK, chunk.id(), minute.number, block), EMPTY);
+            for (long identity : chunk.identities()) {
+                put(Keys.of(era, Table.IDENTITY, identity, chunk.id()), EMPTY);
+            }
             if (chunk.last().status(0) == Status.MERGED) {
                 put(Keys.of(era, Table.MERGE, chunk.last().mergedInto(0), minute.number, chunk.id()), EMPTY);
             }

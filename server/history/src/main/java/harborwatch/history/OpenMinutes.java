@@ -3,11 +3,11 @@ package harborwatch.history;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Lineage;
+import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackTable;
 import harborwatch.model.Verdict;
 import harborwatch.stream.commit.Commit;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -24,8 +24,6 @@ final class OpenMinutes {
 
     private final int shard;
     private final NavigableMap<Long, Minute> minutes = new TreeMap<>();
-    /** The shard's tracks that have been live. Other plots are clutter, and have no history. */
-    private final LongOpenHashSet shown = new LongOpenHashSet();
 
     private long sequence;
     private long logTime;
@@ -56,12 +54,12 @@ final class OpenMinutes {
         minutes.pollFirstEntry();
     }
 
-    void record(Commit commit, boolean withContributors) {
+    void record(Commit commit) {
         sequence = commit.position().sequence();
         logTime = commit.logTime();
         TrackRows updates = commit.tracks();
         if (updates.size() > 0) {
-            Lineage lineage = withContributors ? commit.lineage() : new Lineage();
+            Lineage lineage = commit.lineage();
             long older = Minute.of(logTime - Verdict.LATE_AFTER_MS - GRACE_MS);
             long newer = Minute.of(logTime + Verdict.FUTURE_AFTER_MS);
             if (older == newer) {
@@ -71,28 +69,23 @@ final class OpenMinutes {
                 recordSpan(commit, lineage, newer, newer * Minute.LENGTH_MS, Long.MAX_VALUE);
             }
         }
-        for (long id : commit.released()) {
-            shown.remove(id);
-            minutes.values().forEach(minute -> minute.unmarkShown(id));
-        }
     }
 
     void write(ByteWriter out) {
-        long[] ids = shown.toLongArray();
-        out.putVarint(sequence).putLong(logTime).putVarint(ids.length).putLongs(ids, ids.length);
-        out.putVarint(minutes.size());
+        out.putVarint(sequence).putLong(logTime).putVarint(minutes.size());
         minutes.values().forEach(minute -> minute.write(out));
     }
 
-    static OpenMinutes read(int shard, ByteReader in) {
+    static OpenMinutes read(int shard, ByteReader in, int version) {
         var open = new OpenMinutes(shard);
         open.sequence = in.getVarint();
         open.logTime = in.getLong();
-        for (int left = in.getCount(); left > 0; left--) {
-            open.shown.add(in.getLong());
+        if (version == 1) {
+            // The ids of the tracks that had been live.
+            in.take((long) in.getCount() * Long.BYTES);
         }
         for (int left = in.getCount(); left > 0; left--) {
-            Minute minute = Minute.read(shard, in);
+            Minute minute = Minute.read(shard, in, version);
             open.minutes.put(minute.number, minute);
         }
         return open;
@@ -111,24 +104,12 @@ final class OpenMinutes {
         for (int row = 0; row < slotOfRow.length; row++) {
             boolean wanted = slotOfRow[row] != ELSEWHERE && isWorthKeeping(updates, row);
             slotOfRow[row] = wanted ? minute.record(slotOfRow[row], updates, row, commit.epoch()) : TrackTable.ABSENT;
-            if (wanted && updates.isOnScreen(row) && minute.markShown(slotOfRow[row])) {
-                shown.add(updates.id(row));
-            }
         }
         minute.contributors.count(lineage, slotOfRow, logTime);
     }
 
-    /** A duplicate is hidden before it is sent to the shard that merges it, which thus never saw it live. */
-    private boolean isWorthKeeping(TrackRows updates, int row) {
-        long id = updates.id(row);
-        return switch (updates.status(row)) {
-            case LIVE -> true;
-            case TENTATIVE -> updates.isUnconfirmed(row) || shown.contains(id);
-            case ENDED -> shown.remove(id);
-            case MERGED -> {
-                shown.remove(id);
-                yield true;
-            }
-        };
+    /** Other plots are clutter. The row itself says which, since a track may be hidden when it changes shard. */
+    private static boolean isWorthKeeping(TrackRows updates, int row) {
+        return updates.wasEverShown(row) || updates.status(row) == Status.MERGED;
     }
 }

@@ -6,26 +6,40 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
-/** Joins chunks, from any minutes and shards, into one for each track, with at most one point a step. */
+/**
+ * Joins chunks, from any minutes and shards, into one for each track. Of the points in a span it keeps one a step, and
+ * of those on either side the nearest.
+ */
 final class Paths {
+    private final long from;
+    private final long to;
     private final long stepMs;
     private final Long2ObjectMap<Chunk> byTrack = new Long2ObjectLinkedOpenHashMap<>();
     private int points;
 
-    Paths(long stepMs) {
+    /** Keeps every point. */
+    Paths() {
+        this(Long.MIN_VALUE, Long.MAX_VALUE, 1);
+    }
+
+    Paths(long from, long to, long stepMs) {
+        this.from = from;
+        this.to = to;
         this.stepMs = stepMs;
     }
 
-    /** Takes the chunk's update, and those of its points that are given. */
-    void add(Chunk chunk, List<Point> chosen) {
+    void add(Chunk chunk) {
         Chunk known = byTrack.get(chunk.id());
-        List<Point> path = known == null ? new ArrayList<>() : known.points();
-        if (known == null || chunk.version() > known.version()) {
-            byTrack.put(chunk.id(), chunk.withPoints(path));
+        if (known == null) {
+            known = chunk.with(new ArrayList<>(), new ArrayList<>());
+            byTrack.put(chunk.id(), known);
+        } else if (supersedes(chunk, known)) {
+            byTrack.put(chunk.id(), chunk.with(known.points(), known.sensors()));
         }
-        points -= path.size();
-        append(path, chosen);
-        points += path.size();
+        known.sensors().addAll(chunk.sensors());
+        points -= known.points().size();
+        append(known.points(), chunk.points());
+        points += known.points().size();
     }
 
     boolean has(long id) {
@@ -49,16 +63,34 @@ final class Paths {
                             chunk.points().stream()
                                     .sorted(Comparator.comparingLong(Point::time))
                                     .toList());
-                    return chunk.withPoints(path);
+                    return chunk.with(path, Contribution.total(chunk.sensors().stream()));
                 })
                 .toList();
     }
 
+    /** An update from the minutes after the span stands only for a track that has no other. */
+    private boolean supersedes(Chunk chunk, Chunk known) {
+        boolean isAfter = Minute.of(chunk.last().time(0)) > Minute.of(to);
+        boolean knownIsAfter = Minute.of(known.last().time(0)) > Minute.of(to);
+        return isAfter == knownIsAfter ? chunk.version() > known.version() : knownIsAfter;
+    }
+
     private void append(List<Point> path, List<Point> more) {
         for (Point point : more) {
-            if (path.isEmpty() || path.getLast().time() / stepMs != point.time() / stepMs) {
+            if (path.isEmpty() || stepOf(path.getLast()) != stepOf(point)) {
                 path.add(point);
+            } else if (point.time() < from
+                    ? point.time() > path.getLast().time()
+                    : point.time() < path.getLast().time()) {
+                path.set(path.size() - 1, point);
             }
         }
+    }
+
+    private long stepOf(Point point) {
+        if (point.time() < from) {
+            return Long.MIN_VALUE;
+        }
+        return point.time() > to ? Long.MAX_VALUE : point.time() / stepMs;
     }
 }

@@ -5,12 +5,28 @@ import harborwatch.model.ByteWriter;
 import harborwatch.model.TrackRows;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Where a track was: to a millionth of a degree, a tenth of a metre a second, and a metre of altitude. */
-public record Point(long time, int latE6, int lonE6, int eastDmps, int northDmps, int altM) {
+/**
+ * Where a track was: to a millionth of a degree, a tenth of a metre a second, and a metre of altitude.
+ *
+ * @param identity the one that the track had then
+ */
+public record Point(
+        long time,
+        int latE6,
+        int lonE6,
+        int eastDmps,
+        int northDmps,
+        int altM,
+        @Nullable String identity) {
     public static final int NO_ALTITUDE = Integer.MIN_VALUE;
 
     private static final Point ORIGIN = new Point(0, 0, 0, 0, 0, NO_ALTITUDE);
+
+    Point(long time, int latE6, int lonE6, int eastDmps, int northDmps, int altM) {
+        this(time, latE6, lonE6, eastDmps, northDmps, altM, null);
+    }
 
     static Point of(TrackRows rows, int row) {
         return new Point(
@@ -20,6 +36,10 @@ public record Point(long time, int latE6, int lonE6, int eastDmps, int northDmps
                 Math.round(rows.eastMps(row) * 10),
                 Math.round(rows.northMps(row) * 10),
                 Float.isNaN(rows.altM(row)) ? NO_ALTITUDE : Math.round(rows.altM(row)));
+    }
+
+    Point withIdentity(@Nullable String other) {
+        return new Point(time, latE6, lonE6, eastDmps, northDmps, altM, other);
     }
 
     public double speedMps() {
@@ -44,7 +64,7 @@ public record Point(long time, int latE6, int lonE6, int eastDmps, int northDmps
         }
     }
 
-    static List<Point> read(ByteReader in) {
+    static List<Point> read(ByteReader in, @Nullable String identity) {
         int count = in.getCount();
         var points = new ArrayList<Point>(count);
         Point last = ORIGIN;
@@ -55,7 +75,8 @@ public record Point(long time, int latE6, int lonE6, int eastDmps, int northDmps
                     last.lonE6 + (int) in.getSignedVarint(),
                     last.eastDmps + (int) in.getSignedVarint(),
                     last.northDmps + (int) in.getSignedVarint(),
-                    last.altM + (int) in.getSignedVarint());
+                    last.altM + (int) in.getSignedVarint(),
+                    identity);
             points.add(last);
         }
         return points;

@@ -3,15 +3,28 @@ package harborwatch.history;
 import harborwatch.model.Bbox;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** What is asked of each shard. Times run from {@code from} to {@code to}, both included. */
 sealed interface Question {
-    /** Each track's newest chunks that touch the span, and the tracks merged into it since {@code from}. */
+    /**
+     * Each track's newest chunks that touch the span. If all of them are asked for, then also the tracks merged into it
+     * since {@code from}.
+     */
     record Tracks(long[] ids, long from, long to, int chunksEach) implements Question {}
 
-    /** The points in a box, one a step for each track, in whole minutes until there are about {@code points}. */
-    record Area(Bbox box, long from, long to, long stepMs, int points) implements Question {}
+    /**
+     * The points in a box, one a step for each track, in whole minutes until there are about {@code points}. Each track
+     * also has its nearest point on either side of the span.
+     *
+     * @param identities if there are any, only the points that have one of them
+     */
+    record Area(Bbox box, List<String> identities, long from, long to, long stepMs, int points) implements Question {}
+
+    /** A late update of each of the last tracks that had one of some identities. */
+    record Identified(List<String> identities, int tracks) implements Question {}
 
     default void write(ByteWriter out) {
         switch (this) {
@@ -21,18 +34,35 @@ sealed interface Question {
             }
             case Area area -> {
                 area.box.write(out.putByte(1));
+                writeTexts(out, area.identities);
                 out.putLong(area.from).putLong(area.to).putLong(area.stepMs).putVarint(area.points);
             }
+            case Identified identified ->
+                writeTexts(out.putByte(2), identified.identities).putVarint(identified.tracks);
         }
     }
 
     static Question read(ByteReader in) {
-        return in.getByte() == 0
-                ? new Tracks(
+        return switch (in.getByte()) {
+            case 0 ->
+                new Tracks(
                         LongStream.generate(in::getLong).limit(in.getCount()).toArray(),
                         in.getLong(),
                         in.getLong(),
-                        in.getVarintAsInt())
-                : new Area(Bbox.read(in), in.getLong(), in.getLong(), in.getLong(), in.getVarintAsInt());
+                        in.getVarintAsInt());
+            case 1 ->
+                new Area(Bbox.read(in), readTexts(in), in.getLong(), in.getLong(), in.getLong(), in.getVarintAsInt());
+            default -> new Identified(readTexts(in), in.getVarintAsInt());
+        };
+    }
+
+    private static ByteWriter writeTexts(ByteWriter out, List<String> texts) {
+        out.putVarint(texts.size());
+        texts.forEach(out::putString);
+        return out;
+    }
+
+    private static List<String> readTexts(ByteReader in) {
+        return Stream.generate(in::getString).limit(in.getCount()).toList();
     }
 }

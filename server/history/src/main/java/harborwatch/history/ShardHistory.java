@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * were held back, and then for one track at a time.
  */
 public final class ShardHistory implements CommitListener {
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
     /** Writing a minute is spread over this much log time. */
     private static final double WRITING_MS = 10_000;
 
@@ -36,7 +36,6 @@ public final class ShardHistory implements CommitListener {
     private long lastMinute;
     private @Nullable MinuteWriter writer;
     private boolean archiveLoaded;
-    private boolean leading;
 
     /** {@link History#open} makes one that also answers questions. {@code oldestEraToKeep} takes the log time. */
     public ShardHistory(int shard, KeyValueStore store, LongToIntFunction oldestEraToKeep) {
@@ -98,7 +97,7 @@ public final class ShardHistory implements CommitListener {
     }
 
     private void record(Commit commit) {
-        open.record(commit, leading);
+        open.record(commit);
     }
 
     /** Afterwards no reader changes the open minutes, until the next commit. */
@@ -143,15 +142,11 @@ public final class ShardHistory implements CommitListener {
 
         @Override
         public void onLeader(long term) {
-            flush();
-            leading = true;
             replica.onLeader(term);
         }
 
         @Override
         public void onFollower() {
-            flush();
-            leading = false;
             replica.onFollower();
         }
 
@@ -171,9 +166,10 @@ public final class ShardHistory implements CommitListener {
 
         @Override
         public void restore(byte[] checkpoint) {
-            var in = new ByteReader(checkpoint).expectVersion("a checkpoint with history", VERSION);
+            var in = new ByteReader(checkpoint);
+            int version = in.getVersion("a checkpoint with history", VERSION);
             byte[] ofReplica = in.getBlob();
-            OpenMinutes restored = OpenMinutes.read(shard, in);
+            OpenMinutes restored = OpenMinutes.read(shard, in, version);
             archive.load();
             archiveLoaded = true;
             writer = null;

@@ -1,12 +1,22 @@
 package harborwatch.history;
 
+import harborwatch.model.Identity;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackTable;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** Answers one question from one replica's open minutes and archive. It blocks on the disk. */
 final class ShardReader {
@@ -14,11 +24,17 @@ final class ShardReader {
     private static final int POINTS_PER_TRACK = 10;
     /** About half a second of reading. */
     private static final int MAX_BLOCKS = 4_000;
+    /** A ship at anchor stays on the screens for this long after a report. */
+    private static final int MINUTES_BEFORE_A_SPAN = 10;
+    /** Enough for the next point of whatever moves. */
+    private static final int MINUTES_AFTER_A_SPAN = 1;
+
+    private static final int MAX_TRACKS_PER_IDENTITY_AND_ERA = 1_000;
 
     private final ShardHistory history;
     private final ShardHistory.View view;
     private final LongList merged = new LongArrayList();
-    private final List<Contribution> sensors = new ArrayList<>();
+    private final Map<Integer, LongSet> identifiedByEra = new HashMap<>();
     private int blocksRead;
 
     ShardReader(ShardHistory history, ShardHistory.View view) {
@@ -30,11 +46,12 @@ final class ShardReader {
         return switch (question) {
             case Question.Tracks tracks -> tracks(tracks);
             case Question.Area area -> area(area);
+            case Question.Identified identified -> identified(identified);
         };
     }
 
     private Answer tracks(Question.Tracks question) {
-        var paths = new Paths(1);
+        var paths = new Paths();
         long first = Minute.of(question.from());
         long last = Math.min(Minute.of(question.to()), view.lastArchivedMinute());
         for (long id : question.ids()) {
@@ -42,19 +59,26 @@ final class ShardReader {
             if (chunks.size() < question.chunksEach()) {
                 chunks.addAll(history.archive.chunksOf(id, first, last, question.chunksEach() - chunks.size()));
             }
-            for (Chunk chunk : chunks) {
-                paths.add(
-                        chunk,
-                        chunk.points().stream()
-                                .filter(point -> point.time() >= question.from() && point.time() <= question.to())
-                                .toList());
-            }
-            merged.addAll(history.archive.mergedInto(id, first, view.lastArchivedMinute()));
+            chunks.forEach(chunk -> paths.add(within(question.from(), question.to(), chunk)));
+        }
+        if (question.chunksEach() == Integer.MAX_VALUE) {
+            findMerged(LongOpenHashSet.toSet(Arrays.stream(question.ids())), first);
         }
         return answer(question.to(), paths);
     }
 
-    /** Also notes the track's sensors, and what was merged into it. */
+    /** Sensors are counted by the minute. */
+    private static Chunk within(long from, long to, Chunk chunk) {
+        return chunk.with(
+                chunk.points().stream()
+                        .filter(point -> point.time() >= from && point.time() <= to)
+                        .toList(),
+                chunk.sensors().stream()
+                        .filter(each ->
+                                each.last() >= from && Minute.of(chunk.last().time(0)) <= Minute.of(to))
+                        .toList());
+    }
+
     private List<Chunk> recentChunks(long id) {
         var chunks = new ArrayList<Chunk>();
         for (Minute minute : view.minutes()) {
@@ -62,76 +86,148 @@ final class ShardReader {
                 int slot = minute.slotOf(id);
                 if (slot != TrackTable.ABSENT) {
                     chunks.add(minute.chunk(slot));
-                    sensors.addAll(minute.contributors.of(slot));
-                }
-                TrackRows rows = minute.rows();
-                for (int row = 0; row < rows.size(); row++) {
-                    if (rows.mergedInto(row) == id && rows.status(row) == Status.MERGED) {
-                        merged.add(rows.id(row));
-                    }
                 }
             }
         }
         return chunks;
     }
 
+    private void findMerged(LongSet survivors, long firstMinute) {
+        for (Minute minute : view.minutes()) {
+            synchronized (history.lock) {
+                TrackRows rows = minute.rows();
+                for (int row = 0; row < rows.size(); row++) {
+                    if (rows.status(row) == Status.MERGED && survivors.contains(rows.mergedInto(row))) {
+                        merged.add(rows.id(row));
+                    }
+                }
+            }
+        }
+        for (long id : survivors) {
+            merged.addAll(history.archive.mergedInto(id, firstMinute, view.lastArchivedMinute()));
+        }
+    }
+
+    private Answer identified(Question.Identified question) {
+        long[] keys = keysOf(question.identities());
+        LongSet wanted = LongOpenHashSet.toSet(Arrays.stream(keys));
+        var paths = new Paths();
+        Consumer<Chunk> take = chunk -> {
+            if (paths.has(chunk.id()) || paths.tracks() < question.tracks()) {
+                paths.add(chunk.with(List.of(), List.of()));
+            }
+        };
+        for (Minute minute : view.minutes().reversed()) {
+            forEachChunk(
+                    minute,
+                    slot -> wanted.contains(minute.rows().identity(slot)) || minute.formerIdentities.has(slot),
+                    chunk -> {
+                        if (chunk.identities().longStream().anyMatch(wanted::contains)) {
+                            take.accept(chunk);
+                        }
+                    });
+        }
+        for (int era : history.archive.erasNewestFirst(0, view.lastArchivedMinute())) {
+            long first = (long) era * Keys.MINUTES_PER_ERA;
+            long last = Math.min(first + Keys.MINUTES_PER_ERA - 1, view.lastArchivedMinute());
+            for (long id : history.archive.tracksWith(keys, era, question.tracks())) {
+                if (paths.tracks() >= question.tracks()) {
+                    return answer(Long.MAX_VALUE, paths);
+                }
+                if (!paths.has(id)) {
+                    history.archive.chunksOf(id, first, last, 1).forEach(take);
+                }
+            }
+        }
+        return answer(Long.MAX_VALUE, paths);
+    }
+
     private Answer area(Question.Area question) {
-        var paths = new Paths(question.stepMs());
-        long first = Minute.of(question.from());
-        long last = Minute.of(question.to());
+        var paths = new Paths(question.from(), question.to(), question.stepMs());
+        long first = Minute.of(question.from()) - MINUTES_BEFORE_A_SPAN;
+        long last = Minute.of(question.to()) + MINUTES_AFTER_A_SPAN;
         for (long minute : history.archive.minutes(first, Math.min(last, view.lastArchivedMinute()))) {
-            if (isFull(paths, question)) {
+            if (mustStopBefore(minute, question, paths)) {
                 return answer(minute * Minute.LENGTH_MS - 1, paths);
             }
-            for (long block : history.archive.blocksIn(minute, question.box())) {
-                blocksRead++;
+            for (long block : blocksFor(question, minute)) {
+                blocksRead += minute >= Minute.of(question.from()) ? 1 : 0;
                 history.archive.block(minute, block, id -> true).forEach(chunk -> collect(chunk, question, paths));
             }
         }
         for (Minute minute : view.minutes()) {
             if (minute.number >= first && minute.number <= last) {
-                if (isFull(paths, question)) {
+                if (mustStopBefore(minute.number, question, paths)) {
                     return answer(minute.number * Minute.LENGTH_MS - 1, paths);
                 }
-                collect(minute, question, paths);
+                forEachChunk(minute, _ -> true, chunk -> collect(chunk, question, paths));
             }
         }
         return answer(question.to(), paths);
     }
 
-    private boolean isFull(Paths paths, Question.Area question) {
-        return blocksRead >= MAX_BLOCKS || paths.points() + paths.tracks() * POINTS_PER_TRACK >= question.points();
+    private LongCollection blocksFor(Question.Area question, long minute) {
+        if (question.identities().isEmpty() || !history.archive.indexesIdentities(minute)) {
+            return history.archive.blocksIn(minute, question.box());
+        }
+        LongSet ids = identifiedByEra.computeIfAbsent(
+                Keys.eraOfMinute(minute),
+                era -> history.archive.tracksWith(keysOf(question.identities()), era, MAX_TRACKS_PER_IDENTITY_AND_ERA));
+        return history.archive.blocksOf(ids, minute);
     }
 
-    private void collect(Minute minute, Question.Area question, Paths paths) {
+    /** An answer covers at least the span's first minute. */
+    private boolean mustStopBefore(long minute, Question.Area question, Paths paths) {
+        return minute > Minute.of(question.from())
+                && minute <= Minute.of(question.to())
+                && (blocksRead >= MAX_BLOCKS
+                        || paths.points() + paths.tracks() * POINTS_PER_TRACK >= question.points());
+    }
+
+    /** Holds the lock for one track at a time. */
+    private void forEachChunk(Minute minute, IntPredicate wantedSlot, Consumer<Chunk> visitor) {
         for (int slot = 0; ; slot++) {
             Chunk chunk;
             synchronized (history.lock) {
+                while (slot < minute.rows().size() && !wantedSlot.test(slot)) {
+                    slot++;
+                }
                 if (slot == minute.rows().size()) {
                     return;
                 }
                 chunk = minute.chunk(slot);
             }
-            collect(chunk, question, paths);
+            visitor.accept(chunk);
         }
     }
 
+    /** A chunk with no points here can still say that its track has ended or is hidden. */
     private static void collect(Chunk chunk, Question.Area question, Paths paths) {
         var inside = new ArrayList<Point>();
         for (Point point : chunk.points()) {
-            if (point.time() >= question.from()
-                    && point.time() <= question.to()
-                    && question.box().contains(point.latE6() * 10, point.lonE6() * 10)) {
+            if (isWanted(question, point.latE6() * 10, point.lonE6() * 10, point.identity())) {
                 inside.add(point);
             }
         }
-        if (!inside.isEmpty() || paths.has(chunk.id())) {
-            paths.add(chunk, inside);
+        if (!inside.isEmpty()
+                || paths.has(chunk.id())
+                || isWanted(question, chunk.last().latE7(0), chunk.last().lonE7(0), chunk.identity())) {
+            paths.add(chunk.with(inside, List.of()));
         }
+    }
+
+    private static boolean isWanted(Question.Area question, int latE7, int lonE7, @Nullable String identity) {
+        return question.box().contains(latE7, lonE7)
+                && (question.identities().isEmpty()
+                        || (identity != null && question.identities().contains(identity)));
+    }
+
+    private static long[] keysOf(List<String> identities) {
+        return identities.stream().mapToLong(Identity::keyOf).toArray();
     }
 
     private Answer answer(long coveredTo, Paths paths) {
         long oldest = Math.min(history.archive.oldestMinute(), view.lastArchivedMinute() + 1) * Minute.LENGTH_MS;
-        return new Answer(oldest, view.logTime(), coveredTo, paths.joined(), merged, sensors);
+        return new Answer(oldest, history.archive.droppedBefore(), view.logTime(), coveredTo, paths.joined(), merged);
     }
 }

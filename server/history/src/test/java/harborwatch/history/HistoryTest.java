@@ -2,9 +2,13 @@ package harborwatch.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
+import com.google.common.collect.Range;
+import com.google.common.primitives.Ints;
 import harborwatch.model.Bbox;
 import harborwatch.model.Degrees;
+import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
@@ -13,12 +17,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -30,6 +36,7 @@ class HistoryTest {
     private static final long START = 1_799_100_000_000L;
 
     private final Map<Long, Long> versions = new HashMap<>();
+    private final Set<Long> shown = new HashSet<>();
     private OneNode node = new OneNode(Retention.DEFAULT);
     private int second;
 
@@ -129,6 +136,93 @@ class HistoryTest {
     }
 
     @Test
+    void aTrackThatChangesShardWhileHiddenHasItsEnd() {
+        run(3, now -> sail(0, 7, now));
+        run(1, now -> update(0, 7, Status.TENTATIVE, 2, 23, 0));
+        run(1, now -> update(1, 7, Status.TENTATIVE, 2, 23, 0));
+        assertThat(trail(7).orElseThrow().track().version()).isEqualTo(5);
+        run(1, now -> update(1, 7, Status.ENDED, 2, 23, 0));
+        assertThat(trail(7).orElseThrow().track().version()).isEqualTo(6);
+    }
+
+    @Test
+    void aVersionDoesNotGoBackWhileOneShardHasStoredItsMinuteAndAnotherHasNot() {
+        run(1, now -> IntStream.range(0, 900).forEach(id -> sail(0, id, now)));
+        run(1, now -> sail(1, 7, now));
+        run(120, now -> assertThat(trail(7).orElseThrow().track().version()).isEqualTo(2));
+    }
+
+    @Test
+    void aVersionDoesNotGoBackWhenOneShardHasDroppedItsPastAndAnotherHasNot() {
+        replaceNode(new Retention(Duration.ofHours(1), Long.MAX_VALUE));
+        run(1, now -> sail(0, 7, now));
+        run(1, now -> update(1, 7, Status.ENDED, now, 23, 0));
+        run(74 * 60, now -> {});
+        OneNode.Shard ahead = node.shards.get(1);
+        ahead.commit(START + 76 * 60_000);
+        ahead.restartFrom(ahead.machine.checkpoint());
+
+        assertThat(trail(7)).isEmpty();
+    }
+
+    @Test
+    void anEndedTrackIsFoundByEachIdentityThatItHadAndItsPointsSayWhichItHadThen() {
+        OneNode.Shard shard = node.shards.get(0);
+        run(90, now -> {
+            IntStream.range(100, 400).forEach(id -> sail(0, id, now));
+            String identity = now < 30 ? "uas:one" : "mmsi:240000123";
+            int row = sail(0, 7, now);
+            if (now >= 10) {
+                shard.updates.setIdentity(row, Identity.keyOf(identity), now < 30 ? identity : null);
+            }
+        });
+        shard.restartFrom(shard.machine.checkpoint());
+        run(1, now -> update(1, 7, Status.ENDED, 89, 23, 0));
+
+        for (int wait : List.of(1, 3600)) {
+            run(wait, now -> {});
+            for (String identity : List.of("uas:one", "mmsi:240000123")) {
+                assertThat(node.history.tracksOf(List.of(identity), 10).join())
+                        .extracting(Chunk::id, Chunk::version)
+                        .containsExactly(tuple(7L, 91L));
+            }
+            assertThat(node.history.tracksOf(List.of("uas:other"), 10).join()).isEmpty();
+            assertThat(trail(7).orElseThrow().track().points()).allSatisfy(point -> {
+                long at = (point.time() - START) / 1000;
+                assertThat(point.identity()).isEqualTo(at < 10 ? null : at < 30 ? "uas:one" : "mmsi:240000123");
+            });
+            assertThat(node.history
+                            .playback(Bbox.WORLD, List.of("uas:one"), 0, START * 2, 1)
+                            .join()
+                            .tracks())
+                    .singleElement()
+                    .satisfies(track -> assertThat(seconds(track)).containsExactly(12, 15, 18, 21, 24, 27));
+        }
+    }
+
+    @Test
+    void playbackHasWhatWasThereAtBothEndsOfTheSpan() {
+        run(900, now -> {
+            if (now % 360 == 0) {
+                sail(0, 1, now);
+            }
+            if (now <= 500) {
+                update(1, 2, now < 500 ? Status.LIVE : Status.ENDED, now, 23, 0);
+            }
+            if (now % 30 == 0) {
+                sail(now / 30 % 2, 3, now);
+            }
+            if (now > 640) {
+                sail(0, 4, now);
+            }
+        });
+
+        assertThat(playback(Bbox.WORLD, 550, 620, 1_000).tracks())
+                .extracting(Chunk::id, track -> Ints.asList(seconds(track)))
+                .containsExactlyInAnyOrder(tuple(1L, List.of(360)), tuple(3L, List.of(540, 570, 600, 630)));
+    }
+
+    @Test
     void aTrackThatLeavesAndComesBackWithinAMinuteStillHasItsEnd() {
         run(3, now -> {
             sail(now % 2, 7, now);
@@ -140,14 +234,21 @@ class HistoryTest {
     }
 
     @Test
-    void countsTheSensorsOfLate() {
+    void aTrackListsAllItsSensorsThroughARestartAndLongAfterItsEnd() {
+        OneNode.Shard shard = node.shards.get(0);
         run(10, now -> {
             int row = sail(0, 7, now);
-            node.shards.get(0).lineage.add(row, now < 3 ? "ais" : "radar", now);
+            shard.lineage.add(row, now < 3 ? "ais" : "radar", now);
+            IntStream.range(0, 2).forEach(each -> shard.lineage.add(row, "camera-" + now + each, now));
         });
-        assertThat(trail(7).orElseThrow().sensors())
-                .containsExactly(
-                        new Contribution("radar", 7, START + 9_000), new Contribution("ais", 3, START + 2_000));
+        shard.restartFrom(shard.machine.checkpoint());
+        run(1, now -> node.shards.get(1).lineage.add(sail(1, 7, now), "radar", now));
+        run(1, now -> update(1, 7, Status.ENDED, 10, 23, 0));
+        run(2 * 3600, now -> {});
+
+        assertThat(trail(7).orElseThrow().track().sensors())
+                .hasSize(22)
+                .startsWith(new Contribution("radar", 8, START + 10_000), new Contribution("ais", 3, START + 2_000));
     }
 
     @Test
@@ -159,7 +260,7 @@ class HistoryTest {
         Playback playback = playback(Bbox.ofDegrees(178.5, 30, -119, 40), 100, 380, 60_000);
         assertThat(playback.tracks()).extracting(Chunk::id).containsExactlyInAnyOrder(0L, 1L, 2L, 598L, 599L);
         assertThat(playback.tracks())
-                .allSatisfy(track -> assertThat(seconds(track)).containsExactly(100, 120, 180, 240, 300, 360));
+                .allSatisfy(track -> assertThat(seconds(track)).containsExactly(80, 100, 120, 180, 240, 300, 360, 399));
         assertThat(playback.newest()).isEqualTo(START + 399_000);
     }
 
@@ -167,14 +268,20 @@ class HistoryTest {
     void aLargePlaybackComesInPagesThatLoseAndRepeatNothing() {
         run(420, now -> IntStream.range(0, 2_000).forEach(id -> sail(id % 20 == 0 ? 1 : 0, id, now)));
         var pages = new ArrayList<Playback>();
+        long pointsWithinPages = 0;
         for (long from = START; from <= START + 420_000; from = pages.getLast().coveredTo() + 1) {
             pages.add(node.history
-                    .playback(Bbox.WORLD, from, START + 420_000, 1_000)
+                    .playback(Bbox.WORLD, List.of(), from, START + 420_000, 1_000)
                     .join());
+            var span = Range.closed(from, pages.getLast().coveredTo());
+            pointsWithinPages += pages.getLast().tracks().stream()
+                    .flatMap(track -> track.points().stream())
+                    .filter(point -> span.contains(point.time()))
+                    .count();
         }
         assertThat(pages).hasSizeGreaterThan(1);
-        assertThat(pages.stream().mapToInt(HistoryTest::points).sum())
-                .isEqualTo(2_000 * trail(0).orElseThrow().track().points().size());
+        assertThat(pointsWithinPages)
+                .isEqualTo(2_000L * trail(0).orElseThrow().track().points().size());
     }
 
     @Test
@@ -264,6 +371,10 @@ class HistoryTest {
     private int update(int shard, long id, Status status, int at, double lon, int flags) {
         TrackRows rows = node.shards.get(shard).updates;
         int row = rows.add(id);
+        if (status == Status.LIVE) {
+            shown.add(id);
+        }
+        flags |= shown.contains(id) ? TrackRows.FLAG_WAS_SHOWN : 0;
         rows.setHead(row, versions.merge(id, 1L, Long::sum), status, Kind.VESSEL, flags);
         rows.setPosition(row, START + at * 1000L, Degrees.toE7(39), Degrees.toE7(lon), 5, Float.NaN);
         rows.setVelocity(row, 8.6f, 0);
@@ -278,7 +389,7 @@ class HistoryTest {
 
     private Playback playback(Bbox box, int fromSecond, int toSecond, long stepMs) {
         return node.history
-                .playback(box, START + fromSecond * 1000L, START + toSecond * 1000L, stepMs)
+                .playback(box, List.of(), START + fromSecond * 1000L, START + toSecond * 1000L, stepMs)
                 .join();
     }
 

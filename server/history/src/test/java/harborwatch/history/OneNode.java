@@ -53,7 +53,7 @@ final class OneNode implements Peers, AutoCloseable {
             sequence = log.size();
         }
 
-        private void commit(long logTime) {
+        void commit(long logTime) {
             var encoded = new ByteWriter();
             lineage.write(encoded);
             var position = new LogPosition(log.size() + 1, log.size() + 1);

@@ -27,6 +27,8 @@ public final class TrackRows {
     public static final int FLAG_COASTING = 2;
     /** On a tentative track: it is probably a real object, but not surely a distinct one. (The binary view uses 4.) */
     public static final int FLAG_UNCONFIRMED = 8;
+    /** The track is or has been on the screens, so it has a history. Every later row must have this too. */
+    public static final int FLAG_WAS_SHOWN = 16;
 
     private static final int ID = 0;
     private static final int HEAD = 1;
@@ -172,6 +174,12 @@ public final class TrackRows {
     /** True if screens draw the track as an object: it is live or unconfirmed. */
     public boolean isOnScreen(int row) {
         return status(row) == Status.LIVE || isUnconfirmed(row);
+    }
+
+    /** Before 0.5.0, only a bit of the first memo format told this. */
+    public boolean wasEverShown(int row) {
+        long inOldMemo = 1L << 39 | 1;
+        return isOnScreen(row) || (flags(row) & FLAG_WAS_SHOWN) != 0 || (memo(row, 3) & (inOldMemo | 0xf)) == inOldMemo;
     }
 
     /** The moment that the position and velocity describe. */

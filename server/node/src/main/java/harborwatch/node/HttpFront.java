@@ -14,6 +14,7 @@ import harborwatch.api.http.Limits;
 import harborwatch.api.ingest.IngestEndpoints;
 import harborwatch.api.monitoring.MonitoringEndpoints;
 import harborwatch.api.picture.PictureEndpoints;
+import harborwatch.api.picture.SearchEndpoint;
 import harborwatch.api.sensors.SensorEndpoints;
 import harborwatch.api.sensors.SensorLedger;
 import harborwatch.api.standards.CotEndpoints;
@@ -60,6 +61,7 @@ final class HttpFront implements AutoCloseable {
         endpoints = List.of(
                 new IngestEndpoints(data.router()::submit, ledger, limits, metrics),
                 new PictureEndpoints(data.picture()),
+                new SearchEndpoint(data.picture(), data.history()::tracksOf, data.names()),
                 new HistoryEndpoints(data.history(), data.names()),
                 new SensorEndpoints(
                         ledger,

@@ -40,7 +40,9 @@ final class RowCodec {
     void write(Track track, TrackRows rows, int row) {
         boolean flies =
                 track.kind == Kind.UNKNOWN && track.isLive() && track.speedMps() > SURELY_FLYING_MPS + 3 * track.errMps;
-        rows.setHead(row, track.version, track.status, flies ? Kind.AIRCRAFT : track.kind, track.flags);
+        track.wasEverShown |= track.wasEverLive || (track.flags & TrackRows.FLAG_UNCONFIRMED) != 0;
+        int flags = track.flags | (track.wasEverShown ? TrackRows.FLAG_WAS_SHOWN : 0);
+        rows.setHead(row, track.version, track.status, flies ? Kind.AIRCRAFT : track.kind, flags);
         rows.setPosition(row, track.timeMs, track.latE7, track.lonE7, track.errM, track.altM);
         rows.setCondition(row, track.condition);
         rows.setVelocity(row, track.eastMps, track.northMps);
@@ -93,7 +95,8 @@ final class RowCodec {
         track.version = rows.version(row);
         track.status = rows.status(row);
         track.kind = (octet(rows.memo(row, 3), 4) & KIND_INFERRED) != 0 ? Kind.UNKNOWN : rows.kind(row);
-        track.flags = rows.flags(row);
+        track.flags = rows.flags(row) & ~TrackRows.FLAG_WAS_SHOWN;
+        track.wasEverShown = rows.wasEverShown(row);
         track.timeMs = rows.time(row);
         track.latE7 = rows.latE7(row);
         track.lonE7 = rows.lonE7(row);

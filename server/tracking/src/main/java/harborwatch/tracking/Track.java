@@ -100,6 +100,8 @@ final class Track {
     int missesInARow;
     boolean mayLieInConvoy = true;
     boolean wasEverLive;
+    /** Live or unconfirmed, so that history has it. */
+    boolean wasEverShown;
     /** True once looks have told it from a near neighbour. It outlives a failover, which the looks do not. */
     boolean isProvenDistinct;
     /** The low bits of its first report's time. It never changes, so every tracker ranks two tracks alike. */

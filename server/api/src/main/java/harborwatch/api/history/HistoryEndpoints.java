@@ -6,13 +6,17 @@ import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Params;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
+import harborwatch.api.standards.NameDirectory;
 import harborwatch.history.History;
 import harborwatch.model.Bbox;
-import harborwatch.model.Names;
+import harborwatch.model.SearchText;
+import harborwatch.model.SearchText.Match;
 import harborwatch.model.TrackRows;
 import io.vertx.core.Future;
 import io.vertx.ext.web.RoutingContext;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -24,12 +28,17 @@ public final class HistoryEndpoints implements Endpoints {
     /** Each can take some tens of megabytes until its client has read it. */
     private static final int PLAYBACKS_AT_ONCE = 4;
 
+    private static final long LAST_TIME = 999_999_999_999_999L;
+    private static final int MAX_IDENTITIES = 100;
+
     private final History history;
+    private final NameDirectory names;
     private final HistoryJson json;
     private final Semaphore trails = new Semaphore(TRAILS_AT_ONCE);
     private final Semaphore playbacks = new Semaphore(PLAYBACKS_AT_ONCE);
 
-    public HistoryEndpoints(History history, Names names) {
+    public HistoryEndpoints(History history, NameDirectory names) {
+        this.names = names;
         this.history = history;
         json = new HistoryJson(names);
     }
@@ -58,15 +67,47 @@ public final class HistoryEndpoints implements Endpoints {
 
     private void playback(RoutingContext request) {
         Bbox box = Params.bbox(request);
-        long from = Params.time(request, "from").orElseThrow(() -> new ApiException(400, "from is missing"));
-        long to = Params.time(request, "to").orElseThrow(() -> new ApiException(400, "to is missing"));
+        List<String> identities = identities(request);
+        long from = end(request, "from", identities, 0);
+        long to = end(request, "to", identities, LAST_TIME);
         long stepMs = Params.number(request, "step_ms", 1, Duration.ofDays(1).toMillis(), 1_000);
         checkOrder(from, to);
         reply(
                 request,
                 playbacks,
-                () -> history.playback(box, from, to, stepMs)
+                () -> history.playback(box, identities, from, to, stepMs)
                         .thenApply(playback -> json.playback(playback, from, to, stepMs)));
+    }
+
+    /** Those that were given, and those that have a given name or callsign. */
+    private List<String> identities(RoutingContext request) {
+        var identities = new ArrayList<String>();
+        for (String identity : request.queryParams().getAll("identity")) {
+            identities.addAll(new SearchText(identity).asIdentities());
+        }
+        String name = request.queryParams().get("name");
+        if (name != null && !identities.isEmpty()) {
+            throw new ApiException(400, "give either identity or name");
+        }
+        if (name != null) {
+            identities.addAll(names.identities(new SearchText(name), Match.WHOLE, MAX_IDENTITIES));
+            if (identities.isEmpty()) {
+                throw new ApiException(404, "no object is known by that name or callsign");
+            }
+        }
+        if (identities.size() > MAX_IDENTITIES) {
+            throw new ApiException(400, "that is too many identities for one request");
+        }
+        return identities;
+    }
+
+    /** One object's past may be asked for whole. */
+    private static long end(RoutingContext request, String name, List<String> identities, long otherwise) {
+        OptionalLong time = Params.time(request, name);
+        if (time.isEmpty() && identities.isEmpty()) {
+            throw new ApiException(400, name + " is missing");
+        }
+        return time.orElse(otherwise);
     }
 
     private static void checkOrder(long from, long to) {

@@ -12,13 +12,20 @@ import harborwatch.model.JsonBytes;
 import harborwatch.model.Names;
 import harborwatch.model.TrackRows;
 import harborwatch.model.UpdateJson;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Trails and playback as JSON: a track is its newest update with a list of points. */
 final class HistoryJson {
     private static final byte[] POINTS = literal(",\"points\":");
+    private static final byte[] BEFORE = literal(",\"before\":");
+    private static final byte[] AFTER = literal(",\"after\":");
+    private static final byte[] IDENTITIES = literal(",\"identities\":");
     private static final byte[] NULL = literal("null");
     private static final int TENTHS_IN_A_CIRCLE = 3600;
+
+    /** The points from one time to another, both included, had this identity. */
+    private record Spell(String identity, long from, long to) {}
 
     private final Names names;
 
@@ -32,7 +39,9 @@ final class HistoryJson {
         List<String> mergedFrom =
                 trail.mergedFrom().stream().map(TrackRows::idText).toList();
         out.put(literal(",\"merged_from\":")).put(Replies.JSON.writeValueAsBytes(mergedFrom));
-        out.put(literal(",\"sensors\":")).put(Replies.JSON.writeValueAsBytes(trail.sensors()));
+        out.put(literal(",\"sensors\":"))
+                .put(Replies.JSON.writeValueAsBytes(trail.track().sensors()));
+        writeIdentities(out, trail.track().points());
         writePoints(out.put(literal(",\"trail\":")), trail.track().points());
         return out.put('}').take();
     }
@@ -51,7 +60,17 @@ final class HistoryJson {
         for (int i = 0; i < playback.tracks().size(); i++) {
             Chunk track = playback.tracks().get(i);
             openTrack(i == 0 ? out : out.put(','), track);
-            writePoints(out.put(POINTS), track.points());
+            List<Point> points = track.points();
+            writeIdentities(out, points);
+            if (points.getFirst().time() < from) {
+                writePoint(out.put(BEFORE), points.getFirst());
+                points = points.subList(1, points.size());
+            }
+            if (!points.isEmpty() && points.getLast().time() > playback.coveredTo()) {
+                writePoint(out.put(AFTER), points.getLast());
+                points = points.subList(0, points.size() - 1);
+            }
+            writePoints(out.put(POINTS), points);
             out.put('}');
         }
         return out.put(']').put('}').take();
@@ -68,18 +87,35 @@ final class HistoryJson {
                 identity == Identity.NONE ? null : names.find(identity));
     }
 
+    private static void writeIdentities(JsonBytes out, List<Point> points) {
+        var spells = new ArrayList<Spell>();
+        String previous = null;
+        for (Point point : points) {
+            String identity = point.identity();
+            if (identity != null) {
+                long from = identity.equals(previous) ? spells.removeLast().from() : point.time();
+                spells.add(new Spell(identity, from, point.time()));
+            }
+            previous = identity;
+        }
+        out.put(IDENTITIES).put(Replies.JSON.writeValueAsBytes(spells));
+    }
+
     private static void writePoints(JsonBytes out, List<Point> points) {
         out.put('[');
         for (int i = 0; i < points.size(); i++) {
-            Point point = points.get(i);
-            (i == 0 ? out : out.put(',')).put('[').putNumber(point.time());
-            out.put(',').putFixed(point.latE6(), 6).put(',').putFixed(point.lonE6(), 6);
-            out.put(',').putFixed(Math.round(point.speedMps() * 10), 1);
-            out.put(',')
-                    .putFixed(Math.floorMod(Math.round(point.courseDeg() * 10), TENTHS_IN_A_CIRCLE), 1)
-                    .put(',');
-            (point.altM() == Point.NO_ALTITUDE ? out.put(NULL) : out.putNumber(point.altM())).put(']');
+            writePoint(i == 0 ? out : out.put(','), points.get(i));
         }
         out.put(']');
+    }
+
+    private static void writePoint(JsonBytes out, Point point) {
+        out.put('[').putNumber(point.time());
+        out.put(',').putFixed(point.latE6(), 6).put(',').putFixed(point.lonE6(), 6);
+        out.put(',').putFixed(Math.round(point.speedMps() * 10), 1);
+        out.put(',')
+                .putFixed(Math.floorMod(Math.round(point.courseDeg() * 10), TENTHS_IN_A_CIRCLE), 1)
+                .put(',');
+        (point.altM() == Point.NO_ALTITUDE ? out.put(NULL) : out.putNumber(point.altM())).put(']');
     }
 }

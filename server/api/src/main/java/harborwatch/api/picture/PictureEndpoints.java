@@ -20,10 +20,8 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
-/** The update stream, views, the current tracks and search. */
+/** The update stream, views and the current tracks. */
 public final class PictureEndpoints implements Endpoints {
-    private static final int DEFAULT_MATCHES = 20;
-    private static final int MAX_MATCHES = 1_000;
     /** A shared piece counts once for each subscriber, so the memory behind this is usually far less. */
     private static final long MAX_UNREAD_BYTES = 1L << 30;
 
@@ -46,7 +44,6 @@ public final class PictureEndpoints implements Endpoints {
         routes.subscription("/v1/updates", Access.READ, this::updates);
         routes.subscription("/v1/view", Access.READ, this::view);
         routes.get("/v1/tracks", Access.READ, this::tracks);
-        routes.get("/v1/search", Access.READ, this::search);
     }
 
     private void updates(RoutingContext request, Outlet outlet) {
@@ -94,15 +91,6 @@ public final class PictureEndpoints implements Endpoints {
                         ? picture.tracksWithUnconfirmed(box, partial)
                         : picture.tracks(box, partial),
                 tracks -> replies.geoJson(request, tracks));
-    }
-
-    private void search(RoutingContext request) {
-        String text = request.queryParams().get("q");
-        if (text == null || text.isBlank()) {
-            throw new ApiException(400, "q must be part of a name, a callsign, an identity or a track id");
-        }
-        int limit = (int) Params.number(request, "limit", 1, MAX_MATCHES, DEFAULT_MATCHES);
-        Replies.when(request, picture.search(text, limit), tracks -> TrackReplies.matches(request, tracks));
     }
 
     private static boolean isBinary(RoutingContext request) {

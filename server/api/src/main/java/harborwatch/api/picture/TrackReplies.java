@@ -3,7 +3,6 @@ package harborwatch.api.picture;
 import static harborwatch.model.JsonBytes.literal;
 
 import harborwatch.api.http.ApiException;
-import harborwatch.api.http.Replies;
 import harborwatch.model.JsonBytes;
 import harborwatch.model.TrackRows;
 import harborwatch.picture.view.TrackList;
@@ -43,16 +42,7 @@ public final class TrackReplies {
         sendFeatures(request, reply, tracks, 0, out);
     }
 
-    static void matches(RoutingContext request, TrackList tracks) {
-        var out = new JsonBytes().put(literal("{" + about(tracks) + ",\"tracks\":["));
-        for (int row = 0; row < tracks.size(); row++) {
-            tracks.openObject(row == 0 ? out : out.put(','), row);
-            out.put('}');
-        }
-        Replies.bytes(request, "application/json", out.put(']').put('}').take());
-    }
-
-    private static String about(TrackList tracks) {
+    static String about(TrackList tracks) {
         String missing = tracks.missingShards().isEmpty() ? "" : ",\"missing_shards\":" + tracks.missingShards();
         return "\"log_time\":" + tracks.logTime() + missing;
     }

@@ -5,10 +5,13 @@ import harborwatch.control.registry.Registry;
 import harborwatch.model.Identity;
 import harborwatch.model.Name;
 import harborwatch.model.Names;
+import harborwatch.model.SearchText;
+import harborwatch.model.SearchText.Match;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,6 +46,16 @@ public final class NameDirectory implements Names {
     @Override
     public @Nullable Name find(long identity) {
         return byIdentity.get(identity);
+    }
+
+    /** The identities whose name or callsign matches at least so well, the best first. It looks at every name. */
+    public List<String> identities(SearchText text, Match worst, int limit) {
+        return byIdentity.values().stream()
+                .filter(name -> text.match(name).compareTo(worst) <= 0)
+                .sorted(Comparator.<Name, Match>comparing(text::match).thenComparing(Name::identity))
+                .limit(limit)
+                .map(Name::identity)
+                .toList();
     }
 
     /**

@@ -61,6 +61,7 @@ paths:
                     required: [trail, merged_from, sensors]
                     properties:
                       trail: {$ref: '#/components/schemas/Points'}
+                      identities: {$ref: '#/components/schemas/Identities'}
                       merged_from: {type: array, items: {type: string}}
                       sensors:
                         type: array
@@ -78,8 +79,10 @@ paths:
       summary: The tracks that were in a box during a span of time
       parameters:
         - {name: bbox, in: query, description: 'west,south,east,north; else the world.', schema: {type: string}}
-        - {name: from, in: query, required: true, schema: {$ref: '#/components/schemas/Time'}}
-        - {name: to, in: query, required: true, schema: {$ref: '#/components/schemas/Time'}}
+        - {name: identity, in: query, description: Only the points that had it. May be repeated., schema: {type: string}}
+        - {name: name, in: query, description: 'The same, for the identities with this name or callsign.', schema: {type: string}}
+        - {name: from, in: query, description: Needed without identity or name., schema: {$ref: '#/components/schemas/Time'}}
+        - {name: to, in: query, description: Needed without identity or name., schema: {$ref: '#/components/schemas/Time'}}
         - name: step_ms
           in: query
           description: A track has at most one point in each step.
@@ -104,7 +107,13 @@ paths:
                     items:
                       allOf:
                         - $ref: '#/components/schemas/Update'
-                        - {type: object, required: [points], properties: {points: {$ref: '#/components/schemas/Points'}}}
+                        - type: object
+                          required: [points]
+                          properties:
+                            points: {$ref: '#/components/schemas/Points'}
+                            before: {$ref: '#/components/schemas/Point'}
+                            after: {$ref: '#/components/schemas/Point'}
+                            identities: {$ref: '#/components/schemas/Identities'}
         default: {$ref: '#/components/responses/Error'}
   /v1/sensors:
     get:
@@ -239,10 +248,25 @@ components:
         scan: {type: integer, format: int64, minimum: 0, maximum: 9007199254740992}
         kind: {type: string, enum: [vessel, aircraft, drone]}
         identity: {type: string, maxLength: 128}
-    Points:
-      description: Oldest first. Each is time, lat, lon, speed_mps, course_deg, and alt_m or null.
+    Point:
+      description: Time, lat, lon, speed_mps, course_deg, and alt_m or null.
       type: array
-      items: {type: array, minItems: 6, items: {type: [number, 'null']}}
+      minItems: 6
+      items: {type: [number, 'null']}
+    Points:
+      description: Oldest first.
+      type: array
+      items: {$ref: '#/components/schemas/Point'}
+    Identities:
+      description: The identity of the points from one time to another, both included. Other points had none.
+      type: array
+      items:
+        type: object
+        required: [identity, from, to]
+        properties:
+          identity: {type: string}
+          from: {type: integer, format: int64}
+          to: {type: integer, format: int64}
     Token:
       type: object
       required: [id, name, role, sensors]

@@ -102,7 +102,7 @@ paths:
   /v1/search:
     get:
       operationId: searchTracks
-      summary: Live tracks by name, callsign, identity or id
+      summary: Tracks, live or ended, by name, callsign, identity or id
       parameters:
         - {name: q, in: query, required: true, schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 20}}
@@ -117,6 +117,7 @@ paths:
                 properties:
                   log_time: {type: integer, format: int64}
                   missing_shards: {type: array, items: {type: integer}}
+                  missing_history: {type: boolean, description: Tracks that have ended could not be searched.}
                   tracks: {type: array, items: {$ref: '#/components/schemas/Update'}}
         default: {$ref: '#/components/responses/Error'}
 components:

@@ -10,6 +10,12 @@ import harborwatch.api.http.ApiConfig;
 import harborwatch.api.http.ApiServer;
 import harborwatch.api.http.Limits;
 import harborwatch.api.http.Replies;
+import harborwatch.api.standards.NameDirectory;
+import harborwatch.history.Chunk;
+import harborwatch.model.Identity;
+import harborwatch.model.Kind;
+import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
 import harborwatch.picture.updates.Cursor;
 import harborwatch.stream.commit.LogPosition;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -24,12 +30,15 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AfterEach;
@@ -48,6 +57,8 @@ class PictureEndpointsTest {
     private final Vertx vertx = Vertx.vertx();
     private final Deque<OneShard> shards = new ArrayDeque<>();
     private final PrometheusRegistry metrics = new PrometheusRegistry();
+    private Function<List<String>, CompletableFuture<List<Chunk>>> past =
+            _ -> CompletableFuture.completedFuture(List.of());
     private int port;
 
     @AfterEach
@@ -179,6 +190,25 @@ class PictureEndpointsTest {
                 .isInstanceOf(IOException.class);
     }
 
+    @Test
+    void searchAddsEndedTracksAndSaysSoIfItCannot() throws IOException {
+        start(3);
+        var ended = new TrackRows();
+        ended.setHead(ended.add(0xabc), 9, Status.ENDED, Kind.VESSEL, 0);
+        ended.setIdentity(0, Identity.mmsi(299_000_001), null);
+        past = identities -> identities.contains("mmsi:299000001")
+                ? CompletableFuture.completedFuture(List.of(new Chunk(0, 1, ended, List.of(), List.of())))
+                : CompletableFuture.failedFuture(new IOException("no majority"));
+
+        JsonNode found = json("/v1/search?q=299000001");
+        JsonNode partial = json("/v1/search?q=%3CB");
+
+        assertThat(found.at("/tracks/0/status").asString()).isEqualTo("ended");
+        assertThat(found.has("missing_history")).isFalse();
+        assertThat(partial.at("/tracks/0/track").asString()).isEqualTo("1");
+        assertThat(partial.get("missing_history").asBoolean()).isTrue();
+    }
+
     private OneShard start(int tracks) throws IOException {
         var shard = new OneShard(tracks);
         shards.add(shard);
@@ -186,7 +216,11 @@ class PictureEndpointsTest {
         var node = new FakeNode();
         var tokens = new Tokens(Tokens.hash(TOKEN), node, node);
         var endpoints = new PictureEndpoints(shard.picture, 1 << 20);
-        port = ApiServer.start(vertx, config, tokens, metrics, List.of(endpoints))
+        var search = new SearchEndpoint(
+                shard.picture,
+                (identities, _) -> past.apply(identities),
+                new NameDirectory(node, InstantSource.system()));
+        port = ApiServer.start(vertx, config, tokens, metrics, List.of(endpoints, search))
                 .port();
         return shard;
     }

@@ -2,9 +2,12 @@ package harborwatch.picture.view;
 
 import harborwatch.model.Bbox;
 import harborwatch.model.Name;
+import harborwatch.model.SearchText;
+import harborwatch.model.SearchText.Match;
 import harborwatch.model.TrackRows;
 import harborwatch.picture.port.PictureException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -47,7 +50,7 @@ public final class Reads {
         return read(
                 Bbox.WORLD,
                 true,
-                scope -> copy(new Search(table, text).best(find(Bbox.WORLD, true, scope), limit), scope));
+                scope -> copy(best(new SearchText(text), find(Bbox.WORLD, true, scope), limit), scope));
     }
 
     void poll(long nowMs) {
@@ -76,6 +79,18 @@ public final class Reads {
             }
         }
         return found;
+    }
+
+    private List<Entry> best(SearchText text, List<Entry> candidates, int limit) {
+        record Hit(Match match, Entry entry) {}
+        return candidates.stream()
+                .map(entry -> new Hit(
+                        text.match(entry.tile.rows, entry.slot, table.nameOf(entry.tile.rows, entry.slot)), entry))
+                .filter(hit -> hit.match() != Match.NONE)
+                .sorted(Comparator.comparing(Hit::match).thenComparingLong(hit -> hit.entry().id))
+                .limit(limit)
+                .map(Hit::entry)
+                .toList();
     }
 
     private TrackList copy(List<Entry> entries, Scope scope) {

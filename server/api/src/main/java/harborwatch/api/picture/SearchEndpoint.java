@@ -1,0 +1,127 @@
+package harborwatch.api.picture;
+
+import static harborwatch.model.JsonBytes.literal;
+
+import harborwatch.api.access.Access;
+import harborwatch.api.http.ApiException;
+import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.Params;
+import harborwatch.api.http.Replies;
+import harborwatch.api.http.Routes;
+import harborwatch.api.standards.NameDirectory;
+import harborwatch.history.Chunk;
+import harborwatch.model.JsonBytes;
+import harborwatch.model.Name;
+import harborwatch.model.SearchText;
+import harborwatch.model.SearchText.Match;
+import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
+import harborwatch.model.UpdateJson;
+import harborwatch.picture.Picture;
+import harborwatch.picture.view.TrackList;
+import io.vertx.ext.web.RoutingContext;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Finds tracks in the picture, and those that have left it in history. */
+public final class SearchEndpoint implements Endpoints {
+    private static final int DEFAULT_MATCHES = 20;
+    private static final int MAX_MATCHES = 1_000;
+    private static final int MAX_PAST_MATCHES = 100;
+    /** Each is looked up in every quarter of an hour that is kept. */
+    private static final int MAX_NAMES = 10;
+
+    private static final int SEARCHES_OF_HISTORY_AT_ONCE = 32;
+    /** As long as the picture waits for a shard. */
+    private static final long HISTORY_PATIENCE_MS = 2_000;
+
+    /** {@link harborwatch.history.History#tracksOf}. */
+    public interface PastTracks {
+        CompletableFuture<List<Chunk>> of(List<String> identities, int limit);
+    }
+
+    private record Hit(Match match, Consumer<JsonBytes> openObject) {}
+
+    private final Picture picture;
+    private final PastTracks history;
+    private final NameDirectory names;
+    private final Semaphore searches = new Semaphore(SEARCHES_OF_HISTORY_AT_ONCE);
+
+    public SearchEndpoint(Picture picture, PastTracks history, NameDirectory names) {
+        this.picture = picture;
+        this.history = history;
+        this.names = names;
+    }
+
+    @Override
+    public void addTo(Routes routes) {
+        routes.get("/v1/search", Access.READ, this::search);
+    }
+
+    private void search(RoutingContext request) {
+        String query = request.queryParams().get("q");
+        if (query == null || query.isBlank()) {
+            throw new ApiException(400, "q must be part of a name, a callsign, an identity or a track id");
+        }
+        int limit = (int) Params.number(request, "limit", 1, MAX_MATCHES, DEFAULT_MATCHES);
+        var text = new SearchText(query);
+        Replies.when(
+                request,
+                picture.search(query, limit).thenCombine(past(text, limit), (now, past) -> Map.entry(now, past)),
+                found -> Replies.bytes(
+                        request, "application/json", json(text, limit, found.getKey(), found.getValue())));
+    }
+
+    /** Empty if history cannot answer now. */
+    private CompletableFuture<Optional<List<Chunk>>> past(SearchText text, int limit) {
+        if (!searches.tryAcquire()) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        return CompletableFuture.supplyAsync(
+                        () -> names.identities(text, Match.PART, MAX_NAMES), Thread::startVirtualThread)
+                .thenCompose(named -> history.of(
+                        Stream.concat(text.asIdentities().stream(), named.stream())
+                                .distinct()
+                                .toList(),
+                        Math.min(limit, MAX_PAST_MATCHES)))
+                .whenComplete((_, _) -> searches.release())
+                .handle((tracks, _) -> Optional.ofNullable(tracks))
+                .completeOnTimeout(Optional.empty(), HISTORY_PATIENCE_MS, TimeUnit.MILLISECONDS);
+    }
+
+    private byte[] json(SearchText text, int limit, TrackList now, Optional<List<Chunk>> past) {
+        var hits = new ArrayList<Hit>();
+        var listed = new LongOpenHashSet();
+        for (int i = 0; i < now.size(); i++) {
+            int row = i;
+            listed.add(now.rows().id(row));
+            hits.add(new Hit(text.match(now.rows(), row, now.names()[row]), out -> now.openObject(out, row)));
+        }
+        for (Chunk track : past.orElse(List.of())) {
+            TrackRows last = track.last();
+            if (!last.isOnScreen(0) && last.status(0) != Status.MERGED && listed.add(track.id())) {
+                Name name = names.find(last.identity(0));
+                hits.add(new Hit(
+                        text.match(last, 0, name),
+                        out -> UpdateJson.openObject(out, last, 0, track.shard(), track.epoch(), name)));
+            }
+        }
+        hits.sort(Comparator.comparing(Hit::match));
+        String missing = past.isEmpty() ? ",\"missing_history\":true" : "";
+        var out = new JsonBytes().put(literal("{" + TrackReplies.about(now) + missing + ",\"tracks\":["));
+        for (int i = 0; i < Math.min(limit, hits.size()); i++) {
+            hits.get(i).openObject().accept(i == 0 ? out : out.put(','));
+            out.put('}');
+        }
+        return out.put(']').put('}').take();
+    }
+}
