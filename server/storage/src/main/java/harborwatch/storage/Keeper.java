@@ -2,7 +2,9 @@ package harborwatch.storage;
 
 import harborwatch.storage.copy.Exports;
 import harborwatch.storage.disk.Checkpoint;
+import harborwatch.storage.disk.DiskRoom;
 import harborwatch.storage.disk.DurableFiles;
+import harborwatch.storage.disk.LogFiles;
 import harborwatch.storage.disk.ReplicaFolder;
 import harborwatch.storage.gate.Gate;
 import harborwatch.storage.machine.Delivery;
@@ -34,6 +36,8 @@ import org.slf4j.LoggerFactory;
 final class Keeper implements RaftMember.Owner {
     private static final Logger log = LoggerFactory.getLogger(Keeper.class);
     private static final Duration TICK = Duration.ofSeconds(1);
+    // On a small disk, all logs together must not outgrow the room between two checkpoints.
+    private static final int SHARE_OF_ROOM_BETWEEN_CHECKPOINTS = 32;
     private static final Duration SLOW_RETRY = Duration.ofSeconds(3);
     private static final Duration FAILURES_COUNT_FOR = Duration.ofSeconds(10);
     private static final Duration CLOSE_WITHIN = Duration.ofMinutes(2);
@@ -56,7 +60,8 @@ final class Keeper implements RaftMember.Owner {
     private volatile long neededIndex = -1;
     private long nextCutNs = System.nanoTime();
     private long nextCheckpointNs;
-    private boolean shortOfRoom;
+    private long checkpointedBytes;
+    private volatile DiskRoom.Level room = DiskRoom.Level.AMPLE;
     private long nextNoticeNs = System.nanoTime() + GATE_NOTICE_EVERY.toNanos();
 
     Keeper(
@@ -96,6 +101,11 @@ final class Keeper implements RaftMember.Owner {
         return Objects.requireNonNull(leadership, "the log has never run");
     }
 
+    /** As last seen while Ratis ran. */
+    DiskRoom.Level room() {
+        return room;
+    }
+
     Exports exports() {
         return exports;
     }
@@ -111,7 +121,6 @@ final class Keeper implements RaftMember.Owner {
                     log.debug("the failure in full", e);
                     services.disk().onTrouble();
                     gate.shut("it stopped after a failure, and is trying again: " + e.getMessage());
-                    // Each try reads the whole log.
                     sleep(System.nanoTime() - failedNs < FAILURES_COUNT_FOR.toNanos() ? SLOW_RETRY : TICK);
                     failedNs = System.nanoTime();
                 }
@@ -120,9 +129,10 @@ final class Keeper implements RaftMember.Owner {
     }
 
     private void runOnce() throws IOException {
-        ReplicaFolder.Contents disk = folder.inspect();
-        List<Set<Integer>> voters =
-                disk.members() == null ? List.of(Set.copyOf(membersHint)) : Ids.voters(disk.members());
+        ReplicaFolder.Contents disk = folder.inspect(!services.room().level().takesLoad());
+        List<Set<Integer>> voters = disk.members().isEmpty()
+                ? List.of(Set.copyOf(membersHint))
+                : Ids.voters(disk.members().getLast());
         gate.inspected(new Gate.Holdings(disk.progress(), voters));
         String damage = folder.store().damage();
         if (damage != null) {
@@ -132,10 +142,9 @@ final class Keeper implements RaftMember.Owner {
         }
         while (running) {
             Optional<Progress> floor = gate.seekFloor();
-            List<Set<Integer>> startsWith = disk.members() == null ? List.of(gate.voters()) : voters;
+            List<Set<Integer>> startsWith = disk.members().isEmpty() ? List.of(gate.voters()) : voters;
             if (floor.isPresent() && gate.mayRunWith(startsWith, disk.progress().end())) {
-                folder.prepare(Math.max(disk.progress().term(), floor.get().term()), services.self());
-                runRaft();
+                runRaft(disk, Math.max(disk.progress().term(), floor.get().term()));
                 return;
             }
             Optional<Checkpoint> copy = floor.isPresent() ? fetch(gate.voters(), 0) : Optional.empty();
@@ -148,22 +157,32 @@ final class Keeper implements RaftMember.Owner {
         }
     }
 
-    private void runRaft() throws IOException {
+    private void runRaft(ReplicaFolder.Contents disk, long term) throws IOException {
         failure = null;
         neededIndex = -1;
-        LogCutter cutter = new LogCutter(services.retention(), folder.raft().segmentTimes());
+        LogCutter cutter = new LogCutter(services.retention(), disk.files().times());
+        checkpointedBytes = 0;
         boolean yields = membersHint.getFirst() != services.self();
         RaftMember.Parts parts = new RaftMember.Parts(
-                group, services.self(), yields, folder, services.disk(), services.patience(), gate, delivery);
+                group,
+                services.self(),
+                yields,
+                folder,
+                services.disk(),
+                services.room(),
+                services.patience(),
+                gate,
+                delivery);
         Optional<Checkpoint> copy;
         CompletableFuture<Void> closed = new CompletableFuture<>();
-        try (RaftMember raft = new RaftMember(parts, gate.voters(), services.links(), services.workers(), this)) {
+        try (RaftMember raft =
+                new RaftMember(parts, disk, term, gate.voters(), services.links(), services.workers(), this)) {
             try {
                 leadership = raft.leadership();
                 raft.start();
                 gate.watch(raft::holdings);
                 member = raft;
-                copy = serve(raft, cutter);
+                copy = serve(raft, disk.files(), cutter);
             } finally {
                 member = null;
                 gate.shut("checking its disk");
@@ -186,7 +205,7 @@ final class Keeper implements RaftMember.Owner {
     }
 
     /** Returns when Ratis should stop, with a copy if there is one to install. */
-    private Optional<Checkpoint> serve(RaftMember raft, LogCutter cutter) throws IOException {
+    private Optional<Checkpoint> serve(RaftMember raft, LogFiles files, LogCutter cutter) throws IOException {
         long deliveredBefore = delivery.lastIndex();
         while (running) {
             Throwable failed = failure;
@@ -214,19 +233,23 @@ final class Keeper implements RaftMember.Owner {
             }
             // The machine may be ahead of a reopened log, and its checkpoint would let entries be cut unreplayed.
             if (raft.entries().appliedIndex() >= deliveredBefore) {
-                checkpointIfDue();
+                checkpointIfDue(files);
             }
-            cutIfDue(raft, cutter);
+            cutIfDue(raft, files, cutter);
             pause(gate.isOpen() ? TICK : GATED_TICK);
         }
         return Optional.empty();
     }
 
-    private void checkpointIfDue() {
-        if (System.nanoTime() - nextCheckpointNs < 0
-                || delivery.lastIndex() <= folder.checkpointEnd().index()) {
+    private void checkpointIfDue(LogFiles files) {
+        long written = files.bytesWritten();
+        long allowed = Math.max(0, services.room().spareBytes()) / SHARE_OF_ROOM_BETWEEN_CHECKPOINTS;
+        boolean due = System.nanoTime() - nextCheckpointNs >= 0
+                || written - checkpointedBytes > Math.max(allowed, LogFiles.SEGMENT_BYTES / 4);
+        if (!due || delivery.lastIndex() <= folder.checkpointEnd().index()) {
             return;
         }
+        checkpointedBytes = written;
         nextCheckpointNs =
                 System.nanoTime() + services.retention().checkpointEvery().toNanos();
         try {
@@ -237,21 +260,18 @@ final class Keeper implements RaftMember.Owner {
         }
     }
 
-    private void cutIfDue(RaftMember raft, LogCutter cutter) throws IOException {
+    private void cutIfDue(RaftMember raft, LogFiles files, LogCutter cutter) throws IOException {
         if (System.nanoTime() - nextCutNs >= 0) {
             nextCutNs = System.nanoTime() + TICK.toNanos();
-            boolean wasShort = shortOfRoom;
-            shortOfRoom = folder.raft().isShortOfRoom();
-            if (shortOfRoom && !wasShort) {
-                log.warn("the disk is nearly full, so the log is cut early and cursors may expire group={}", group);
+            DiskRoom.Level before = room;
+            room = services.room().level();
+            if (room.compareTo(before) < 0) {
+                log.warn("the disk is filling, so the log is cut early group={} room={}", group, room);
             }
-            long expired = cutter.lastExpired(
-                    raft.entries().commitIndex(), folder.raft().segmentStarts(), shortOfRoom);
+            long expired = cutter.lastExpired(raft.entries().commitIndex(), files.starts(), room);
             // The checkpoint's own entry stays, so the log is never empty.
-            raft.entries()
-                    .cut(Math.min(
-                            Math.min(expired, exports.expire()),
-                            folder.checkpointEnd().index() - 1));
+            files.cut(Math.min(
+                    Math.min(expired, exports.expire()), folder.checkpointEnd().index() - 1));
         }
     }
 

@@ -1,6 +1,7 @@
 package harborwatch.storage;
 
-import harborwatch.storage.raft.RaftSettings;
+import harborwatch.storage.disk.DiskRoom;
+import harborwatch.storage.disk.LogFiles;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -38,9 +39,10 @@ final class LogCutter {
      * The last index that may go, or -1. To be called at most once a second. Only calls between which the log grew
      * count as time, so a pause or an outage ages nothing.
      *
-     * @param shortOfRoom the oldest quarter goes, however young: cursors matter less than a running log
+     * @param room when it is short the oldest eighth goes, however young, and then all: cursors matter less than a
+     *     running log
      */
-    long lastExpired(long commitIndex, List<Long> segmentStarts, boolean shortOfRoom) {
+    long lastExpired(long commitIndex, List<Long> segmentStarts, DiskRoom.Level room) {
         if (indexEachSecond.isEmpty() || commitIndex > indexEachSecond.getLast()) {
             indexEachSecond.addLast(commitIndex);
         }
@@ -48,8 +50,12 @@ final class LogCutter {
         while (indexEachSecond.size() > retention.age().toSeconds()) {
             byAge = indexEachSecond.removeFirst();
         }
-        long files = Math.min(
-                retention.bytes() / RaftSettings.SEGMENT_BYTES, segmentStarts.size() * (shortOfRoom ? 3L : 4L) / 4);
+        long roomFor = switch (room) {
+            case AMPLE -> segmentStarts.size();
+            case SHORT -> segmentStarts.size() * 7L / 8;
+            case NEARLY_FULL, FULL -> 0;
+        };
+        long files = Math.min(retention.bytes() / LogFiles.SEGMENT_BYTES, roomFor);
         long tooMany = segmentStarts.size() - Math.max(1, files);
         return tooMany > 0 ? Math.max(byAge, segmentStarts.get((int) tooMany) - 1) : byAge;
     }

@@ -2,6 +2,7 @@ package harborwatch.storage;
 
 import harborwatch.storage.copy.Copies;
 import harborwatch.storage.disk.DiskHealth;
+import harborwatch.storage.disk.DiskRoom;
 import harborwatch.storage.disk.DurableFiles;
 import harborwatch.storage.disk.ProgressMark;
 import harborwatch.storage.disk.ReplicaFolder;
@@ -90,6 +91,7 @@ public final class LogServer implements Closeable {
     private LogServer(int self, Settings settings, FileChannel lock, Listener listener) throws IOException {
         this.settings = settings;
         this.lock = lock;
+        DiskRoom room = new DiskRoom(Files.getFileStore(settings.dataFolder));
         Links links = new Links(
                 self, settings.listen, settings.addresses, settings.credentials.sslContext(), settings.welcome);
         services = new Services(
@@ -97,9 +99,10 @@ public final class LogServer implements Closeable {
                 links,
                 workers,
                 new DiskHealth(),
+                room,
                 new Patience(System::nanoTime),
                 new Reports(links, workers),
-                new Copies(links, workers),
+                new Copies(links, workers, room),
                 settings.retention,
                 listener);
         links.serve(
@@ -164,9 +167,17 @@ public final class LogServer implements Closeable {
             throw new IllegalArgumentException("log " + group + " is already hosted, or has no members");
         }
         ReplicaFolder folder = new ReplicaFolder(folder(group), Ids.uuid(group));
-        Replica<M> replica = new Replica<>(group, members, factory, folder, new ProgressMark(mark(group)), services);
-        replicas.put(group, replica);
-        return replica;
+        ProgressMark mark = new ProgressMark(mark(group));
+        try {
+            Replica<M> replica = new Replica<>(group, members, factory, folder, mark, services);
+            replicas.put(group, replica);
+            return replica;
+        } catch (IOException | RuntimeException e) {
+            try (folder;
+                    mark) {
+                throw e;
+            }
+        }
     }
 
     /** Stops a replica, if it is hosted, and deletes its data. The log should first have removed this member. */

@@ -2,6 +2,7 @@ package harborwatch.storage;
 
 import harborwatch.storage.copy.Copies;
 import harborwatch.storage.disk.Checkpoint;
+import harborwatch.storage.disk.DiskRoom;
 import harborwatch.storage.disk.ProgressMark;
 import harborwatch.storage.disk.ReplicaFolder;
 import harborwatch.storage.gate.Gate;
@@ -105,7 +106,7 @@ public final class Replica<M extends LogMachine> implements LogReader {
                 raft.entries().commitIndex(),
                 List.copyOf(raft.voters().getFirst()),
                 raft.leadership().caughtUp(),
-                gate.waitingFor());
+                keeper.room() == DiskRoom.Level.FULL ? "its disk is full" : gate.waitingFor());
     }
 
     /** On the leader. Newcomers must be hosting the log; they vote only once they have caught up. */
@@ -173,6 +174,7 @@ public final class Replica<M extends LogMachine> implements LogReader {
     }
 
     void requestStop() {
+        folder.store().stopWaitingForRoom();
         keeper.requestStop();
     }
 
@@ -193,6 +195,11 @@ public final class Replica<M extends LogMachine> implements LogReader {
             Leadership leadership = keeper.leadership();
             ByteBuffer bytes = entry.slice();
             appender.execute(() -> leadership.append(term, bytes));
+        }
+
+        @Override
+        public boolean hasRoom() {
+            return keeper.leadership().hasRoom();
         }
 
         @Override

@@ -10,5 +10,5 @@ import java.time.Duration;
  * @param checkpointEvery also how much log a restart replays
  */
 public record Retention(Duration age, long bytes, Duration checkpointEvery) {
-    public static final Retention DEFAULT = new Retention(Duration.ofSeconds(90), 4L << 30, Duration.ofSeconds(10));
+    public static final Retention DEFAULT = new Retention(Duration.ofMinutes(12), 8L << 30, Duration.ofSeconds(10));
 }

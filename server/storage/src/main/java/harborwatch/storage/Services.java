@@ -2,6 +2,7 @@ package harborwatch.storage;
 
 import harborwatch.storage.copy.Copies;
 import harborwatch.storage.disk.DiskHealth;
+import harborwatch.storage.disk.DiskRoom;
 import harborwatch.storage.gate.Reports;
 import harborwatch.storage.link.Links;
 import harborwatch.storage.raft.Patience;
@@ -13,6 +14,7 @@ record Services(
         Links links,
         Executor workers,
         DiskHealth disk,
+        DiskRoom room,
         Patience patience,
         Reports reports,
         Copies copies,

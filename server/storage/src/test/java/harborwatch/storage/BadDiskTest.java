@@ -3,8 +3,8 @@ package harborwatch.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import harborwatch.storage.disk.Checkpoint;
 import harborwatch.storage.disk.DurableFiles;
+import harborwatch.stream.log.LogReader;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -12,11 +12,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.RocksDB;
 
 class BadDiskTest extends LogFixture {
     /** Only nodes 1 and 2 have the last entries. Node 2 forgets them, and node 1 is down. */
@@ -207,13 +209,6 @@ class BadDiskTest extends LogFixture {
                 .orElseThrow();
     }
 
-    private long checkpointIndex(int node) throws IOException {
-        Path file = nodes.data(node).resolve("group_" + GROUP).resolve("checkpoint");
-        return Files.exists(file)
-                ? Checkpoint.decode(Files.readAllBytes(file)).end().index()
-                : -1;
-    }
-
     @Test
     void besideADeadPeerARestartCarriesOnButARebootNeedsTheOperator() throws Exception {
         start(1, 2, 3);
@@ -309,10 +304,63 @@ class BadDiskTest extends LogFixture {
         assertThat(files(1, "checkpoint")).singleElement().asString().contains("damaged");
         assertThatThrownBy(() -> replica(1).read(0, 1)).isInstanceOf(IOException.class);
 
+        assertThat(files(1, "log_")).isNotEmpty();
+
         written.clear();
         nodes.server(1).vouch();
         write(1, 100);
         awaitComplete(1);
+        assertThat(files(1, ".sst"))
+                .as("what no peer had")
+                .anyMatch(file -> file.toString().contains("abandoned"));
+    }
+
+    @Test
+    void aStoreThatCannotBeOpenedForNowIsLeftAlone() throws Exception {
+        start(1, List.of(1));
+        writeUntilCut();
+        stop(1);
+        try (RocksDB _ =
+                RocksDB.open(nodes.data(1).resolve("group_" + GROUP + "/store").toString())) {
+            assertThatThrownBy(() -> start(1, List.of(1))).hasMessageContaining("lock");
+            nodes.stop(1);
+        }
+
+        start(1, List.of(1));
+        awaitComplete(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"CURRENT", "MANIFEST", "checkpoint"})
+    void theOnlyReplicaDeletesNothingWhenOneFileIsLost(String lost) throws Exception {
+        start(1, List.of(1));
+        writeUntilCut();
+        stop(1);
+        List<Path> data = Stream.concat(files(1, ".sst"), files(1, "log_"))
+                .map(Path::getFileName)
+                .toList();
+        for (Path file : files(1, lost).toList()) {
+            Files.delete(file);
+        }
+
+        start(1, List.of(1));
+        await("the reason", () -> replica(1).status().gate().contains("no replica has entry"));
+        assertThat(files(1, "").map(Path::getFileName)).containsAll(data);
+    }
+
+    @Test
+    void anOldLogFileIsCheckedWhenItIsReadAndThenCutOff() throws Exception {
+        start(1, List.of(1));
+        write(8, 1 << 20);
+        long last = replica(1).status().commitIndex();
+        await("a checkpoint of everything", () -> checkpointIndex(1) >= last);
+        stop(1);
+        flipMiddleByte(files(1, "log_0-").findAny().orElseThrow());
+
+        start(1, List.of(1));
+        awaitComplete(1);
+        assertThatThrownBy(() -> replica(1).read(0, Integer.MAX_VALUE)).isInstanceOf(LogReader.CutException.class);
+        assertThat(replica(1).read(last, 1)).hasSize(1);
     }
 
     /** A folder in the way of the next log file makes the write fail, as a full disk does. */

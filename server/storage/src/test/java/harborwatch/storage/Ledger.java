@@ -42,6 +42,10 @@ final class Ledger implements LogMachine {
         return term != 0;
     }
 
+    boolean hasRoom() {
+        return log.hasRoom();
+    }
+
     void resign() {
         log.resign(term);
     }

@@ -1,8 +1,11 @@
 package harborwatch.storage;
 
+import static harborwatch.storage.disk.DiskRoom.Level.AMPLE;
+import static harborwatch.storage.disk.DiskRoom.Level.NEARLY_FULL;
+import static harborwatch.storage.disk.DiskRoom.Level.SHORT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harborwatch.storage.raft.RaftSettings;
+import harborwatch.storage.disk.LogFiles;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -11,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class LogCutterTest {
     private static final Retention TEN_SECONDS =
-            new Retention(Duration.ofSeconds(10), 6L * RaftSettings.SEGMENT_BYTES, Duration.ZERO);
+            new Retention(Duration.ofSeconds(10), 6L * LogFiles.SEGMENT_BYTES, Duration.ZERO);
     private static final List<Long> ONE_FILE = List.of(0L);
 
     private final LogCutter cutter = new LogCutter(TEN_SECONDS, new TreeMap<>());
@@ -19,10 +22,10 @@ class LogCutterTest {
     @Test
     void onlySecondsInWhichTheLogGrewAgeIt() {
         for (long second = 0; second < 100; second++) {
-            assertThat(cutter.lastExpired(Math.min(second, 9), ONE_FILE, false)).isEqualTo(-1);
+            assertThat(cutter.lastExpired(Math.min(second, 9), ONE_FILE, AMPLE)).isEqualTo(-1);
         }
-        assertThat(cutter.lastExpired(10, ONE_FILE, false)).isEqualTo(0);
-        assertThat(cutter.lastExpired(11, ONE_FILE, false)).isEqualTo(1);
+        assertThat(cutter.lastExpired(10, ONE_FILE, AMPLE)).isEqualTo(0);
+        assertThat(cutter.lastExpired(11, ONE_FILE, AMPLE)).isEqualTo(1);
     }
 
     @Test
@@ -31,14 +34,16 @@ class LogCutterTest {
         for (long file = 0; file < 20; file++) {
             files.put(100 * file, Instant.ofEpochSecond(file < 18 ? file : 3600 + file));
         }
-        assertThat(new LogCutter(TEN_SECONDS, files).lastExpired(2000, ONE_FILE, false))
+        assertThat(new LogCutter(TEN_SECONDS, files).lastExpired(2000, ONE_FILE, AMPLE))
                 .isEqualTo(1199);
     }
 
     @Test
     void theByteCapAndAFullDiskCutWholeFilesSooner() {
-        assertThat(cutter.lastExpired(75, List.of(0L, 10L, 20L, 30L, 40L, 50L, 60L, 70L), false))
+        assertThat(cutter.lastExpired(75, List.of(0L, 10L, 20L, 30L, 40L, 50L, 60L, 70L), AMPLE))
                 .isEqualTo(19);
-        assertThat(cutter.lastExpired(75, List.of(40L, 50L, 60L, 70L), true)).isEqualTo(49);
+        assertThat(cutter.lastExpired(75, List.of(40L, 50L, 60L, 70L), SHORT)).isEqualTo(49);
+        assertThat(cutter.lastExpired(75, List.of(40L, 50L, 60L, 70L), NEARLY_FULL))
+                .isEqualTo(69);
     }
 }

@@ -2,6 +2,8 @@ package harborwatch.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.storage.disk.Checkpoint;
+import harborwatch.stream.log.LogReader;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -20,6 +22,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -116,6 +119,29 @@ abstract class LogFixture {
                         .setMembers(members)
                         .handle((_, failure) -> failure == null)
                         .join());
+    }
+
+    long checkpointIndex(int node) throws IOException {
+        Path file = nodes.data(node).resolve("group_" + GROUP).resolve("checkpoint");
+        return Files.exists(file)
+                ? Checkpoint.decode(Files.readAllBytes(file)).end().index()
+                : -1;
+    }
+
+    /** Leaves node 1 running with a committed entry of a {@link StandInLeader}'s at its end, which it returns. */
+    LogEntryProto startNodeOneAsALoneFollower() throws Exception {
+        start(1, 2, 3);
+        write(1, 100);
+        awaitComplete(1, 2, 3);
+        LogReader.Entry last = replica(1).read(0, Integer.MAX_VALUE).getLast();
+        stop(1, 2, 3);
+        start(1);
+        LogEntryProto previous = StandInLeader.members(last.term(), last.index(), THREE);
+        LogEntryProto first = StandInLeader.members(100, last.index() + 1, THREE);
+        try (StandInLeader leader = new StandInLeader(nodes)) {
+            await("a follower", () -> leader.send(first.getTerm(), previous, List.of(first), first.getIndex()));
+        }
+        return first;
     }
 
     /** Writes until every running replica has cut the start of its log. */

@@ -31,6 +31,8 @@ final class TestNodes implements AutoCloseable, LogServer.Listener {
 
     private final Map<Integer, LogServer> servers = new ConcurrentHashMap<>();
 
+    private final Map<Integer, FaultyDisk> disks = new ConcurrentHashMap<>();
+
     TestNodes(Path root, Retention retention) {
         this.root = root;
         this.retention = retention;
@@ -39,7 +41,7 @@ final class TestNodes implements AutoCloseable, LogServer.Listener {
     LogServer start(int node, Credentials credentials) throws IOException {
         addresses.computeIfAbsent(node, _ -> freeAddress());
         LogServer.Settings settings = new LogServer.Settings(
-                data(node),
+                disks.containsKey(node) ? disk(node).wrapPath(data(node)) : data(node),
                 marks(node),
                 address(node),
                 addresses::get,
@@ -63,6 +65,14 @@ final class TestNodes implements AutoCloseable, LogServer.Listener {
                 throw new UncheckedIOException(e);
             }
         }
+    }
+
+    void giveFaultyDisk(int node) {
+        disks.put(node, new FaultyDisk());
+    }
+
+    FaultyDisk disk(int node) {
+        return Objects.requireNonNull(disks.get(node));
     }
 
     InetSocketAddress address(int node) {
@@ -101,6 +111,7 @@ final class TestNodes implements AutoCloseable, LogServer.Listener {
 
     @Override
     public void close() throws IOException {
+        disks.values().forEach(FaultyDisk::mend);
         for (int node : List.copyOf(servers.keySet())) {
             stop(node);
         }

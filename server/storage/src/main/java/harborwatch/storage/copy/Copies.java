@@ -2,6 +2,7 @@ package harborwatch.storage.copy;
 
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.storage.disk.DiskRoom;
 import harborwatch.storage.disk.DurableFiles;
 import harborwatch.storage.link.Links;
 import harborwatch.storage.link.Request;
@@ -37,8 +38,10 @@ public final class Copies {
 
     private final Links links;
     private final Executor executor;
+    private final DiskRoom room;
 
-    public Copies(Links links, Executor executor) {
+    public Copies(Links links, Executor executor, DiskRoom room) {
+        this.room = room;
         this.links = links;
         this.executor = executor;
     }
@@ -78,6 +81,9 @@ public final class Copies {
             queue.add(new Wanted(number, into.resolve(name), files.getLong()));
         }
         long total = queue.stream().mapToLong(Wanted::size).sum();
+        if (total > room.spareBytes()) {
+            throw new IOException("the disk has no room for a copy of " + total + " bytes");
+        }
         Runnable lane = () -> {
             try {
                 for (Wanted file = queue.poll(); file != null; file = queue.poll()) {

@@ -3,40 +3,47 @@ package harborwatch.storage.disk;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import harborwatch.stream.log.VoteGate.LogEnd;
-import java.io.File;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.time.Instant;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.jspecify.annotations.Nullable;
+import org.apache.ratis.server.raftlog.LogEntryHeader;
+import org.apache.ratis.server.storage.RaftStorageMetadata;
 
-/** One log's folder in Ratis's layout. It is changed only while Ratis is not running on it. */
+/** One log's folder in Ratis's layout: its term and vote, and the repair of its entries at each start. */
 public final class RaftFiles {
     private static final Pattern TERM = Pattern.compile("^term=(\\d{1,15})$", Pattern.MULTILINE);
 
-    /** Something to do before sound entries are deleted. */
-    public interface BeforeLoss {
-        void run(String what) throws IOException;
+    /** What the replica does about entries that a repair takes out of the log. */
+    interface Losses {
+        /** Comes before anything is taken out that may have been acknowledged. */
+        void note(String what) throws IOException;
+
+        /** A new name under which to keep this file. */
+        Path aside(Path file) throws IOException;
     }
 
-    /** The log after a repair, with its last membership entry if it has one. */
-    public record Contents(LogEnd end, @Nullable LogEntryProto members) {}
+    /** The log after a repair, with the membership entries that follow the checkpoint. */
+    record Repaired(LogFiles files, LogEnd end, List<LogEntryProto> members) {}
 
     private final Path root;
     private final Path folder;
+    private final ByteBuffer writeBuffer = LogFiles.newBuffer();
 
-    public RaftFiles(Path root, UUID group) {
+    RaftFiles(Path root, UUID group) {
         this.root = root;
         folder = root.resolve(group.toString()).resolve("current");
     }
@@ -47,49 +54,67 @@ public final class RaftFiles {
     }
 
     /**
-     * Keeps the one unbroken run of sound entries that carries on from the checkpoint, and deletes the rest. On a full
-     * disk it also deletes what the checkpoint covers, or the log could never start and be cut.
+     * Keeps the one unbroken run of sound entries that agrees with the checkpoint. Of the rest, it deletes what the
+     * checkpoint covers and sets the others aside. Files that end before the checkpoint are not read.
+     *
+     * @param shortOfRoom those files go too, or the log might never start and be cut
      */
-    public Contents repair(LogEnd checkpoint, BeforeLoss beforeLoss) throws IOException {
+    Repaired repair(LogEnd checkpoint, boolean shortOfRoom, Losses losses) throws IOException {
         DurableFiles.createFolder(folder);
-        if (isShortOfRoom()) {
-            NavigableMap<Long, Path> covered = Segment.list(folder).headMap(checkpoint.index(), true);
-            while (covered.size() > 1) {
-                Files.delete(covered.pollFirstEntry().getValue());
+        List<Segment> all = new ArrayList<>();
+        Set<Segment> torn = new HashSet<>();
+        for (Segment segment : Segment.list(folder)) {
+            boolean old = segment.isClosed() && segment.nextIndex() <= checkpoint.index();
+            if (old && shortOfRoom) {
+                Files.delete(segment.file());
+                continue;
             }
+            if (!old && segment.scan()) {
+                torn.add(segment);
+            }
+            all.add(segment);
         }
-        List<Segment> all = Segment.readAll(folder);
-        List<Segment> run = runAfter(checkpoint, all);
-        LogEnd end = run.isEmpty()
-                ? checkpoint
-                : Objects.requireNonNull(run.getLast().end());
+        List<Segment> run = runThrough(checkpoint, all);
+        LogEnd end =
+                run.isEmpty() ? checkpoint : end(run.getLast(), run.getLast().nextIndex() - 1);
         for (Segment segment : all) {
-            boolean holdsLater = segment.end() != null && segment.end().index() > end.index();
-            if (holdsLater || (segment.cutShort() && segment.nextIndex() > end.index())) {
-                beforeLoss.run("its log is damaged after entry " + end.index());
+            boolean holdsLater = !isEmpty(segment) && segment.nextIndex() - 1 > end.index();
+            if (holdsLater || (segment.isCutShort() && segment.nextIndex() > end.index())) {
+                losses.note("its log is damaged after entry " + end.index());
                 break;
             }
         }
-        LogEntryProto members = null;
+        Set<Segment> kept = Set.copyOf(run);
         for (Segment segment : all) {
-            if (!run.contains(segment)) {
+            if (kept.contains(segment)) {
+                if (torn.contains(segment)) {
+                    Files.copy(segment.file(), losses.aside(segment.file()));
+                }
+            } else if (torn.contains(segment) || (!isEmpty(segment) && segment.nextIndex() - 1 > checkpoint.index())) {
+                DurableFiles.move(segment.file(), losses.aside(segment.file()));
+            } else {
                 Files.delete(segment.file());
             }
         }
         for (Segment segment : run) {
-            segment.trim(segment.equals(run.getLast()));
-            members = segment.members() != null ? segment.members() : members;
+            boolean last = segment.equals(run.getLast());
+            if (last || !segment.isClosed() || segment.isCutShort() || torn.contains(segment)) {
+                segment.rename(!last);
+                rewrite(segment);
+            }
         }
-        return new Contents(end, members);
+        DurableFiles.sync(folder);
+        LogFiles files = new LogFiles(folder, run, writeBuffer);
+        return new Repaired(files, end, membersIn(files, checkpoint.index() + 1, end.index()));
     }
 
-    private static List<Segment> runAfter(LogEnd checkpoint, List<Segment> all) {
+    private static List<Segment> runThrough(LogEnd checkpoint, List<Segment> all) {
         List<Segment> run = new ArrayList<>();
         for (Segment segment : all) {
-            if (segment.end() == null) {
+            if (isEmpty(segment)) {
                 continue;
             }
-            if (!run.isEmpty() && segment.start() != run.getLast().nextIndex()) {
+            if (!run.isEmpty() && segment.start != run.getLast().nextIndex()) {
                 if (run.getLast().nextIndex() > checkpoint.index()) {
                     break;
                 }
@@ -97,60 +122,63 @@ public final class RaftFiles {
             }
             run.add(segment);
         }
-        boolean joins = !run.isEmpty()
-                && run.getFirst().start() <= checkpoint.index() + 1
-                && run.getLast().nextIndex() > checkpoint.index();
+        boolean joins = !run.isEmpty() && run.getFirst().start == checkpoint.index() + 1;
+        for (Segment segment : run) {
+            // A peer's checkpoint may come from a later leader than these entries do.
+            joins |= segment.slot(checkpoint.index()) != null
+                    && end(segment, checkpoint.index()).equals(checkpoint);
+        }
         return joins ? run : List.of();
     }
 
-    /** Empty if the replica never ran here, or the file is unreadable. */
-    public OptionalLong term() throws IOException {
-        Path file = folder.resolve("raft-meta");
-        Matcher term = TERM.matcher(Files.exists(file) ? Files.readString(file, ISO_8859_1) : "");
-        return term.find() ? OptionalLong.of(Long.parseLong(term.group(1))) : OptionalLong.empty();
+    private static boolean isEmpty(Segment segment) {
+        return segment.nextIndex() == segment.start;
     }
 
-    /**
-     * Writes Ratis's two files that have no checksum. The vote in the starting term is marked as spent, since the
-     * replica may have given it and forgotten.
-     */
-    public void prepare(long term, int self, byte[] checkpointMembers) throws IOException {
-        DurableFiles.write(
-                folder.resolve("raft-meta"), ("term=" + term + "\nvotedFor=" + self + "\n").getBytes(ISO_8859_1));
-        Path members = folder.resolve("raft-meta.conf");
-        Files.deleteIfExists(members);
-        if (checkpointMembers.length > 0) {
-            Files.write(members, checkpointMembers);
+    private static LogEnd end(Segment segment, long index) {
+        return new LogEnd(Objects.requireNonNull(segment.slot(index)).header().getTerm(), index);
+    }
+
+    /** After a failed fsync, Linux goes on serving bytes that it will never write. So they are written again. */
+    private static void rewrite(Segment segment) throws IOException {
+        ByteBuffer sound = ByteBuffer.wrap(Files.readAllBytes(segment.file()), 0, segment.soundBytes());
+        try (FileChannel channel = FileChannel.open(segment.file(), StandardOpenOption.WRITE)) {
+            while (sound.hasRemaining()) {
+                channel.write(sound, sound.position());
+            }
+            channel.truncate(sound.limit()).force(true);
         }
     }
 
-    /** The first index of each log file, in order. Safe while Ratis runs. */
-    public List<Long> segmentStarts() throws IOException {
-        return List.copyOf(Segment.list(folder).keySet());
-    }
-
-    /** When each log file was last written, by its first index. */
-    public NavigableMap<Long, Instant> segmentTimes() throws IOException {
-        NavigableMap<Long, Instant> times = new TreeMap<>();
-        for (Map.Entry<Long, Path> file : Segment.list(folder).entrySet()) {
-            times.put(file.getKey(), Files.getLastModifiedTime(file.getValue()).toInstant());
-        }
-        return times;
-    }
-
-    /** Whether less than 1 GiB is free, or less than a tenth of a small disk. */
-    public boolean isShortOfRoom() {
-        File disk = folder.toFile();
-        return disk.getUsableSpace() < Math.min(1L << 30, disk.getTotalSpace() / 10);
-    }
-
-    /** Keeps only the term. */
-    public void deleteEntries() throws IOException {
-        for (Path file : DurableFiles.list(folder)) {
-            if (!file.endsWith("raft-meta")) {
-                DurableFiles.delete(file);
+    private static List<LogEntryProto> membersIn(LogFiles files, long first, long last) throws IOException {
+        List<LogEntryProto> members = new ArrayList<>();
+        for (long index = first; index <= last; index++) {
+            LogEntryHeader header = Objects.requireNonNull(files.header(index));
+            if (header.getLogEntryBodyCase() == LogEntryProto.LogEntryBodyCase.CONFIGURATIONENTRY) {
+                members.add(Objects.requireNonNull(files.read(index)));
             }
         }
-        DurableFiles.sync(folder);
+        return members;
+    }
+
+    /** Empty if the replica never ran here, or the file is garbled. */
+    OptionalLong term() throws IOException {
+        try {
+            Matcher term = TERM.matcher(Files.readString(folder.resolve("raft-meta"), ISO_8859_1));
+            return term.find() ? OptionalLong.of(Long.parseLong(term.group(1))) : OptionalLong.empty();
+        } catch (NoSuchFileException e) {
+            return OptionalLong.empty();
+        }
+    }
+
+    public void saveVote(RaftStorageMetadata vote) throws IOException {
+        String content = "term=" + vote.getTerm() + "\nvotedFor=" + vote.getVotedFor() + "\n";
+        DurableFiles.write(folder.resolve("raft-meta"), content.getBytes(ISO_8859_1));
+    }
+
+    /** Readies the folder for Ratis. Its own note of the members has no checksum, and the log says the same. */
+    public void prepare(RaftStorageMetadata vote) throws IOException {
+        saveVote(vote);
+        Files.deleteIfExists(folder.resolve("raft-meta.conf"));
     }
 }

@@ -9,28 +9,31 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One replica's checkpoint, store and log on disk, kept consistent with each other through crashes. Before anything
- * is thrown away, a note says that the replica is incomplete; it stays until the replica has caught up.
+ * One replica's checkpoint, store and log on disk, kept consistent with each other through crashes. Only proven damage
+ * takes anything out of use, and it is then set aside until the replica has caught up. Meanwhile a note says that the
+ * replica is incomplete.
  */
 public final class ReplicaFolder implements Closeable {
     private static final Logger log = LoggerFactory.getLogger(ReplicaFolder.class);
 
-    /** The repaired disk, with its last membership entry if it has one. */
-    public record Contents(Progress progress, @Nullable LogEntryProto members) {}
+    /** The repaired disk. The membership entries are the checkpoint's and all later ones. */
+    public record Contents(Progress progress, List<LogEntryProto> members, LogFiles files) {}
 
     private final Path folder;
     private final Path checkpointFile;
     private final Path storeFolder;
     private final Path note;
+    private final Path damaged;
     private final RaftFiles raft;
     private final RocksStore store;
     private volatile LogEnd checkpointEnd = LogEnd.EMPTY;
@@ -42,6 +45,7 @@ public final class ReplicaFolder implements Closeable {
         checkpointFile = folder.resolve("checkpoint");
         storeFolder = folder.resolve("store");
         note = folder.resolve("incomplete");
+        damaged = folder.resolve("damaged");
         store = new RocksStore(storeFolder);
     }
 
@@ -57,36 +61,53 @@ public final class ReplicaFolder implements Closeable {
             return Optional.of(checkpoint);
         } catch (DamageException e) {
             markIncomplete(String.valueOf(e.getMessage()));
-            Path aside = folder.resolve("damaged");
-            DurableFiles.delete(aside);
-            DurableFiles.createFolder(aside);
-            DurableFiles.move(checkpointFile, aside.resolve("checkpoint"));
-            if (Files.exists(storeFolder)) {
-                DurableFiles.move(storeFolder, aside.resolve("store"));
-            }
+            DurableFiles.move(checkpointFile, aside(checkpointFile));
         } catch (NoSuchFileException e) {
-            DurableFiles.delete(storeFolder);
+            // Either there has been none yet, and the log has everything, or the repair will find that it has not.
         }
-        store.open(0);
+        if (Files.exists(storeFolder)) {
+            DurableFiles.move(storeFolder, aside(storeFolder));
+        }
+        store.create();
         return Optional.empty();
     }
 
+    private Path aside(Path path) throws IOException {
+        DurableFiles.createFolder(damaged);
+        return unused(damaged.resolve(path.getFileName()));
+    }
+
+    private static Path unused(Path wanted) {
+        Path name = wanted;
+        for (int number = 2; Files.exists(name); number++) {
+            name = wanted.resolveSibling(wanted.getFileName() + "." + number);
+        }
+        return name;
+    }
+
     /** Repairs the log, and says what is left. Ratis must not be running on it. */
-    public Contents inspect() throws IOException {
-        RaftFiles.Contents entries = raft.repair(checkpointEnd, this::markIncomplete);
+    public Contents inspect(boolean shortOfRoom) throws IOException {
+        RaftFiles.Repaired entries = raft.repair(checkpointEnd, shortOfRoom, new RaftFiles.Losses() {
+            @Override
+            public void note(String what) throws IOException {
+                markIncomplete(what);
+            }
+
+            @Override
+            public Path aside(Path file) throws IOException {
+                return ReplicaFolder.this.aside(file);
+            }
+        });
         OptionalLong term = raft.term();
         if (term.isEmpty()) {
             markIncomplete("its disk is new");
         }
-        LogEntryProto members = entries.members() == null && checkpointMembers.length > 0
-                ? LogEntryProto.parseFrom(checkpointMembers)
-                : entries.members();
-        return new Contents(new Progress(Math.max(term.orElse(0), entries.end().term()), entries.end()), members);
-    }
-
-    /** Readies the log for Ratis to start in this term. */
-    public void prepare(long term, int self) throws IOException {
-        raft.prepare(term, self, checkpointMembers);
+        List<LogEntryProto> members = new ArrayList<>(entries.members());
+        if (checkpointMembers.length > 0) {
+            members.addFirst(LogEntryProto.parseFrom(checkpointMembers));
+        }
+        Progress progress = new Progress(Math.max(term.orElse(0), entries.end().term()), entries.end());
+        return new Contents(progress, members, entries.files());
     }
 
     /** Why the replica may lack something that it once acknowledged, if it knows of a reason. */
@@ -102,8 +123,18 @@ public final class ReplicaFolder implements Closeable {
         }
     }
 
+    /** For when the replica goes on without proof that a peer had what was set aside. Only an operator deletes it. */
+    public void keepWhatWasSetAside() throws IOException {
+        if (Files.exists(damaged)) {
+            Path kept = unused(folder.resolve("abandoned"));
+            DurableFiles.move(damaged, kept);
+            log.warn("damaged files may hold what no replica has, and are kept folder={}", kept);
+        }
+    }
+
+    /** The replica has all that it ever acknowledged, so what was set aside can go. */
     public void markComplete() throws IOException {
-        DurableFiles.delete(folder.resolve("damaged"));
+        DurableFiles.delete(damaged);
         if (Files.deleteIfExists(note)) {
             DurableFiles.sync(folder);
         }
@@ -130,12 +161,11 @@ public final class ReplicaFolder implements Closeable {
         return checkpoint;
     }
 
-    /** Replaces all but the term with the verified copy. A crash on the way leaves an empty replica. */
+    /** Replaces the checkpoint and the store with the verified copy. The next repair fits the log to it. */
     public void install(Checkpoint checkpoint) throws IOException {
         markIncomplete("it was rebuilt from a peer's checkpoint");
         Files.deleteIfExists(checkpointFile);
         DurableFiles.sync(folder);
-        raft.deleteEntries();
         store.close();
         DurableFiles.delete(storeFolder);
         DurableFiles.move(incoming(), storeFolder);

@@ -2,11 +2,15 @@ package harborwatch.storage.disk;
 
 import harborwatch.stream.log.KeyValueStore;
 import java.io.Closeable;
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiPredicate;
@@ -17,6 +21,7 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -35,8 +40,8 @@ public final class RocksStore implements KeyValueStore, Closeable {
     private static final Cache BLOCKS = new LRUCache(32 << 20);
     private static final WriteOptions UNLOGGED = new WriteOptions().setDisableWAL(true);
     private static final FlushOptions WAIT = new FlushOptions().setWaitForFlush(true);
+    private static final Duration RETRY_WHEN_FULL = Duration.ofMillis(200);
     private static final Options OPTIONS = new Options()
-            .setCreateIfMissing(true)
             .setWriteBufferSize(32 << 20)
             .setMaxWriteBufferNumber(3)
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
@@ -56,6 +61,8 @@ public final class RocksStore implements KeyValueStore, Closeable {
             .setTableFormatConfig(
                     new BlockBasedTableConfig().setBlockCache(BLOCKS).setBlockSize(32 << 10));
 
+    private static final Options CREATING = new Options(OPTIONS).setCreateIfMissing(true);
+
     private interface Use<T> {
         T apply(RocksDB db) throws RocksDBException;
     }
@@ -64,44 +71,70 @@ public final class RocksStore implements KeyValueStore, Closeable {
     private final ReadWriteLock lifetime = new ReentrantReadWriteLock();
     private @Nullable RocksDB db;
     private volatile @Nullable String damage;
+    private volatile boolean waitsForRoom = true;
 
     RocksStore(Path folder) {
         this.folder = folder;
     }
 
-    /** Opens what is in the folder, which must hold at least so many writes. */
+    void create() throws IOException {
+        openWith(CREATING);
+    }
+
+    /**
+     * Opens what is in the folder, which must hold at least so many writes.
+     *
+     * @throws DamageException only on proof: a held lock, a full disk or a failed read says nothing about the files
+     */
     void open(long writes) throws IOException {
-        lifetime.writeLock().lock();
-        try {
-            db = RocksDB.open(OPTIONS, folder.toString());
-            damage = null;
-            if (db.getLatestSequenceNumber() < writes) {
-                close();
+        requireManifest();
+        // A store that is opened for writing deletes the files that a damaged manifest no longer names.
+        try (RocksDB unchanged = RocksDB.openReadOnly(OPTIONS, folder.toString())) {
+            if (unchanged.getLatestSequenceNumber() < writes) {
                 throw new DamageException("the store is older than the checkpoint");
             }
-            if (!hasWholeFiles(db)) {
-                close();
-                throw new DamageException("a file of the store is missing, or has changed its length");
+            // RocksDB notices only in the few files that it opens at once.
+            for (LiveFileMetaData file : unchanged.getLiveFilesMetaData()) {
+                if (Files.size(Path.of(folder.toString(), file.fileName())) != file.size()) {
+                    throw new DamageException("a file of the store has changed its length");
+                }
             }
+        } catch (NoSuchFileException e) {
+            throw new DamageException("a file of the store is missing");
         } catch (RocksDBException e) {
-            boolean full = e.getStatus() != null && e.getStatus().getSubCode() == Status.SubCode.NoSpace;
-            throw full
-                    ? new IOException(e.getMessage(), e)
-                    : new DamageException("the store is damaged: " + e.getMessage());
+            throw translate(e);
+        }
+        openWith(OPTIONS);
+    }
+
+    /** RocksDB reports these two files' absence as it does any other failure. */
+    private void requireManifest() throws IOException {
+        try {
+            String name = Files.readString(folder.resolve("CURRENT"), StandardCharsets.ISO_8859_1);
+            if (!name.matches("MANIFEST-\\d+\n") || Files.size(folder.resolve(name.strip())) == 0) {
+                throw new DamageException("the store's manifest is garbled");
+            }
+        } catch (NoSuchFileException e) {
+            throw new DamageException("the store's manifest is missing");
+        }
+    }
+
+    private void openWith(Options options) throws IOException {
+        lifetime.writeLock().lock();
+        try {
+            db = RocksDB.open(options, folder.toString());
+            damage = null;
+        } catch (RocksDBException e) {
+            throw translate(e);
         } finally {
             lifetime.writeLock().unlock();
         }
     }
 
-    /** RocksDB notices only in the few files that it opens at once. */
-    private boolean hasWholeFiles(RocksDB opened) throws RocksDBException {
-        opened.disableFileDeletions();
-        try {
-            return opened.getLiveFilesMetaData().stream()
-                    .allMatch(file -> new File(folder.toFile(), file.fileName()).length() == file.size());
-        } finally {
-            opened.enableFileDeletions();
-        }
+    private static IOException translate(RocksDBException e) {
+        return e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption
+                ? new DamageException("the store is damaged: " + e.getMessage())
+                : new IOException("the store failed: " + e.getMessage(), e);
     }
 
     /** Reads every block of a store that is not in use. */
@@ -138,14 +171,30 @@ public final class RocksStore implements KeyValueStore, Closeable {
         }
     }
 
+    /** After a flush has met a full disk, RocksDB takes no writes until it finds room again. */
     private void write(Use<RocksDB> write) {
-        try {
-            use(write);
-        } catch (DamageException e) {
-            // The copy that replaces this store will hold the write.
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        while (true) {
+            try {
+                use(write);
+                return;
+            } catch (DamageException e) {
+                // The copy that replaces this store will hold the write.
+                return;
+            } catch (IOException e) {
+                boolean full = e.getCause() instanceof RocksDBException cause
+                        && cause.getStatus() != null
+                        && cause.getStatus().getSubCode() == Status.SubCode.NoSpace;
+                if (!full || !waitsForRoom) {
+                    throw new UncheckedIOException(e);
+                }
+                LockSupport.parkNanos(RETRY_WHEN_FULL.toNanos());
+            }
         }
+    }
+
+    /** From now on, a write to a full disk fails. */
+    public void stopWaitingForRoom() {
+        waitsForRoom = false;
     }
 
     @Override
@@ -213,12 +262,11 @@ public final class RocksStore implements KeyValueStore, Closeable {
             }
             return use.apply(db);
         } catch (RocksDBException e) {
-            if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption) {
-                String found = "the store is damaged: " + e.getMessage();
-                damage = found;
-                throw new DamageException(found);
+            IOException failure = translate(e);
+            if (failure instanceof DamageException) {
+                damage = failure.getMessage();
             }
-            throw new IOException("the store failed: " + e.getMessage(), e);
+            throw failure;
         } finally {
             lifetime.readLock().unlock();
         }

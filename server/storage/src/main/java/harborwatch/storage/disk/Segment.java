@@ -1,126 +1,206 @@
 package harborwatch.storage.disk;
 
-import harborwatch.stream.log.VoteGate.LogEnd;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
+import org.apache.ratis.server.raftlog.LogEntryHeader;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sound start of one of Ratis's log files. Ratis's own reader refuses to start on any damage, and does not say
- * where it lies. A file is a header, then for each entry its length, its bytes and a CRC-32C of both.
- *
- * @param end the last sound entry, or null if there is none
- * @param members the last membership entry, if any
- * @param cutShort the file's name promises more entries than are sound, so this is no torn tail
+ * One log file, in Ratis's format: a header, then for each entry its length, its bytes and a CRC-32C of both. The
+ * name gives the first index, and once the file is closed, the last. One thread changes it, and any may read.
  */
-record Segment(
-        Path file,
-        long start,
-        @Nullable LogEnd end,
-        long soundBytes,
-        @Nullable LogEntryProto members,
-        boolean cutShort) {
-    private static final Pattern NAME = Pattern.compile("log_(?:inprogress_(\\d{1,18})|(\\d{1,18})-(\\d{1,18}))");
+final class Segment {
+    static final byte[] HEADER = "RaftLog1".getBytes(US_ASCII);
 
-    /** A folder's log files by their first index. */
-    static NavigableMap<Long, Path> list(Path folder) throws IOException {
-        NavigableMap<Long, Path> files = new TreeMap<>();
-        for (Path file : DurableFiles.list(folder)) {
-            Matcher name = name(file);
-            if (name.matches()) {
-                files.put(start(name), file);
-            }
-        }
-        return files;
+    private static final Pattern NAME = Pattern.compile("log_(?:inprogress_(\\d{1,18})|(\\d{1,18})-(\\d{1,18}))");
+    private static final long OPEN = -1;
+
+    /** Where an entry lies in the file. */
+    record Slot(LogEntryHeader header, int from, int to) {}
+
+    final long start;
+
+    private final Path folder;
+    // Held across a rename, which a stalled disk can draw out. The segment's own lock never waits for the disk.
+    private final Object naming = new Object();
+    private volatile long namedEnd;
+    private final List<Slot> slots = new ArrayList<>();
+    private volatile boolean scanned;
+
+    private Segment(Path folder, long start, long namedEnd) {
+        this.folder = folder;
+        this.start = start;
+        this.namedEnd = namedEnd;
     }
 
-    static List<Segment> readAll(Path folder) throws IOException {
+    /** For a file that is about to be made. */
+    static Segment empty(Path folder, long start) {
+        Segment segment = new Segment(folder, start, OPEN);
+        segment.scanned = true;
+        return segment;
+    }
+
+    /** A folder's log files in order, unread. */
+    static List<Segment> list(Path folder) throws IOException {
         List<Segment> segments = new ArrayList<>();
         for (Path file : DurableFiles.list(folder)) {
-            Matcher name = name(file);
+            Matcher name = NAME.matcher(file.getFileName().toString());
             if (name.matches()) {
-                segments.add(read(file, start(name), name.group(3) == null ? -1 : Long.parseLong(name.group(3))));
+                segments.add(
+                        name.group(1) != null
+                                ? new Segment(folder, Long.parseLong(name.group(1)), OPEN)
+                                : new Segment(folder, Long.parseLong(name.group(2)), Long.parseLong(name.group(3))));
             }
         }
-        segments.sort((a, b) -> Long.compare(a.start, b.start));
+        segments.sort(Comparator.comparingLong(segment -> segment.start));
         return segments;
     }
 
-    private static Matcher name(Path file) {
-        return NAME.matcher(file.getFileName().toString());
+    Path file() {
+        return file(namedEnd);
     }
 
-    private static long start(Matcher name) {
-        return Long.parseLong(name.group(1) != null ? name.group(1) : name.group(2));
+    private Path file(long end) {
+        return folder.resolve(end == OPEN ? "log_inprogress_" + start : "log_" + start + "-" + end);
     }
 
-    private static Segment read(Path file, long start, long promisedEnd) throws IOException {
-        byte[] bytes = Files.readAllBytes(file);
-        int sound = SegmentedRaftLogFormat.getHeaderLength();
-        boolean readable = bytes.length >= sound && SegmentedRaftLogFormat.matchHeader(bytes, 0, sound) == sound;
-        LogEnd end = null;
-        LogEntryProto members = null;
-        long next = start;
-        for (; readable && sound < bytes.length; next++) {
-            CodedInputStream in = UnsafeByteOperations.unsafeWrap(bytes, sound, bytes.length - sound)
-                    .newCodedInput();
-            LogEntryProto entry = readEntry(in, ByteBuffer.wrap(bytes).slice(sound, bytes.length - sound));
-            if (entry == null || entry.getIndex() != next) {
-                break;
+    boolean isClosed() {
+        return namedEnd != OPEN;
+    }
+
+    boolean isScanned() {
+        return scanned;
+    }
+
+    /** Until the file has been scanned, this goes by its name. */
+    synchronized long nextIndex() {
+        return scanned ? start + slots.size() : namedEnd + 1;
+    }
+
+    /** The name promises more entries than are sound, so this is no torn tail. */
+    boolean isCutShort() {
+        return nextIndex() <= namedEnd;
+    }
+
+    synchronized int soundBytes() {
+        return slots.isEmpty() ? HEADER.length : slots.getLast().to;
+    }
+
+    /** Finds the sound entries, which end at the first that is not. Returns whether anything but zeros follows them. */
+    boolean scan() throws IOException {
+        byte[] bytes = Files.readAllBytes(file());
+        List<Slot> sound = new ArrayList<>();
+        boolean readable =
+                ByteBuffer.wrap(bytes, 0, Math.min(bytes.length, HEADER.length)).equals(ByteBuffer.wrap(HEADER));
+        int from = readable ? HEADER.length : 0;
+        LogEntryProto entry = readable ? decode(bytes, from, start) : null;
+        for (; entry != null; entry = decode(bytes, from, start + sound.size())) {
+            sound.add(new Slot(LogEntryHeader.valueOf(entry), from, from + encodedSize(entry)));
+            from = sound.getLast().to;
+        }
+        synchronized (this) {
+            if (!scanned) {
+                slots.addAll(sound);
+                scanned = true;
             }
-            end = new LogEnd(entry.getTerm(), next);
-            members = entry.hasConfigurationEntry() ? LogEntryProto.parseFrom(entry.toByteArray()) : members;
-            sound += in.getTotalBytesRead() + Integer.BYTES;
         }
-        return new Segment(file, start, end, sound, members, next <= promisedEnd);
+        while (from < bytes.length && bytes[from] == 0) {
+            from++;
+        }
+        return from < bytes.length;
     }
 
-    private static @Nullable LogEntryProto readEntry(CodedInputStream in, ByteBuffer bytes) throws IOException {
-        try {
-            in.enableAliasing(true);
-            LogEntryProto entry = LogEntryProto.parser().parseFrom(aliasing(in));
-            int length = in.getTotalBytesRead();
-            boolean sound = length + Integer.BYTES <= bytes.limit()
-                    && DurableFiles.checksum(bytes.slice(0, length)) == bytes.getInt(length);
-            return sound ? entry : null;
-        } catch (InvalidProtocolBufferException e) {
-            return null;
-        }
+    synchronized @Nullable Slot slot(long index) {
+        return index >= start && index - start < slots.size() ? slots.get((int) (index - start)) : null;
     }
 
-    private static CodedInputStream aliasing(CodedInputStream in) throws IOException {
-        CodedInputStream entry = in.readBytes().newCodedInput();
-        entry.enableAliasing(true);
+    LogEntryProto read(Slot slot) throws IOException {
+        ByteBuffer bytes = ByteBuffer.allocate(slot.to - slot.from);
+        try (FileChannel channel = openToRead()) {
+            while (bytes.hasRemaining() && channel.read(bytes, slot.from + bytes.position()) >= 0) {
+                // A read may be partial.
+            }
+        }
+        LogEntryProto entry = decode(bytes.array(), 0, slot.header.getIndex());
+        if (entry == null) {
+            throw new DamageException("entry " + slot.header.getIndex() + " does not match its checksum");
+        }
         return entry;
     }
 
-    long nextIndex() {
-        return end == null ? start : end.index() + 1;
+    private FileChannel openToRead() throws IOException {
+        synchronized (naming) {
+            return FileChannel.open(file(), StandardOpenOption.READ);
+        }
     }
 
-    /** Leaves only the sound entries, fsynced, under the name that Ratis expects for them. */
-    void trim(boolean last) throws IOException {
-        Path named = file.resolveSibling(last ? "log_inprogress_" + start : "log_" + start + "-" + (nextIndex() - 1));
-        if (last || !named.equals(file) || Files.size(file) != soundBytes) {
-            try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-                channel.truncate(soundBytes).force(true);
+    /** Notes an entry that is being written at the end. */
+    synchronized void add(LogEntryProto entry) {
+        slots.add(new Slot(LogEntryHeader.valueOf(entry), soundBytes(), soundBytes() + encodedSize(entry)));
+    }
+
+    synchronized void forgetFrom(long index) {
+        slots.subList((int) (index - start), slots.size()).clear();
+    }
+
+    /** Gives the file the name of a closed or an open one. The folder is not fsynced. */
+    void rename(boolean closed) throws IOException {
+        long end = closed ? nextIndex() - 1 : OPEN;
+        synchronized (naming) {
+            if (end != namedEnd) {
+                Files.move(file(), file(end), StandardCopyOption.ATOMIC_MOVE);
+                namedEnd = end;
             }
-            DurableFiles.move(file, named);
+        }
+    }
+
+    static int encodedSize(LogEntryProto entry) {
+        return CodedOutputStream.computeMessageSizeNoTag(entry) + Integer.BYTES;
+    }
+
+    static void encode(LogEntryProto entry, ByteBuffer out) throws IOException {
+        int from = out.position();
+        CodedOutputStream encoder = CodedOutputStream.newInstance(out);
+        encoder.writeMessageNoTag(entry);
+        encoder.flush();
+        out.putInt(DurableFiles.checksum(out.slice(from, out.position() - from)));
+    }
+
+    /** Null unless a sound entry with that index begins here. The entry shares the bytes. */
+    private static @Nullable LogEntryProto decode(byte[] bytes, int from, long index) throws IOException {
+        try {
+            CodedInputStream in = UnsafeByteOperations.unsafeWrap(bytes, from, bytes.length - from)
+                    .newCodedInput();
+            in.enableAliasing(true);
+            CodedInputStream body = in.readBytes().newCodedInput();
+            int length = in.getTotalBytesRead();
+            if (from + length + Integer.BYTES > bytes.length
+                    || DurableFiles.checksum(ByteBuffer.wrap(bytes, from, length))
+                            != ByteBuffer.wrap(bytes).getInt(from + length)) {
+                return null;
+            }
+            body.enableAliasing(true);
+            LogEntryProto entry = LogEntryProto.parser().parseFrom(body);
+            return entry.getIndex() == index ? entry : null;
+        } catch (InvalidProtocolBufferException e) {
+            return null;
         }
     }
 }

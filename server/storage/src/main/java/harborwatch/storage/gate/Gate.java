@@ -125,6 +125,9 @@ public final class Gate {
             if (known != null && found.get().end().equals(LogEnd.EMPTY)) {
                 log.error("no replica has this log any more, so it starts again empty group={}", group);
             }
+            if (onWord || found.get().end().equals(LogEnd.EMPTY)) {
+                folder.keepWhatWasSetAside();
+            }
             mark.set(found.get());
             floor = found.get();
         }

@@ -25,7 +25,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
 /** Asks other nodes how far their replicas have come, and answers them. */
 public final class Reports implements Gate.Witnesses {
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
     private static final Duration PATIENCE = Duration.ofSeconds(2);
 
     private final Links links;
@@ -65,20 +65,19 @@ public final class Reports implements Gate.Witnesses {
                 .putLong(report.progress().term())
                 .putLong(report.progress().end().term())
                 .putLong(report.progress().end().index())
-                .putByte(report.trust() == Trust.INCOMPLETE ? 0 : 1)
+                .putByte(report.trust().ordinal())
                 .putVarint(report.voters().size());
         for (Set<Integer> voters : report.voters()) {
             out.putVarint(voters.size());
             voters.forEach(out::putVarint);
         }
-        // Last, since release 0.1 neither sends nor reads it.
-        return out.putByte(report.trust() == Trust.CURRENT ? 1 : 0).view();
+        return out.view();
     }
 
     private static Report decode(ByteBuffer bytes) {
         ByteReader in = new ByteReader(bytes).expectVersion("replica report", VERSION);
         Progress progress = new Progress(in.getLong(), new LogEnd(in.getLong(), in.getLong()));
-        boolean intact = in.getByte() == 1;
+        Trust trust = Trust.values()[in.getByte()];
         List<Set<Integer>> sets = new ArrayList<>();
         for (int left = in.getCount(); left > 0; left--) {
             Set<Integer> voters = new TreeSet<>();
@@ -87,7 +86,6 @@ public final class Reports implements Gate.Witnesses {
             }
             sets.add(voters);
         }
-        boolean current = in.remaining() > 0 && in.getByte() == 1;
-        return new Report(progress, current ? Trust.CURRENT : intact ? Trust.UNPROVEN : Trust.INCOMPLETE, sets);
+        return new Report(progress, trust, sets);
     }
 }

@@ -12,6 +12,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a log's events into calls of its machine, as {@link LogMachine} promises them. It outlives restarts of the
@@ -26,6 +27,7 @@ public final class Delivery {
     private final RocksStore store;
     private final Semaphore room = new Semaphore(MAX_WAITING_BYTES);
     private volatile long lastIndex = -1;
+    private volatile byte @Nullable [] heldMembers;
 
     // Written on the machine's thread.
     private volatile LogEnd applied = LogEnd.EMPTY;
@@ -60,16 +62,28 @@ public final class Delivery {
             }
         }
         lastIndex = entry.index();
+        byte[] held = heldMembers;
+        heldMembers = null;
         thread.enqueue(() -> {
             room.release(bytes);
+            members = held == null ? members : held;
             applied = new LogEnd(entry.term(), entry.index());
             thread.call(() -> machine.onCommitted(entry.index(), entry.term(), entry.bytes()));
         });
     }
 
-    /** A committed membership entry, which the machine does not see but its checkpoints hold. */
-    public void committedMembers(LogEnd position, byte[] entry) {
-        if (position.index() > lastIndex) {
+    /**
+     * A committed membership entry, which the machine does not see but its checkpoints hold.
+     *
+     * @param amidPieces it lies between the pieces of a large entry. A replay from here would lack the earlier pieces,
+     *     so it takes effect with the next entry.
+     */
+    public void committedMembers(LogEnd position, byte[] entry, boolean amidPieces) {
+        if (position.index() <= lastIndex) {
+            return;
+        }
+        heldMembers = amidPieces ? entry : null;
+        if (!amidPieces) {
             lastIndex = position.index();
             thread.enqueue(() -> {
                 applied = position;
@@ -109,6 +123,7 @@ public final class Delivery {
     public CompletableFuture<Void> restore(Checkpoint checkpoint, Runnable readyStore) {
         CompletableFuture<Void> restored = new CompletableFuture<>();
         lastIndex = checkpoint.end().index();
+        heldMembers = null;
         thread.enqueue(() -> {
             readyStore.run();
             applied = checkpoint.end();

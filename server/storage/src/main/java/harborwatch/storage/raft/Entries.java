@@ -5,27 +5,24 @@ import harborwatch.stream.log.VoteGate.LogEnd;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.raftlog.RaftLog;
-import org.apache.ratis.util.AwaitToRun;
 
-/** A running replica's entries, in Ratis's cache and files. */
+/** A running replica's entries, in memory and on disk. */
 public final class Entries implements LogReader {
     private final int group;
     private final RaftServer.Division division;
-    private final Consumer<Throwable> onDamage;
+    private final FileLog log;
 
-    Entries(int group, RaftServer.Division division, Consumer<Throwable> onDamage) {
+    Entries(int group, RaftServer.Division division, FileLog log) {
         this.group = group;
         this.division = division;
-        this.onDamage = onDamage;
+        this.log = log;
     }
 
     public long commitIndex() {
-        return log().getLastCommittedIndex();
+        return log.getLastCommittedIndex();
     }
 
     /** The last index that this run has handed on. It starts again from the checkpoint's. */
@@ -34,14 +31,9 @@ public final class Entries implements LogReader {
     }
 
     LogEnd end() {
-        TermIndex last = log().getLastEntryTermIndex();
+        TermIndex last = log.getLastEntryTermIndex();
         TermIndex end = last != null ? last : division.getStateMachine().getLastAppliedTermIndex();
         return new LogEnd(end.getTerm(), end.getIndex());
-    }
-
-    /** Deletes the log files that end at or before this index, which a checkpoint must cover. */
-    public void cut(long index) {
-        var _ = log().purge(index);
     }
 
     @Override
@@ -49,14 +41,14 @@ public final class Entries implements LogReader {
         List<Entry> entries = new ArrayList<>();
         long last = commitIndex();
         long index = Math.max(0, fromIndex);
-        if (index <= last) {
-            index -= Pieces.before(get(index));
+        while (index <= last && isAmidPieces(get(index))) {
+            index--;
         }
         Pieces pieces = new Pieces();
         for (long bytes = 0; index <= last && (bytes < maxBytes || entries.isEmpty()); index++) {
             LogEntryProto piece = get(index);
             Entry entry = piece.hasStateMachineLogEntry() ? pieces.add(piece) : null;
-            if (entry != null) {
+            if (entry != null && entry.index() >= fromIndex) {
                 entries.add(entry);
                 bytes += entry.bytes().remaining();
             }
@@ -64,38 +56,24 @@ public final class Entries implements LogReader {
         return entries;
     }
 
+    /** Each term begins with a membership entry, and no entry's pieces go on past that. */
+    private boolean isAmidPieces(LogEntryProto entry) throws IOException {
+        if (entry.hasStateMachineLogEntry()) {
+            return !Pieces.isFirst(entry);
+        }
+        LogEntryProto before = log.get(entry.getIndex() - 1);
+        return before != null && before.getTerm() == entry.getTerm();
+    }
+
     LogEntryProto get(long index) throws IOException {
         try {
-            LogEntryProto entry = log().get(index);
-            if (entry != null) {
-                return entry;
+            LogEntryProto entry = log.get(index);
+            if (entry == null) {
+                throw new CutException("log " + group + " no longer holds entry " + index);
             }
+            return entry;
         } catch (IllegalArgumentException | IllegalStateException e) {
             throw new IOException("log " + group + " is being reopened", e);
-        } catch (IOException e) {
-            if (Thread.currentThread().isInterrupted()) {
-                throw e;
-            }
-            // A file that was being cut at that moment is no damage.
-            if (index >= log().getStartIndex()) {
-                onDamage.accept(e);
-                throw e;
-            }
         }
-        throw new CutException("log " + group + " no longer holds entry " + index);
-    }
-
-    /** Ratis closes a log holding a lock that its cache thread may be waiting for, and then waits for that thread. */
-    void stopCacheThread() {
-        ((AwaitToRun) RatisField.CACHE_THREAD.get(log())).close();
-    }
-
-    /** On the log's writing thread, with a file open. */
-    void beforeFlush() {
-        FastChecksum.useInOpenFile(log());
-    }
-
-    private RaftLog log() {
-        return division.getRaftLog();
     }
 }

@@ -1,6 +1,7 @@
 package harborwatch.storage.raft;
 
 import harborwatch.storage.disk.DiskHealth;
+import harborwatch.storage.disk.DiskRoom;
 import harborwatch.storage.link.Links;
 import harborwatch.storage.link.Request;
 import harborwatch.storage.machine.Delivery;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -50,12 +52,14 @@ public final class Leadership {
     private final RaftServer.Division division;
     private final Delivery delivery;
     private final DiskHealth disk;
+    private final DiskRoom room;
     private final Patience patience;
     private final Links links;
     private final Executor executor;
     private final ClientId client = ClientId.randomId();
-    private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
+    private final Map<RaftPeerId, Sender> senders = new ConcurrentHashMap<>();
     private final AtomicLong resignedTerm = new AtomicLong();
+    private volatile boolean hasRoom = true;
     private long appended;
 
     // On the watching thread.
@@ -68,14 +72,20 @@ public final class Leadership {
         group = parts.group();
         delivery = parts.delivery();
         disk = parts.disk();
+        room = parts.room();
         patience = parts.patience();
         this.division = division;
         this.links = links;
         this.executor = executor;
     }
 
-    void track(FollowerInfo follower) {
-        followers.put(follower.getId(), follower);
+    void track(Sender sender) {
+        senders.put(sender.getFollowerId(), sender);
+    }
+
+    /** Whether this disk, and enough others for a majority, can take more than the log's upkeep. */
+    public boolean hasRoom() {
+        return hasRoom;
     }
 
     public boolean leads(long term) {
@@ -200,9 +210,10 @@ public final class Leadership {
             return List.of();
         }
         return division.getRaftConf().getCurrentPeers().stream()
-                .map(peer -> followers.get(peer.getId()))
-                .filter(follower ->
-                        follower != null && follower.getLastRpcResponseTime().elapsedTimeMs() < withinMs)
+                .map(peer -> senders.get(peer.getId()))
+                .filter(Objects::nonNull)
+                .map(Sender::getFollower)
+                .filter(follower -> follower.getLastRpcResponseTime().elapsedTimeMs() < withinMs)
                 .toList();
     }
 
@@ -221,6 +232,13 @@ public final class Leadership {
         int majority = division.getRaftConf().getCurrentPeers().size() / 2 + 1;
         long silentMs = 2 * patience.silence().toMillis();
         List<FollowerInfo> answering = answering(silentMs);
+        long othersWithRoom = answering.stream()
+                .filter(follower -> Objects.requireNonNull(senders.get(follower.getId()))
+                        .room()
+                        .takesLoad())
+                .count();
+        boolean ownRoom = room.level().takesLoad();
+        hasRoom = ownRoom && answering.size() - othersWithRoom <= Math.max(0, answering.size() + 1 - majority);
         // Ratis checks this only while nothing is appended.
         long graceMs = division.getInfo().isLeaderReady() ? silentMs : FIRST_COMMIT_MS;
         if (answering.size() + 1 < majority && nowMs - leadingSinceMs > graceMs) {
@@ -228,6 +246,8 @@ public final class Leadership {
         } else if (diskStalled(answering, majority, nowMs)) {
             disk.onTrouble();
             resign(term, "its disk has stalled");
+        } else if (!ownRoom && othersWithRoom >= majority && nowMs - leadingSinceMs > silentMs) {
+            resign(term, "its disk is nearly full");
         }
     }
 

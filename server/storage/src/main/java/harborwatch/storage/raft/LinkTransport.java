@@ -92,8 +92,9 @@ final class LinkTransport implements ServerFactory, RaftServerRpc {
 
     @Override
     public LogAppender newLogAppender(RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
-        member.leadership().track(follower);
-        return new Sender(division, leader, follower, member, links);
+        Sender sender = new Sender(division, leader, follower, member, links);
+        member.leadership().track(sender);
+        return sender;
     }
 
     @Override

@@ -6,8 +6,9 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Joins the pieces of large entries. Ratis keeps a buffer of the largest entry's size for each log, so an entry goes
- * in as pieces of 2 MiB. Their call ids say which of how many each is, and an entry has the index of its last piece.
+ * Joins the pieces of large entries. An entry goes in as pieces of 2 MiB, so that no one message keeps a follower from
+ * hearing its leader. Their call ids say which of how many each is, and an entry has the index of its last piece. A
+ * membership entry may lie between them.
  */
 final class Pieces {
     static final int BYTES = 2 << 20;
@@ -20,8 +21,17 @@ final class Pieces {
         return entryNumber << 16 | (long) (pieces - 1) << 8 | piece;
     }
 
+    static boolean isFirst(LogEntryProto entry) {
+        return entry.hasStateMachineLogEntry() && before(entry) == 0;
+    }
+
+    /** Whether an entry has begun that a piece of this term could still complete. */
+    boolean awaitsMoreIn(long currentTerm) {
+        return !joined.isEmpty() && term == currentTerm;
+    }
+
     /** How many pieces of the same entry come before this one. */
-    static int before(LogEntryProto piece) {
+    private static int before(LogEntryProto piece) {
         return (int) (piece.getStateMachineLogEntry().getCallId() & 0xff);
     }
 

@@ -58,13 +58,6 @@ final class RaftEvents extends BaseStateMachine {
         return CompletableFuture.completedFuture(Message.EMPTY);
     }
 
-    /** The only call that comes on the thread that writes the log's files. */
-    @Override
-    public CompletableFuture<Void> flush(long index) {
-        member.entries().beforeFlush();
-        return CompletableFuture.completedFuture(null);
-    }
-
     @Override
     public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto members) {
         LogEntryProto entry = LogEntryProto.newBuilder()
@@ -73,7 +66,7 @@ final class RaftEvents extends BaseStateMachine {
                 .setConfigurationEntry(members)
                 .build();
         member.beforeRevealing(new LogEnd(term, index));
-        delivery.committedMembers(new LogEnd(term, index), entry.toByteArray());
+        delivery.committedMembers(new LogEnd(term, index), entry.toByteArray(), pieces.awaitsMoreIn(term));
         lastMembersTerm = term;
     }
 
@@ -92,16 +85,5 @@ final class RaftEvents extends BaseStateMachine {
     @Override
     public void notifyLeaderChanged(RaftGroupMemberId self, RaftPeerId leader) {
         member.onLeader(Ids.node(leader));
-    }
-
-    @Override
-    public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
-        member.fail(cause);
-        member.entries().stopCacheThread();
-    }
-
-    @Override
-    public void close() {
-        member.entries().stopCacheThread();
     }
 }

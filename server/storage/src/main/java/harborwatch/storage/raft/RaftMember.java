@@ -1,6 +1,7 @@
 package harborwatch.storage.raft;
 
 import harborwatch.storage.disk.DiskHealth;
+import harborwatch.storage.disk.DiskRoom;
 import harborwatch.storage.disk.ReplicaFolder;
 import harborwatch.storage.gate.Gate;
 import harborwatch.storage.link.Link;
@@ -18,7 +19,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
@@ -38,8 +40,8 @@ import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
 import org.apache.ratis.server.protocol.RaftServerProtocol;
-import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.thirdparty.com.google.protobuf.BoolValue;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.util.ProtoUtils;
@@ -49,7 +51,6 @@ public final class RaftMember implements Closeable {
     /** How long the other members of a new log leave the first election to the first member. */
     private static final Duration HEAD_START = Duration.ofMillis(1500);
 
-    private static final Duration APPLY_BEFORE_CLOSE = Duration.ofSeconds(30);
     private static final Duration STILL_WORKING_EVERY = Duration.ofMillis(100);
     private static final int FIT_BACKLOG = 50;
 
@@ -71,6 +72,7 @@ public final class RaftMember implements Closeable {
             boolean yields,
             ReplicaFolder folder,
             DiskHealth disk,
+            DiskRoom room,
             Patience patience,
             Gate gate,
             Delivery delivery) {}
@@ -78,6 +80,7 @@ public final class RaftMember implements Closeable {
     private final int group;
     private final Gate gate;
     private final DiskHealth disk;
+    private final DiskRoom room;
     private final Delivery delivery;
     private final LinkTransport transport;
     private final Owner owner;
@@ -88,19 +91,32 @@ public final class RaftMember implements Closeable {
     private final Leadership leadership;
     private final Entries entries;
     private final Takeover takeover;
-    private final ReplyPool replies;
+    private final FileLog log;
     // Ratis checks an append and makes it in two steps. A vote between them would overlook acknowledged entries.
     private final Object appendOrVote = new Object();
     private volatile boolean retiring;
-    private boolean started;
 
-    /** Each log has a Ratis server of its own: a shared one loads its logs one after another. */
-    public RaftMember(Parts parts, Set<Integer> voters, Links links, Executor executor, Owner owner)
+    /**
+     * Each log has a Ratis server of its own: a shared one loads its logs one after another.
+     *
+     * @param term to start in. The vote in it counts as spent, since the replica may have given it and forgotten.
+     */
+    public RaftMember(
+            Parts parts,
+            ReplicaFolder.Contents contents,
+            long term,
+            Set<Integer> voters,
+            Links links,
+            Executor executor,
+            Owner owner)
             throws IOException {
+        RaftStorageMetadata vote = RaftStorageMetadata.valueOf(term, Ids.peer(parts.self));
+        parts.folder.raft().prepare(vote);
         this.owner = owner;
         group = parts.group;
         gate = parts.gate;
         disk = parts.disk;
+        room = parts.room;
         delivery = parts.delivery;
         transport = new LinkTransport(this, links);
         standFromNs = System.nanoTime() + (parts.yields ? HEAD_START.toNanos() : 0);
@@ -116,15 +132,16 @@ public final class RaftMember implements Closeable {
                 .setParameters(transport.asParameters())
                 .build();
         division = server.getDivision(Ids.group(group));
-        replies = ReplyPool.installIn(division);
+        log = new FileLog(
+                division, parts.folder, contents, vote, () -> RatisInternals.updateCommit(division), this::fail);
         leadership = new Leadership(parts, division, links, executor);
-        entries = new Entries(group, division, this::fail);
+        entries = new Entries(group, division, log);
         takeover = new Takeover(this, parts.self, parts.patience, links, executor);
     }
 
     public void start() throws IOException {
+        RatisInternals.install(division, log);
         server.start();
-        started = true;
         takeover.restartTimer();
     }
 
@@ -209,6 +226,7 @@ public final class RaftMember implements Closeable {
         return !retiring
                 && gate.admits(entries.end())
                 && disk.isGood()
+                && room.level().takesLoad()
                 && entries.commitIndex() - delivery.appliedIndex() < FIT_BACKLOG;
     }
 
@@ -228,11 +246,6 @@ public final class RaftMember implements Closeable {
                 throw new IOException("log " + group + " needs a checkpoint from after it had one member");
             }
         }
-        // A leader also uses the pool, for a call that can block.
-        boolean makesReply = follows();
-        if (makesReply) {
-            replies.join();
-        }
         takeover.beginAppend();
         try {
             if (division.getInfo().isCandidate() && request.getLeaderTerm() >= term()) {
@@ -244,19 +257,16 @@ public final class RaftMember implements Closeable {
             }
             AppendEntriesReplyProto reply = awaitDisk(stored, link);
             LogEnd matched = reply.getResult() == AppendResult.SUCCESS ? lastOf(request) : LogEnd.EMPTY;
-            // Ratis confirms at once an entry that comes again while its first copy still waits for the disk.
-            if (log().getFlushIndex() < matched.index()) {
+            // A request without entries can name one that still waits for the disk.
+            if (!log.isDurable(matched)) {
                 throw new IOException("entry " + matched.index() + " is not yet on disk");
             }
             promise(new Progress(reply.getTerm(), matched));
             if (reply.getResult() != AppendResult.NOT_LEADER && entries.commitIndex() < leastIndex) {
                 owner.onTooFarBehind(leastIndex);
             }
-            return reply;
+            return Sender.withRoom(reply, room.level());
         } finally {
-            if (makesReply) {
-                replies.leave();
-            }
             takeover.endAppend(link, request.getLeaderTerm() >= term());
         }
     }
@@ -265,9 +275,8 @@ public final class RaftMember implements Closeable {
             throws IOException {
         for (long startNs = System.nanoTime(); isAlive(); ) {
             try {
-                if (replies.workUntil(stored, STILL_WORKING_EVERY)) {
-                    return stored.get();
-                }
+                return stored.get(STILL_WORKING_EVERY.toNanos(), TimeUnit.NANOSECONDS);
+            } catch (TimeoutException e) {
                 if (System.nanoTime() - startNs > DiskHealth.STALL.toNanos()) {
                     disk.onTrouble();
                 }
@@ -338,7 +347,7 @@ public final class RaftMember implements Closeable {
 
     /** Ratis closes itself after some failures, and when it is no longer a member. */
     public boolean isAlive() {
-        return division.getInfo().isAlive() && log().isOpened();
+        return division.getInfo().isAlive() && log.isOpened();
     }
 
     public long term() {
@@ -368,22 +377,14 @@ public final class RaftMember implements Closeable {
         return new Gate.Holdings(new Progress(term(), end), voters());
     }
 
-    private RaftLog log() {
-        return division.getRaftLog();
-    }
-
     @Override
     public void close() throws IOException {
-        // If a failed log shuts while Ratis is both closing and applying, it waits for those entries for ever.
-        long committed = started ? entries.commitIndex() : -1;
-        long giveUpNs = System.nanoTime() + APPLY_BEFORE_CLOSE.toNanos();
-        while (division.getInfo().isAlive() && entries.appliedIndex() < committed && System.nanoTime() - giveUpNs < 0) {
-            LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
-        }
         try (server) {
             // Unlike closing the server, this waits for a log that is already closing itself.
             server.groupManagement(GroupManagementRequest.newRemove(
                     ClientId.emptyClientId(), server.getId(), 0, Ids.group(group), false, false));
+        } finally {
+            log.awaitClosed();
         }
     }
 }

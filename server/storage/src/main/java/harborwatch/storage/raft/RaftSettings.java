@@ -1,5 +1,6 @@
 package harborwatch.storage.raft;
 
+import harborwatch.storage.disk.LogFiles;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -11,9 +12,7 @@ import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
 
 /** Where we depart from Ratis's defaults. */
-public final class RaftSettings {
-    public static final int SEGMENT_BYTES = 4 << 20;
-
+final class RaftSettings {
     private RaftSettings() {}
 
     static RaftProperties properties(Path folder) {
@@ -41,12 +40,7 @@ public final class RaftSettings {
         Log.setLogMetadataEnabled(p, false);
         // RaftMember's lock must cover the append itself, so it may not move to another thread.
         Log.setAppendEntriesComposeEnabled(p, false);
-        Log.setSegmentSizeMax(p, SizeInBytes.valueOf(SEGMENT_BYTES));
-        Log.setSegmentCacheNumMax(p, 2);
-        Log.setPreallocatedSize(p, SizeInBytes.valueOf("64KB"));
-        Log.setPurgeGap(p, 1);
-        Log.Appender.setBufferByteLimit(p, SizeInBytes.valueOf(Pieces.BYTES + 1024));
-        Log.setWriteBufferSize(p, SizeInBytes.valueOf(Pieces.BYTES + 2048));
+        Log.Appender.setBufferByteLimit(p, SizeInBytes.valueOf(LogFiles.MAX_ENTRY_BYTES));
         return p;
     }
 

@@ -1,5 +1,6 @@
 package harborwatch.storage.raft;
 
+import harborwatch.storage.disk.DiskRoom;
 import harborwatch.storage.link.Links;
 import harborwatch.storage.link.Request;
 import harborwatch.stream.log.VoteGate.LogEnd;
@@ -38,6 +39,7 @@ final class Sender extends LogAppenderBase {
     private final Links links;
     private final FollowerInfo follower;
     private volatile @Nullable Thread thread;
+    private volatile DiskRoom.Level room = DiskRoom.Level.AMPLE;
     private boolean placeKnown;
     private boolean failing;
     private long toldCommit = -1;
@@ -48,6 +50,18 @@ final class Sender extends LogAppenderBase {
         this.member = member;
         this.links = links;
         this.follower = follower;
+    }
+
+    /** Ratis's reply has no field for this, but its call id is free, since a link has one call out at a time. */
+    static AppendEntriesReplyProto withRoom(AppendEntriesReplyProto reply, DiskRoom.Level room) {
+        return reply.toBuilder()
+                .setServerReply(reply.getServerReply().toBuilder().setCallId(room.ordinal()))
+                .build();
+    }
+
+    /** On the follower's disk, as it last said. */
+    DiskRoom.Level room() {
+        return room;
     }
 
     @Override
@@ -80,7 +94,8 @@ final class Sender extends LogAppenderBase {
     }
 
     private boolean hasNews() {
-        return hasAppendEntries() || getRaftLog().getLastCommittedIndex() > toldCommit;
+        return (room != DiskRoom.Level.FULL && hasAppendEntries())
+                || Math.min(getRaftLog().getLastCommittedIndex(), follower.getMatchIndex()) > toldCommit;
     }
 
     /** False if the follower can take nothing for now. */
@@ -88,7 +103,8 @@ final class Sender extends LogAppenderBase {
         long next = follower.getNextIndex();
         TermIndex previous = getPrevious(next);
         boolean inReach = previous != null || (next == 0 && getRaftLog().getStartIndex() == 0);
-        List<LogEntryProto> entries = inReach && placeKnown ? entriesFrom(next) : List.of();
+        List<LogEntryProto> entries =
+                inReach && placeKnown && room != DiskRoom.Level.FULL ? entriesFrom(next) : List.of();
         AppendEntriesRequestProto request =
                 getLeaderState().newAppendEntriesRequestProto(follower, entries, previous, 0);
         // Without a previous entry to match, Ratis would have the follower commit whatever it holds at index 0.
@@ -109,6 +125,7 @@ final class Sender extends LogAppenderBase {
                 .as(AppendEntriesReplyProto.parser());
         follower.updateLastRpcResponseTime();
         toldCommit = request.getLeaderCommit();
+        room = DiskRoom.Level.values()[(int) reply.getServerReply().getCallId()];
         placeKnown = inReach && reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS;
         if (reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
             getLeaderState().onFollowerTerm(follower, reply.getTerm());

@@ -61,7 +61,7 @@ final class RocksStoreTest {
 
     private static RocksStore filled(Path folder) throws IOException {
         var store = new RocksStore(folder);
-        store.open(0);
+        store.create();
         for (int era = 0; era < ERAS; era++) {
             write(store, era);
         }

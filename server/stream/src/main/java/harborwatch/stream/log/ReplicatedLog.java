@@ -14,6 +14,11 @@ public interface ReplicatedLog {
      */
     void append(long term, ByteBuffer entry);
 
+    /** False while a majority's disks are nearly full. The leader should then take no new load, and append little. */
+    default boolean hasRoom() {
+        return true;
+    }
+
     /** Gives up leading in this term, to an up-to-date peer if there is one. The term is never led again. */
     void resign(long term);
 }

@@ -1,0 +1,209 @@
+package harborwatch.storage.disk;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.raftlog.LogEntryHeader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An unbroken run of entries on disk. One thread appends and truncates, and what it did is durable when the call
+ * returns, the files' names included. After a failure it must not go on. Any thread may read and cut.
+ */
+public final class LogFiles implements Closeable {
+    public static final int SEGMENT_BYTES = 4 << 20;
+
+    /** The largest entry that fits the write buffer. */
+    public static final int MAX_ENTRY_BYTES = (2 << 20) + 1024;
+
+    private final Path folder;
+    private final NavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
+    private final AtomicLong bytesWritten = new AtomicLong();
+
+    // On the writing thread.
+    private final ByteBuffer buffer;
+    private @Nullable FileChannel channel;
+    private long position;
+
+    /** The last of the segments is open, and has been scanned. */
+    LogFiles(Path folder, List<Segment> run, ByteBuffer buffer) {
+        this.folder = folder;
+        this.buffer = buffer.clear();
+        run.forEach(segment -> segments.put(segment.start, segment));
+        bytesWritten.set(run.stream().mapToLong(Segment::soundBytes).sum());
+    }
+
+    static ByteBuffer newBuffer() {
+        return ByteBuffer.allocateDirect(MAX_ENTRY_BYTES + 1024);
+    }
+
+    public void append(List<LogEntryProto> entries) throws IOException {
+        boolean namesChanged = false;
+        for (LogEntryProto entry : entries) {
+            int size = Segment.encodedSize(entry);
+            if (!fitsLastFile(entry, size)) {
+                beginFile(entry.getIndex());
+                namesChanged = true;
+            }
+            if (size > buffer.remaining()) {
+                writeBuffer();
+            }
+            openLastFile();
+            Segment.encode(entry, buffer);
+            last().add(entry);
+            bytesWritten.addAndGet(size);
+        }
+        force();
+        if (namesChanged) {
+            DurableFiles.sync(folder);
+        }
+    }
+
+    private boolean fitsLastFile(LogEntryProto entry, int size) {
+        Segment.Slot previous = segments.isEmpty() || last().isClosed() ? null : last().slot(entry.getIndex() - 1);
+        return previous != null
+                && previous.header().getTerm() == entry.getTerm()
+                && previous.to() + size <= SEGMENT_BYTES;
+    }
+
+    private void beginFile(long start) throws IOException {
+        force();
+        close();
+        if (!segments.isEmpty()) {
+            last().rename(true);
+        }
+        Segment segment = Segment.empty(folder, start);
+        channel = FileChannel.open(segment.file(), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+        position = 0;
+        buffer.put(Segment.HEADER);
+        segments.put(start, segment);
+    }
+
+    private FileChannel openLastFile() throws IOException {
+        if (channel == null) {
+            channel = FileChannel.open(last().file(), StandardOpenOption.WRITE);
+            position = last().soundBytes();
+        }
+        return channel;
+    }
+
+    private void writeBuffer() throws IOException {
+        for (buffer.flip(); buffer.hasRemaining(); ) {
+            position += Objects.requireNonNull(channel).write(buffer, position);
+        }
+        buffer.clear();
+    }
+
+    private void force() throws IOException {
+        if (buffer.position() > 0) {
+            writeBuffer();
+            Objects.requireNonNull(channel).force(false);
+        }
+    }
+
+    /** Removes the entries from this index on. A power cut on the way leaves a run that only ends later. */
+    public void truncate(long index) throws IOException {
+        close();
+        while (!segments.isEmpty() && last().start >= index) {
+            Files.delete(segments.pollLastEntry().getValue().file());
+            DurableFiles.sync(folder);
+        }
+        if (!segments.isEmpty() && last().nextIndex() > index) {
+            last().rename(false);
+            DurableFiles.sync(folder);
+            last().forgetFrom(index);
+            openLastFile().truncate(last().soundBytes()).force(true);
+        }
+    }
+
+    private Segment last() {
+        return segments.lastEntry().getValue();
+    }
+
+    /** Deletes the files that end at or before this index, except the last. */
+    public synchronized void cut(long index) throws IOException {
+        while (endOfFileWith(startIndex()) <= index) {
+            Files.deleteIfExists(segments.pollFirstEntry().getValue().file());
+        }
+    }
+
+    /** Null if the files do not hold that index. Reads the disk only for a file that is older than this run. */
+    public @Nullable LogEntryHeader header(long index) throws IOException {
+        Segment segment = holding(index);
+        Segment.Slot slot = segment == null ? null : slot(segment, index);
+        return slot == null ? null : slot.header();
+    }
+
+    public @Nullable LogEntryProto read(long index) throws IOException {
+        Segment segment = holding(index);
+        Segment.Slot slot = segment == null ? null : slot(segment, index);
+        return segment == null || slot == null ? null : segment.read(slot);
+    }
+
+    private @Nullable Segment holding(long index) {
+        Map.Entry<Long, Segment> floor = segments.floorEntry(index);
+        return floor == null ? null : floor.getValue();
+    }
+
+    private static Segment.@Nullable Slot slot(Segment segment, long index) throws IOException {
+        if (!segment.isScanned()) {
+            segment.scan();
+        }
+        Segment.Slot slot = segment.slot(index);
+        if (slot == null && segment.isCutShort()) {
+            throw new DamageException("entry " + segment.nextIndex() + " does not match its checksum");
+        }
+        return slot;
+    }
+
+    /** The last index of the file that holds this one. The last file has none. */
+    public long endOfFileWith(long index) {
+        Long next = segments.higherKey(index);
+        return next == null ? Long.MAX_VALUE : next - 1;
+    }
+
+    /** The first index, or -1 if there is no file. */
+    public long startIndex() {
+        Map.Entry<Long, Segment> first = segments.firstEntry();
+        return first == null ? -1 : first.getKey();
+    }
+
+    /** The first index of each file, in order. */
+    public List<Long> starts() {
+        return List.copyOf(segments.keySet());
+    }
+
+    /** When each file was last written, by its first index. Not while they are written. */
+    public NavigableMap<Long, Instant> times() throws IOException {
+        NavigableMap<Long, Instant> times = new TreeMap<>();
+        for (Segment segment : segments.values()) {
+            times.put(segment.start, Files.getLastModifiedTime(segment.file()).toInstant());
+        }
+        return times;
+    }
+
+    /** A count that begins with what followed the checkpoint, and grows with each append. */
+    public long bytesWritten() {
+        return bytesWritten.get();
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (var _ = channel) {
+            channel = null;
+        }
+    }
+}

@@ -1,0 +1,371 @@
+package harborwatch.storage.raft;
+
+import harborwatch.storage.disk.DamageException;
+import harborwatch.storage.disk.LogFiles;
+import harborwatch.storage.disk.ReplicaFolder;
+import harborwatch.stream.log.VoteGate.LogEnd;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.metrics.RaftLogMetrics;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.LogEntryHeader;
+import org.apache.ratis.server.raftlog.RaftLogBase;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
+import org.apache.ratis.server.storage.RaftStorageMetadata;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The log that Ratis runs on. Appends and truncations take effect in memory at once, and one thread brings the files
+ * into line. Two things hold at all times: the entries up to {@code durableIndex} are on disk as they are in memory,
+ * and all later ones are in {@code recent}. The lock is never held while the disk works.
+ */
+final class FileLog extends RaftLogBase {
+    private static final Logger log = LoggerFactory.getLogger(FileLog.class);
+    private static final int RECENT_BYTES = 8 << 20;
+    private static final long NO_TRUNCATION = Long.MAX_VALUE;
+
+    private interface Read<T> {
+        @Nullable
+        T at(long index) throws IOException;
+    }
+
+    private final ReplicaFolder folder;
+    private final LogFiles files;
+    private final List<LogEntryProto> members;
+    private final Runnable onDurable;
+    private final Consumer<Throwable> onFailure;
+    private final Thread writer;
+    private volatile RaftStorageMetadata savedVote;
+
+    private final Object lock = new Object();
+    private final NavigableMap<Long, LogEntryProto> recent = new TreeMap<>();
+    private final NavigableMap<Long, CompletableFuture<Long>> awaited = new TreeMap<>();
+    private long recentBytes;
+    private long truncateFrom = NO_TRUNCATION;
+    private @Nullable IOException stopped;
+    private volatile @Nullable TermIndex last;
+    private volatile long durableIndex;
+
+    FileLog(
+            RaftServer.Division division,
+            ReplicaFolder folder,
+            ReplicaFolder.Contents disk,
+            RaftStorageMetadata vote,
+            Runnable onDurable,
+            Consumer<Throwable> onFailure) {
+        super(
+                division.getMemberId(),
+                () -> folder.checkpointEnd().index(),
+                division.getRaftServer().getProperties());
+        this.folder = folder;
+        this.onDurable = onDurable;
+        this.onFailure = onFailure;
+        savedVote = vote;
+        files = disk.files();
+        members = disk.members();
+        LogEnd end = disk.progress().end();
+        last = files.startIndex() < 0 ? null : TermIndex.valueOf(end.term(), end.index());
+        durableIndex = end.index();
+        writer = Thread.ofPlatform().name("log-writer").daemon().unstarted(this::write);
+    }
+
+    @Override
+    protected void openImpl(long checkpointIndex, Consumer<LogEntryProto> onMembers) {
+        members.forEach(onMembers);
+        writer.start();
+    }
+
+    /** A leader's own entry. Ratis learns that it is on disk from {@link #getFlushIndex}, and not from the future. */
+    @Override
+    protected CompletableFuture<Long> appendEntryImpl(LogEntryProto entry, TransactionContext context) {
+        checkLogState();
+        synchronized (lock) {
+            add(entry);
+        }
+        return CompletableFuture.completedFuture(entry.getIndex());
+    }
+
+    /** A follower's entries. The future waits for the disk, also if they have all come before. */
+    @Override
+    protected List<CompletableFuture<Long>> appendImpl(List<LogEntryProto> entries) {
+        checkLogState();
+        for (LogEntryProto entry : entries) {
+            TermIndex held = getTermIndex(entry.getIndex());
+            if (held == null || held.getTerm() != entry.getTerm()) {
+                if (held != null) {
+                    var _ = truncateImpl(entry.getIndex());
+                }
+                synchronized (lock) {
+                    add(entry);
+                }
+            }
+        }
+        long index = entries.getLast().getIndex();
+        synchronized (lock) {
+            if (stopped != null) {
+                return List.of(CompletableFuture.failedFuture(stopped));
+            }
+            return List.of(
+                    index <= durableIndex
+                            ? CompletableFuture.completedFuture(index)
+                            : awaited.computeIfAbsent(index, _ -> new CompletableFuture<>()));
+        }
+    }
+
+    private void add(LogEntryProto entry) {
+        validateLogEntry(entry);
+        recent.put(entry.getIndex(), entry);
+        recentBytes += entry.getSerializedSize();
+        last = TermIndex.valueOf(entry);
+        lock.notifyAll();
+    }
+
+    @Override
+    protected CompletableFuture<Long> truncateImpl(long index) {
+        if (index <= getLastCommittedIndex()) {
+            throw new IllegalStateException("entry " + index + " is committed, and cannot be replaced");
+        }
+        TermIndex before = getTermIndex(index - 1);
+        List<CompletableFuture<Long>> replaced;
+        synchronized (lock) {
+            while (!recent.isEmpty() && recent.lastKey() >= index) {
+                recentBytes -= recent.pollLastEntry().getValue().getSerializedSize();
+            }
+            last = before;
+            durableIndex = Math.min(durableIndex, index - 1);
+            truncateFrom = Math.min(truncateFrom, index);
+            replaced = take(awaited.tailMap(index, true));
+            lock.notifyAll();
+        }
+        replaced.forEach(future -> future.completeExceptionally(new IOException("a later leader replaced the entry")));
+        return CompletableFuture.completedFuture(index);
+    }
+
+    private void write() {
+        try (files) {
+            while (writeOnce()) {
+                onDurable.run();
+            }
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            fail(e);
+        }
+    }
+
+    private boolean writeOnce() throws IOException, InterruptedException {
+        long truncation;
+        List<LogEntryProto> batch;
+        synchronized (lock) {
+            while (stopped == null && truncateFrom == NO_TRUNCATION && recent.higherKey(durableIndex) == null) {
+                lock.wait();
+            }
+            if (stopped != null) {
+                return false;
+            }
+            truncation = truncateFrom;
+            truncateFrom = NO_TRUNCATION;
+            batch = List.copyOf(recent.tailMap(durableIndex, false).values());
+        }
+        if (truncation != NO_TRUNCATION) {
+            files.truncate(truncation);
+        }
+        files.append(batch);
+        List<CompletableFuture<Long>> done;
+        synchronized (lock) {
+            if (!batch.isEmpty()) {
+                // Some of the batch may have been replaced while it was written.
+                durableIndex = Math.min(batch.getLast().getIndex(), truncateFrom - 1);
+            }
+            while (recentBytes > RECENT_BYTES && recent.firstKey() <= durableIndex) {
+                recentBytes -= recent.pollFirstEntry().getValue().getSerializedSize();
+            }
+            done = take(awaited.headMap(durableIndex, true));
+        }
+        done.forEach(future -> future.complete(durableIndex));
+        return true;
+    }
+
+    private static List<CompletableFuture<Long>> take(NavigableMap<Long, CompletableFuture<Long>> futures) {
+        List<CompletableFuture<Long>> taken = new ArrayList<>(futures.values());
+        futures.clear();
+        return taken;
+    }
+
+    /** Whether the log up to this entry would outlast a power cut now. */
+    boolean isDurable(LogEnd end) {
+        synchronized (lock) {
+            if (stopped != null || end.index() > durableIndex) {
+                return false;
+            }
+            LogEntryProto held = recent.get(end.index());
+            if (held != null) {
+                return held.getTerm() == end.term();
+            }
+        }
+        return end.index() <= getLastCommittedIndex() || contains(TermIndex.valueOf(end.term(), end.index()));
+    }
+
+    @Override
+    public long getFlushIndex() {
+        return durableIndex;
+    }
+
+    @Override
+    public @Nullable TermIndex getLastEntryTermIndex() {
+        return last;
+    }
+
+    @Override
+    public long getStartIndex() {
+        synchronized (lock) {
+            long onDisk = files.startIndex();
+            return onDisk >= 0 || recent.isEmpty() ? onDisk : recent.firstKey();
+        }
+    }
+
+    @Override
+    public @Nullable LogEntryProto get(long index) throws RaftLogIOException {
+        checkLogState();
+        synchronized (lock) {
+            if (index > durableIndex || recent.containsKey(index)) {
+                return recent.get(index);
+            }
+        }
+        return fromDisk(files::read, index);
+    }
+
+    private @Nullable LogEntryHeader header(long index) {
+        synchronized (lock) {
+            LogEntryProto entry = recent.get(index);
+            if (index > durableIndex || entry != null) {
+                return entry == null ? null : LogEntryHeader.valueOf(entry);
+            }
+        }
+        try {
+            return fromDisk(files::header, index);
+        } catch (RaftLogIOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** A damaged file that the checkpoint covers is cut off with all before it, and peers serve its readers. */
+    private <T> @Nullable T fromDisk(Read<T> read, long index) throws RaftLogIOException {
+        try {
+            try {
+                return read.at(index);
+            } catch (DamageException | NoSuchFileException e) {
+                if (index < files.startIndex()) {
+                    return null;
+                }
+                long fileEnd = files.endOfFileWith(index);
+                if (fileEnd >= folder.checkpointEnd().index()) {
+                    fail(e);
+                    throw e;
+                }
+                log.warn("cutting a damaged log file log={} to={} cause=\"{}\"", getName(), fileEnd, e.getMessage());
+                files.cut(fileEnd);
+                return null;
+            }
+        } catch (IOException e) {
+            throw new RaftLogIOException("entry " + index + " cannot be read: " + e.getMessage(), e);
+        }
+    }
+
+    @Override
+    public @Nullable TermIndex getTermIndex(long index) {
+        LogEntryHeader header = header(index);
+        return header == null ? null : header.getTermIndex();
+    }
+
+    @Override
+    public LogEntryHeader[] getEntries(long from, long to) {
+        return LongStream.range(from, Math.min(to, getNextIndex()))
+                .mapToObj(index -> Objects.requireNonNull(header(index)))
+                .toArray(LogEntryHeader[]::new);
+    }
+
+    @Override
+    public EntryWithData getEntryWithData(long index) throws RaftLogIOException {
+        return newEntryWithData(get(index), null);
+    }
+
+    @Override
+    public RaftStorageMetadata loadMetadata() {
+        return savedVote;
+    }
+
+    /** Ratis has changed its term in memory already, and would go on in it after a failure here. */
+    @Override
+    public void persistMetadata(RaftStorageMetadata vote) throws IOException {
+        try {
+            if (!vote.equals(savedVote)) {
+                folder.raft().saveVote(vote);
+                savedVote = vote;
+            }
+        } catch (IOException e) {
+            fail(e);
+            throw e;
+        }
+    }
+
+    @Override
+    protected CompletableFuture<Long> purgeImpl(long index) {
+        throw new UnsupportedOperationException("the replica's keeper cuts the files");
+    }
+
+    @Override
+    public CompletableFuture<Long> onSnapshotInstalled(long index) {
+        throw new UnsupportedOperationException("a checkpoint is installed while Ratis is stopped");
+    }
+
+    @Override
+    public RaftLogMetrics getRaftLogMetrics() {
+        return _ -> {};
+    }
+
+    private void fail(Exception cause) {
+        stop(new IOException(cause.getMessage(), cause));
+        onFailure.accept(cause);
+    }
+
+    private void stop(IOException why) {
+        List<CompletableFuture<Long>> waiting;
+        synchronized (lock) {
+            stopped = why;
+            waiting = take(awaited);
+            lock.notifyAll();
+        }
+        waiting.forEach(future -> future.completeExceptionally(why));
+    }
+
+    @Override
+    public void close() throws IOException {
+        super.close();
+        stop(new IOException(getName() + " has closed"));
+    }
+
+    /** After this, the files are left alone. */
+    void awaitClosed() throws InterruptedIOException {
+        stop(new IOException(getName() + " has closed"));
+        try {
+            writer.join();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException();
+        }
+    }
+}

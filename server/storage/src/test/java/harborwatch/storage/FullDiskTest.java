@@ -1,0 +1,46 @@
+package harborwatch.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class FullDiskTest extends LogFixture {
+    private static final long NEARLY_FULL = 700 << 20;
+    private static final long ONLY_THE_RESERVE = 400 << 20;
+
+    @BeforeEach
+    void startOnDisksThatCanFill() throws Exception {
+        THREE.forEach(nodes::giveFaultyDisk);
+        start(1, 2, 3);
+        write(1, 100);
+        awaitComplete(1, 2, 3);
+    }
+
+    @Test
+    void aLeaderIsToldToRefuseLoadWhileAMajorityIsNearlyFull() throws Exception {
+        int leader = leader();
+        int follower = leader % 3 + 1;
+        nodes.disk(follower).freeBytes = NEARLY_FULL;
+        nodes.disk(follower % 3 + 1).freeBytes = NEARLY_FULL;
+        await("the warning", () -> !ask(leader(), Ledger::hasRoom));
+        write(1, 100);
+
+        nodes.disk(follower).freeBytes = FaultyDisk.TOTAL_BYTES;
+        await("its end", () -> ask(leader(), Ledger::hasRoom));
+    }
+
+    @Test
+    void aReplicaLeavesItsReserveAloneAndCatchesUpOnceThereIsRoom() throws Exception {
+        int full = leader();
+        nodes.disk(full).freeBytes = ONLY_THE_RESERVE;
+        await("another leader", () -> leader() != full);
+        await("the reason", () -> replica(full).status().gate().equals("its disk is full"));
+        write(3, 100);
+        assertThat(nodes.disk(full).holds(Ledger.entry(written.getLast(), 100))).isFalse();
+        assertThat(this.<Boolean>ask(leader(), Ledger::hasRoom)).isTrue();
+
+        nodes.disk(full).freeBytes = FaultyDisk.TOTAL_BYTES;
+        awaitComplete(1, 2, 3);
+    }
+}
