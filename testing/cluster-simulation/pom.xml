@@ -14,7 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>org.harborwatch</groupId>
-      <artifactId>harbor-watch-stream</artifactId>
+      <artifactId>harbor-watch-node</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

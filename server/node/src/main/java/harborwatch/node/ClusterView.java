@@ -60,7 +60,7 @@ record ClusterView(Peers peers, StateCopy copy, Gossip gossip, ControllerClient 
 
     @Override
     public Optional<String> release(int node) {
-        return gossip.current(node).map(Heartbeat::release).filter(release -> !release.isEmpty());
+        return gossip.current(node).map(Heartbeat::release);
     }
 
     @Override
@@ -72,8 +72,7 @@ record ClusterView(Peers peers, StateCopy copy, Gossip gossip, ControllerClient 
 
     @Override
     public long clockOffsetMs(int node) {
-        long ownMs = gossip.clocks().timeOf(self()).orElseThrow();
-        return gossip.clocks().timeOf(node).orElse(ownMs) - ownMs;
+        return gossip.clock().offsetOf(node);
     }
 
     @Override

@@ -4,6 +4,7 @@ import harborwatch.api.standards.NameDirectory;
 import harborwatch.history.History;
 import harborwatch.history.Retention;
 import harborwatch.node.config.NodeConfig;
+import harborwatch.node.gossip.Gossip;
 import harborwatch.node.hosting.HostedShards;
 import harborwatch.node.hosting.StreamNetwork;
 import harborwatch.picture.Picture;
@@ -18,12 +19,13 @@ import java.util.concurrent.Executors;
 /** The parts that an observation passes on one node: router, network, shards, then picture and history. */
 record DataPath(StreamNetwork network, HostedShards shards, Picture picture, History history, NameDirectory names) {
     static DataPath create(
-            NodeConfig.Tuning tuning, Peers peers, Directory directory, HostedShards shards, NameDirectory names) {
+            NodeConfig.Tuning tuning, Peers peers, Gossip gossip, HostedShards shards, NameDirectory names) {
+        Directory directory = gossip.directory();
         long firstRequestId = new SecureRandom().nextLong(1L << 60);
-        var network = new StreamNetwork(peers, shards, directory, System::nanoTime, firstRequestId);
+        var network = new StreamNetwork(peers, shards, gossip, System::nanoTime, firstRequestId);
         Router router = network.router();
         var context = new PictureContext(
-                shards, peers, directory, router::barrier, names, System::nanoTime, System::currentTimeMillis);
+                shards, peers, directory, router::barrier, names, System::nanoTime, gossip.clock()::bestEstimateMs);
         var picture = new Picture(context, thread("updates"), thread("views"));
         var retention = new Retention(tuning.historyAge(), tuning.historyBytes());
         return new DataPath(network, shards, picture, new History(peers, directory, router::barrier, retention), names);

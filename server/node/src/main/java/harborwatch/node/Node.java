@@ -109,7 +109,7 @@ public final class Node implements Closeable {
                 DISK_READ_THREADS,
                 Thread.ofPlatform().name("log-read-", 1).daemon().factory()));
         var names = new NameDirectory(controller, InstantSource.system());
-        data = DataPath.create(config.tuning(), peers, gossip.directory(), shards, names);
+        data = DataPath.create(config.tuning(), peers, gossip, shards, names);
         var workers = new RemoteWorkers(peers, gossip.directory(), shards);
         logs = startLogs(onFatal);
         var policy = new Placer.Policy(
@@ -194,6 +194,11 @@ public final class Node implements Closeable {
             @Override
             public void onLeader(int group, int node, long term) {
                 gossip.onElected(group, node, term);
+            }
+
+            @Override
+            public boolean canServe() {
+                return contact.canServe();
             }
 
             @Override

@@ -352,6 +352,11 @@ final class Keeper implements RaftMember.Owner {
     }
 
     @Override
+    public boolean canServe() {
+        return services.listener().canServe();
+    }
+
+    @Override
     public void onTooFarBehind(long leastIndex) {
         boolean news = neededIndex < 0;
         neededIndex = leastIndex;

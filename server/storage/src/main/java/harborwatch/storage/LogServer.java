@@ -74,6 +74,11 @@ public final class LogServer implements Closeable {
         /** A replica here has learnt who leads its log. */
         void onLeader(int group, int node, long term);
 
+        /** False while the node could not use a leader. It then hands its logs to any replica that is fit. */
+        default boolean canServe() {
+            return true;
+        }
+
         /** A machine threw, or its store cannot be written. That replica has stopped, and the node should. */
         void onFatal(int group, Throwable failure);
     }

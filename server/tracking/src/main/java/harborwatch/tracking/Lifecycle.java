@@ -38,6 +38,9 @@ final class Lifecycle {
     private static final double PLOTS_DUE_TO_DROP_CANDIDATE = 3;
     private static final double PLOTS_DUE_TO_END_UNMISSED = 7.8;
     private static final long RESTORED_STRAY_MS = 5_000;
+    /** Only a clock that was set back leaves a track this far ahead, where no report can reach it. */
+    private static final long STRANDED_AHEAD_MS = 10_000;
+
     private static final long CANDIDATE_LIFE_MS = 25_000;
     private static final int CROWDED_TRACKS = 200_000;
     private static final long CROWDED_QUIET_TO_END_MS = 3_000;
@@ -120,7 +123,7 @@ final class Lifecycle {
                     || Pace.missedPlots(track) > PLOTS_DUE_TO_DROP_CANDIDATE) {
                 tracks.remove(track);
             }
-        } else if (isOver(track, quietMs)) {
+        } else if (isOver(track, quietMs) || track.timeMs > clock.nowMs() + STRANDED_AHEAD_MS) {
             if (!track.wasEverLive && track.patch != null) {
                 track.patch.countStray();
             }

@@ -39,12 +39,14 @@ final class CommitRecord {
     private final Map<Long, Integer> owners = new HashMap<>();
     private final Map<Long, Release> inTransit = new HashMap<>();
     private final PictureScorer scorer;
+    private final WrongClocks clocks;
     private CellMap cells;
     private int handoffs;
     private int cellMoves;
     private long digest;
 
-    CommitRecord(int shards, CellMap foundingCells, PictureScorer scorer) {
+    CommitRecord(int shards, CellMap foundingCells, PictureScorer scorer, WrongClocks clocks) {
+        this.clocks = clocks;
         this.scorer = scorer;
         cells = foundingCells;
         for (int shard = 0; shard < shards; shard++) {
@@ -66,20 +68,20 @@ final class CommitRecord {
                     sequence);
             return;
         }
-        boolean follows = earlier.isEmpty()
-                || (commit.epoch() >= earlier.getLast().epoch()
-                        && commit.logTime() >= earlier.getLast().logTime());
+        boolean follows =
+                earlier.isEmpty() || commit.epoch() >= earlier.getLast().epoch();
         require(
                 follows && sequence == earlier.size() + 1,
                 Promise.FENCED,
                 "commit %d of shard %d does not follow the one before",
                 sequence,
                 commit.shard());
+        clocks.check(commit, earlier.isEmpty() ? commit : earlier.getLast());
         earlier.add(commit);
         digest = 31 * digest + commit.entry().hashCode();
         checkLineage(commit.lineage());
         checkTracks(commit);
-        scorer.published(commit.tracks(), commit.lineage(), commit.logTime());
+        scorer.published(commit.tracks(), commit.lineage(), Math.min(commit.logTime(), clocks.trueTimeMs()));
         noteLedger(commit.shard(), commit.ledger());
     }
 

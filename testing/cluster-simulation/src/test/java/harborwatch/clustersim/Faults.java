@@ -7,6 +7,8 @@ import java.util.function.Consumer;
 
 /** Draws faults and cell moves from the seed. Faults overlap; only disks fail one at a time. */
 final class Faults {
+    private static final List<Long> CLOCK_ERRORS_MS = List.of(-3_600_000L, -20_000L, 3_600_000L, 8 * 86_400_000L);
+
     private final SimulatedCluster cluster;
     private final SplittableRandom random;
     private final List<Consumer<Host>> kinds = List.of(
@@ -14,12 +16,17 @@ final class Faults {
             this::pause,
             this::isolate,
             this::cutOneWay,
+            this::blockOneKindOfLink,
+            this::setOneClockAfterAnother,
+            this::restartBesideAWrongClock,
+            _ -> setMostClocks(),
             this::loseAppends,
             this::loseDisk,
             this::loseDiskWithItsOnlyWitness,
             _ -> rebootAll(),
             _ -> loseMessages());
     private boolean active = true;
+    private boolean clocksAreBusy;
 
     Faults(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -32,6 +39,7 @@ final class Faults {
         active = false;
         cluster.wires.heal();
         for (Host host : cluster.hosts) {
+            host.clockErrorMs = 0;
             host.start();
             withProcess(host, NodeProcess::resume);
         }
@@ -69,6 +77,73 @@ final class Faults {
         List<Host> others = othersThan(host);
         cluster.wires.cut(host.node, others.get(random.nextInt(others.size())).node);
         soon(cluster.wires::heal);
+    }
+
+    private void blockOneKindOfLink(Host host) {
+        cluster.wires.block(host.node, random.nextBoolean() ? Wires.Kind.PEER : Wires.Kind.LOG);
+        soon(cluster.wires::heal);
+    }
+
+    /** A node dies with a wrong clock. Later, another's is wrong in the same way. */
+    private void setOneClockAfterAnother(Host first) {
+        Host second = othersThan(first).getFirst();
+        long errorMs = anyClockError();
+        if (claimClocksFor(7_000)) {
+            first.clockErrorMs = errorMs;
+            whileActive(500, () -> {
+                first.kill();
+                first.clockErrorMs = 0;
+            });
+            whileActive(2_500, () -> second.clockErrorMs = errorMs);
+            whileActive(3_500, () -> second.clockErrorMs = 0);
+            whileActive(3_500, first::start);
+        }
+    }
+
+    /** Only two nodes start again, and their clocks disagree. */
+    private void restartBesideAWrongClock(Host wrong) {
+        if (cluster.hosts.size() == 3 && claimClocksFor(7_000)) {
+            cluster.hosts.forEach(Host::kill);
+            wrong.clockErrorMs = anyClockError();
+            wrong.start();
+            othersThan(wrong).getFirst().start();
+            whileActive(3_500, () -> wrong.clockErrorMs = 0);
+            whileActive(3_500, othersThan(wrong).getLast()::start);
+        }
+    }
+
+    /** With a reboot, nothing tells this from an outage. */
+    private void setMostClocks() {
+        if (claimClocksFor(7_000)) {
+            long errorMs = anyClockError();
+            cluster.hosts.stream().skip(random.nextInt(2)).forEach(host -> host.clockErrorMs = errorMs);
+            cluster.clocks.noteMostAreWrongFor(3_500);
+            if (random.nextBoolean()) {
+                rebootAll();
+            }
+            whileActive(3_500, () -> cluster.hosts.forEach(host -> host.clockErrorMs = 0));
+        }
+    }
+
+    private long anyClockError() {
+        return CLOCK_ERRORS_MS.get(random.nextInt(CLOCK_ERRORS_MS.size()));
+    }
+
+    private boolean claimClocksFor(long lengthMs) {
+        if (clocksAreBusy) {
+            return false;
+        }
+        clocksAreBusy = true;
+        cluster.scheduler.after(lengthMs, () -> clocksAreBusy = false);
+        return true;
+    }
+
+    private void whileActive(long afterMs, Runnable step) {
+        cluster.scheduler.after(afterMs, () -> {
+            if (active) {
+                step.run();
+            }
+        });
     }
 
     private void loseAppends(Host host) {

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** A machine: its disks outlive the processes that run on it. */
 final class Host {
     final int node;
+    long clockErrorMs;
 
     private final SimulatedCluster cluster;
     private Map<Integer, Disk> disks = new HashMap<>();

@@ -1,7 +1,11 @@
 package harborwatch.clustersim;
 
+import harborwatch.control.state.ClusterState;
+import harborwatch.control.state.StateCopy;
 import harborwatch.model.CellMap;
 import harborwatch.model.Names;
+import harborwatch.node.gossip.Contact;
+import harborwatch.node.gossip.Gossip;
 import harborwatch.picture.Picture;
 import harborwatch.picture.port.LocalShards;
 import harborwatch.picture.port.PictureContext;
@@ -23,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -39,8 +44,10 @@ final class NodeProcess implements Directory, LocalShards {
     final Router router;
     final SimulatedPeers peers = new SimulatedPeers(this);
     final Picture picture;
+    final Contact contact;
     final Map<Integer, SimulatedLog> logs = new TreeMap<>();
 
+    private final Gossip gossip;
     private final Map<Integer, Leader> leaders = new HashMap<>();
     private final List<Runnable> heldByPause = new ArrayList<>();
     private CellMap cellHint;
@@ -53,14 +60,23 @@ final class NodeProcess implements Directory, LocalShards {
         this.node = node;
         cellHint = cluster.foundingCells;
         router = new Router(node, this, this::send, cluster.scheduler::nanoTime, cluster.random.nextLong());
-        // Replicas' clocks differ, so log time must cope with a new worker whose majority is behind.
-        long clockErrorMs = cluster.random.nextInt(-300, 300);
-        var context = new ShardContext(
-                cluster.scheduler::nanoTime, () -> nowMs() + clockErrorMs, this::send, this, Tracker::new);
+        long skewMs = cluster.random.nextInt(-300, 300);
+        var copy = new StateCopy(ClusterState.initial(cluster.topology), peers, Runnable::run);
+        Set<Integer> others = cluster.neighboursOf(node);
+        gossip = new Gossip(
+                peers, () -> others, copy, () -> nowMs() + skewMs + cluster.host(node).clockErrorMs, this::nowMs);
+        contact = new Contact(gossip, copy, true, this::nowMs, ms -> task -> after(ms, task));
+        var context = new ShardContext(cluster.scheduler::nanoTime, gossip.clock(), this::send, this, Tracker::new);
         Executor queue = task -> after(0, task);
         picture = new Picture(
                 new PictureContext(
-                        this, peers, this, router::barrier, Names.NONE, cluster.scheduler::nanoTime, this::nowMs),
+                        this,
+                        peers,
+                        this,
+                        router::barrier,
+                        Names.NONE,
+                        cluster.scheduler::nanoTime,
+                        gossip.clock()::bestEstimateMs),
                 queue,
                 queue);
         CommitListener listener = commit -> {
@@ -81,6 +97,10 @@ final class NodeProcess implements Directory, LocalShards {
         }
         logs.values().forEach(SimulatedLog::start);
         every(cluster.random.nextInt(300, 2_000), () -> cellHint = cluster.record.cells());
+        every(Gossip.BEAT_EVERY_MS, () -> {
+            gossip.beat();
+            contact.review();
+        });
         router.onPollWanted(this::pollRouterSoon);
         every(Picture.POLL_INTERVAL_MS * 2, picture::poll);
     }
@@ -118,9 +138,13 @@ final class NodeProcess implements Directory, LocalShards {
         }
     }
 
-    /** Reaches whichever process runs on that node when the message arrives. */
     void send(int to, Consumer<NodeProcess> message) {
-        cluster.wires.send(node, to, () -> {
+        send(Wires.Kind.PEER, to, message);
+    }
+
+    /** Reaches whichever process runs on that node when the message arrives. */
+    void send(Wires.Kind kind, int to, Consumer<NodeProcess> message) {
+        cluster.wires.send(kind, node, to, () -> {
             NodeProcess receiver = cluster.host(to).process();
             if (receiver != null) {
                 receiver.run(() -> message.accept(receiver));
@@ -198,6 +222,9 @@ final class NodeProcess implements Directory, LocalShards {
     }
 
     private void deliver(Message message) {
+        if (message instanceof Message.Submit submit) {
+            gossip.clock().noteReports(submit.observations());
+        }
         switch (message) {
             case Message.ToRouter reply -> router.receive(reply);
             case Message.ToShard mail ->

@@ -26,33 +26,51 @@ class PlantedBugTest {
 
     static final List<Bug> BUGS = List.of(
             new Bug(
+                    "a dead node's clock still votes",
+                    "node/gossip/ClusterClock.java",
+                    "nowMs - peer.heardAtMs() < Gossip.DOWN_AFTER_MS",
+                    "true",
+                    "TRUE_TIME"),
+            new Bug(
+                    "log time never steps back",
+                    "stream/cluster/ClusterTime.java",
+                    "logTime - nowMs > LONGEST_WAIT_MS",
+                    "false",
+                    "TRUE_TIME"),
+            new Bug(
+                    "a node that cannot serve keeps its workers",
+                    "node/gossip/Contact.java",
+                    "return !cutOff;",
+                    "return true;",
+                    "STAYS_LIVE"),
+            new Bug(
                     "no fence",
-                    "commit/Commit.java",
+                    "stream/commit/Commit.java",
                     "epoch != term || sequence != previous.sequence() + 1",
                     "false",
                     "FENCED|DURABLE"),
             new Bug(
                     "no outbox deduplication",
-                    "shard/TransferReceiver.java",
+                    "stream/shard/TransferReceiver.java",
                     "number == queued.get(sender) + 1",
                     "number <= queued.get(sender) + 1",
                     "EXACTLY_ONCE|VERSIONS_RISE|ONE_OWNER"),
             new Bug(
                     "acknowledging before the commit",
-                    "shard/Worker.java",
+                    "stream/shard/Worker.java",
                     "pending.add(record);",
                     "pending.add(record); record.replies.forEach(r -> context.network().send(r.node(), r.answer()));",
                     "DURABLE"),
-            new Bug("no vote gate", "log/VoteGate.java", "unsure <= voters.size() / 2", "true", "DURABLE"),
+            new Bug("no vote gate", "stream/log/VoteGate.java", "unsure <= voters.size() / 2", "true", "DURABLE"),
             new Bug(
                     "a cell moves without its newest ids",
-                    "shard/CellMove.java",
+                    "stream/shard/CellMove.java",
                     "new Cargo.Cell(cell, newestIds,",
                     "new Cargo.Cell(cell, new IdSet(),",
                     "EXACTLY_ONCE|TRUE_ANSWERS"),
             new Bug(
                     "a handoff that names no cause",
-                    "shard/Composer.java",
+                    "stream/shard/Composer.java",
                     "dependencies = dependencies.raise(causes);",
                     "",
                     "VERSIONS_RISE"));
@@ -78,7 +96,8 @@ class PlantedBugTest {
     }
 
     private static ClassLoader plant(Bug bug, Path folder) throws IOException {
-        Path original = Path.of("../../server/stream/src/main/java/harborwatch/stream", bug.file());
+        Path original = Path.of(
+                "../../server", Path.of(bug.file()).getName(0).toString(), "src/main/java/harborwatch", bug.file());
         String source = Files.readString(original);
         assertThat(source).containsOnlyOnce(bug.right());
         Path changed =

@@ -10,6 +10,8 @@ enum Promise {
     VERSIONS_RISE,
     ONE_OWNER,
     FENCED,
+    TRUE_TIME,
+    STAYS_LIVE,
     FRESH_READS,
     SHOWN_ONCE,
     RECOVERS;

@@ -15,10 +15,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Sends the simulator's reports to random nodes, resends as the interface says to, and judges each answer. */
 final class SensorClients {
     private static final long SEND_EVERY_MS = 100;
+    private static final long PROMISED_MS = 3_000;
     private static final long PATIENCE_MS = 5_000;
     private static final double NEEDLESS_RESEND_SHARE = 0.3;
     private static final long CLOCK_ERROR_MS = 1_000;
@@ -32,6 +34,7 @@ final class SensorClients {
     private final Map<ObservationId, Integer> attemptsNotRefused = new HashMap<>();
     private final Map<ObservationId, Long> firstSentAtMs = new HashMap<>();
     private final List<AssertionError> failures = new ArrayList<>();
+    private Predicate<Host> mustAnswer = _ -> false;
     private boolean sending = true;
     private int unanswered;
 
@@ -39,6 +42,11 @@ final class SensorClients {
         this.cluster = cluster;
         simulation = new Simulation(scenario, cluster.scheduler.nowMs());
         cluster.scheduler.every(SEND_EVERY_MS, this::sendNewReports);
+    }
+
+    /** Batches that are sent to these nodes from now on must be answered in time. */
+    void expectAnswersFrom(Predicate<Host> hosts) {
+        mustAnswer = hosts;
     }
 
     void stop() {
@@ -96,7 +104,12 @@ final class SensorClients {
     private void send(Observations batch) {
         var attempt = new Attempt(batch);
         unanswered++;
-        NodeProcess process = cluster.anyHost().process();
+        Host host = cluster.anyHost();
+        if (mustAnswer.test(host)) {
+            cluster.scheduler.after(
+                    PROMISED_MS, () -> require(attempt.over, Promise.STAYS_LIVE, "node %d gave no answer", host.node));
+        }
+        NodeProcess process = host.process();
         if (process != null) {
             process.run(() -> {
                 var _ = process.router.submit(process.node, batch).whenComplete((outcome, failure) -> {
@@ -157,6 +170,9 @@ final class SensorClients {
                 long ageMs = cluster.scheduler.nowMs() - batch.time[refusal.row()];
                 refused.add(refusal.row());
                 attemptsNotRefused.merge(id, -1, Integer::sum);
+                if (cluster.clocks.mayHaveMisledSince(sentAtMs)) {
+                    continue;
+                }
                 boolean isTrue = switch (refusal.verdict()) {
                     case LATE -> ageMs > Verdict.LATE_AFTER_MS - CLOCK_ERROR_MS;
                     case FUTURE -> batch.time[refusal.row()] - sentAtMs > Verdict.FUTURE_AFTER_MS - CLOCK_ERROR_MS;

@@ -4,6 +4,9 @@ import static harborwatch.clustersim.Promise.require;
 
 import harborwatch.checker.score.PictureScorer;
 import harborwatch.checker.score.Score;
+import harborwatch.control.topology.Member;
+import harborwatch.control.topology.Placement;
+import harborwatch.control.topology.Topology;
 import harborwatch.model.CellMap;
 import harborwatch.model.TrackRows;
 import harborwatch.simulator.scenario.Scenario;
@@ -12,6 +15,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -19,15 +24,18 @@ import java.util.stream.LongStream;
 final class SimulatedCluster {
     private static final long FAULTS_MS = 20_000;
     private static final long RECOVERY_MS = 20_000;
+    private static final long TAKEOVER_MS = 3_000;
     private static final long QUIET_MS = 7_000;
     private static final List<String> SCENARIOS = List.of("edges", "edges", "antimeridian", "arctic", "cube-corner");
 
     final Scheduler scheduler = new Scheduler();
+    final WrongClocks clocks = new WrongClocks(scheduler);
     final SplittableRandom random;
     final Wires wires;
     final int shards;
     final CellMap foundingCells;
     final List<Host> hosts;
+    final Topology topology;
     final PictureScorer scorer;
     final CommitRecord record;
     final SensorClients sensors;
@@ -44,10 +52,11 @@ final class SimulatedCluster {
         hosts = IntStream.rangeClosed(1, nodes)
                 .mapToObj(node -> new Host(this, node))
                 .toList();
+        topology = describe();
         Scenario scenario = Scenarios.named(SCENARIOS.get(random.nextInt(SCENARIOS.size())), objects)
                 .withSeed(seed);
         scorer = new PictureScorer(scenario, scheduler.nowMs());
-        record = new CommitRecord(shards, foundingCells, scorer);
+        record = new CommitRecord(shards, foundingCells, scorer, clocks);
         sensors = new SensorClients(this, scenario);
     }
 
@@ -66,7 +75,8 @@ final class SimulatedCluster {
         var officer = new Officer(this, wholeStream);
         scheduler.runFor(FAULTS_MS);
         faults.endAll();
-        scheduler.runFor(RECOVERY_MS);
+        scheduler.runFor(RECOVERY_MS / 2);
+        blockOneKindOfLink();
         sensors.stop();
         officer.settleDown();
         TrackRows beforeTheQuiet = record.tracks.rows().copy();
@@ -91,6 +101,38 @@ final class SimulatedCluster {
             require(owners.size() == 1, Promise.ONE_OWNER, "cell %x belongs to shards %s", leaf, owners);
         }
         return record;
+    }
+
+    /** With no other fault, the other nodes must serve as usual. */
+    private void blockOneKindOfLink() {
+        Host blocked = anyHost();
+        wires.block(blocked.node, random.nextBoolean() ? Wires.Kind.PEER : Wires.Kind.LOG);
+        scheduler.runFor(TAKEOVER_MS);
+        sensors.expectAnswersFrom(host -> host.node != blocked.node);
+        scheduler.runFor(1_000);
+        sensors.expectAnswersFrom(_ -> false);
+        scheduler.runFor(TAKEOVER_MS);
+        wires.heal();
+        scheduler.runFor(RECOVERY_MS / 2 - TAKEOVER_MS);
+    }
+
+    private Topology describe() {
+        Topology described = Topology.empty(foundingCells).with(Topology.CONTROLLER, Placement.on(replicasOf(0)));
+        for (Host host : hosts) {
+            described = described.with(new Member(host.node, "", "", "", ""));
+        }
+        for (int shard = 0; shard < shards; shard++) {
+            described = described.with(shard, Placement.on(replicasOf(shard)));
+        }
+        return described;
+    }
+
+    /** The other nodes that share a shard with this one. */
+    Set<Integer> neighboursOf(int node) {
+        return IntStream.range(1 - replicas, replicas)
+                .mapToObj(step -> Math.floorMod(node - 1 + step, hosts.size()) + 1)
+                .filter(other -> other != node)
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     Host host(int node) {

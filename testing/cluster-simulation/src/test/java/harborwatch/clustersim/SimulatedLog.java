@@ -138,9 +138,21 @@ final class SimulatedLog implements ReplicatedLog {
             if (++heartbeatsLed % HEARTBEATS_PER_ANNOUNCEMENT == 0) {
                 process.announce(shard, disk.term);
             }
+            if (!process.contact.canServe()) {
+                offerTheLead();
+            }
         } else if (process.nowMs() >= electionAtMs && isCaughtUp()) {
             stand();
         }
+    }
+
+    private void offerTheLead() {
+        long term = disk.term;
+        tell(peers().get(heartbeatsLed % peers().size()), other -> {
+            if (other.process.contact.canServe() && other.isCaughtUp() && other.disk.term == term) {
+                other.stand();
+            }
+        });
     }
 
     private void noteCaughtUp() {
@@ -163,7 +175,7 @@ final class SimulatedLog implements ReplicatedLog {
         for (int peer : peers()) {
             tell(peer, other -> {
                 Report report = other.report();
-                process.cluster.wires.send(peer, process.node, () -> gateReports.put(peer, report));
+                process.cluster.wires.send(Wires.Kind.LOG, peer, process.node, () -> gateReports.put(peer, report));
             });
         }
     }
@@ -327,6 +339,6 @@ final class SimulatedLog implements ReplicatedLog {
     }
 
     private void tell(int peer, Consumer<SimulatedLog> message) {
-        process.send(peer, other -> message.accept(Objects.requireNonNull(other.logs.get(shard))));
+        process.send(Wires.Kind.LOG, peer, other -> message.accept(Objects.requireNonNull(other.logs.get(shard))));
     }
 }

@@ -77,6 +77,11 @@ public final class Contact implements Freshness {
         return cutOff && !isInTouch();
     }
 
+    /** Whether routers could reach a worker here. The logs have links of their own, which may work when these do not. */
+    public boolean canServe() {
+        return !cutOff;
+    }
+
     @Override
     public long catchingUpForMs() {
         long lastMs = reviewedAtMs;

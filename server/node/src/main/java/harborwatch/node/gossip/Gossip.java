@@ -5,11 +5,9 @@ import harborwatch.control.plan.Health;
 import harborwatch.control.state.StateCopy;
 import harborwatch.node.Release;
 import harborwatch.node.gossip.Heartbeat.Condition;
-import harborwatch.node.gossip.Heartbeat.Reading;
 import harborwatch.node.link.Lane;
 import harborwatch.stream.cluster.Peers;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -35,7 +33,7 @@ public final class Gossip {
     private final Supplier<Set<Integer>> others;
     private final StateCopy copy;
     private final ClusterDirectory directory;
-    private final PeerClocks clocks;
+    private final ClusterClock clock;
     private final LongSupplier monotonicMs;
     private final long startedAtMs;
     private final Map<Integer, Heard> heard = new ConcurrentHashMap<>();
@@ -50,7 +48,7 @@ public final class Gossip {
         this.copy = copy;
         this.monotonicMs = monotonicMs;
         directory = new ClusterDirectory(copy);
-        clocks = new PeerClocks(peers.self(), wallMs, monotonicMs);
+        clock = new ClusterClock(wallMs, monotonicMs);
         startedAtMs = monotonicMs.getAsLong();
         peers.listen(CHANNEL, (from, bytes) -> onHeartbeat(from, Heartbeat.decode(bytes)));
     }
@@ -59,8 +57,8 @@ public final class Gossip {
         return directory;
     }
 
-    public PeerClocks clocks() {
-        return clocks;
+    public ClusterClock clock() {
+        return clock;
     }
 
     /** Sets what the next heartbeats say of this node. */
@@ -79,11 +77,8 @@ public final class Gossip {
     /** Tells every node how this one is. Synchronized, so that heartbeats leave in the order they were made. */
     public synchronized void beat() {
         Set<Integer> nodes = others.get();
-        var times = new ArrayList<Reading>();
-        clocks.timeOf(peers.self()).ifPresent(time -> times.add(new Reading(peers.self(), time)));
         for (int node : nodes) {
             if (!isUp(node)) {
-                clocks.timeOf(node).ifPresent(time -> times.add(new Reading(node, time)));
                 if (announcedUp.remove(node)) {
                     log.warn("node-down node={}", node);
                 }
@@ -91,8 +86,12 @@ public final class Gossip {
                 log.info("node-up node={}", node);
             }
         }
-        var heartbeat =
-                new Heartbeat(times, directory.ledBy(peers.self()), copy.get().version(), condition, Release.VERSION);
+        var heartbeat = new Heartbeat(
+                clock.review(nodes.size() + 1),
+                directory.ledBy(peers.self()),
+                copy.get().version(),
+                condition,
+                Release.VERSION);
         onHeartbeat(peers.self(), heartbeat);
         ByteBuffer bytes = heartbeat.encode();
         nodes.forEach(node -> peers.send(node, CHANNEL, bytes));
@@ -158,7 +157,9 @@ public final class Gossip {
 
     private void onHeartbeat(int from, Heartbeat heartbeat) {
         long nowMs = monotonicMs.getAsLong();
-        heartbeat.clocks().forEach(clock -> clocks.note(from, clock.of(), clock.value()));
+        if (from != peers.self()) {
+            clock.hear(from, heartbeat.clock());
+        }
         heartbeat.claims().forEach(claim -> directory.note(claim.of(), from, claim.value()));
         for (GroupReport report : heartbeat.condition().reports()) {
             if (report.epoch() >= directory.leader(report.group()).epoch()) {

@@ -10,15 +10,12 @@ import java.util.List;
 /**
  * What each node tells every other, several times a second.
  *
- * @param clocks the sender's own wall clock, and what it takes those of silent nodes to show
  * @param claims the groups that the sender was last elected to lead
- * @param release the sender's; empty from those before 0.4.0, which neither send nor read it
  */
-public record Heartbeat(
-        List<Reading> clocks, List<Reading> claims, long stateVersion, Condition condition, String release) {
+public record Heartbeat(ClockNews clock, List<Reading> claims, long stateVersion, Condition condition, String release) {
     private static final int VERSION = 1;
 
-    /** A node and its time, or a group and its epoch. */
+    /** A group and its epoch. */
     public record Reading(int of, long value) {
         private void write(ByteWriter out) {
             out.putSignedVarint(of).putSignedVarint(value);
@@ -42,7 +39,7 @@ public record Heartbeat(
 
     ByteBuffer encode() {
         var out = new ByteWriter().putByte(VERSION);
-        Lists.write(out, clocks, Reading::write);
+        clock.write(out);
         Lists.write(out, claims, Reading::write);
         out.putVarint(stateVersion).putByte(condition.standingBy() ? 1 : 0).putString(condition.waiting());
         Lists.write(out, condition.reports(), GroupReport::write);
@@ -52,10 +49,10 @@ public record Heartbeat(
     static Heartbeat decode(ByteBuffer bytes) {
         var in = new ByteReader(bytes).expectVersion("a heartbeat", VERSION);
         return new Heartbeat(
-                Lists.read(in, Reading::read),
+                ClockNews.read(in),
                 Lists.read(in, Reading::read),
                 in.getVarint(),
                 new Condition(in.getByte() == 1, in.getString(), Lists.read(in, GroupReport::read)),
-                in.remaining() > 0 ? in.getString() : "");
+                in.getString());
     }
 }

@@ -90,12 +90,8 @@ public final class NodeMachines implements Hosting.Machines {
         Directory directory = parts.gossip().directory();
         var founding =
                 new CellMap(directory.cells().baseLevel(), directory.cells().foundingShards());
-        var context = new ShardContext(
-                System::nanoTime,
-                () -> parts.gossip().clocks().majorityTimeMs(directory.replicas(shard)),
-                parts.network(),
-                directory,
-                Tracker::new);
+        var context =
+                new ShardContext(System::nanoTime, parts.gossip().clock(), parts.network(), directory, Tracker::new);
         return new ShardReplica(new ShardConfig(shard, founding, parts.tickMs()), log, context, listener);
     }
 

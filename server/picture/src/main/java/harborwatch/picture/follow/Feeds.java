@@ -1,6 +1,7 @@
 package harborwatch.picture.follow;
 
 import harborwatch.model.ByteReader;
+import harborwatch.stream.cluster.ClusterTime;
 import harborwatch.stream.cluster.Directory;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.shard.ShardSnapshot;
@@ -162,7 +163,8 @@ public final class Feeds {
         if (tail(commit.shard()).add(commit)) {
             feed(commit.shard()).rouseAtMs = loop.nowMs() + ROUSE_AFTER_MS;
             commitAtAwakeMs = loop.awakeMs();
-            newestLogTime = Math.max(newestLogTime, commit.logTime());
+            boolean disproved = newestLogTime - loop.context().wallTimeMs().getAsLong() > ClusterTime.LONGEST_WAIT_MS;
+            newestLogTime = disproved ? commit.logTime() : Math.max(newestLogTime, commit.logTime());
         }
     }
 

@@ -54,7 +54,8 @@ public final class Tail {
             commits.clear();
         }
         commits.add(commit);
-        while (commits.size() > MAX_COMMITS || commits.getFirst().logTime() < commit.logTime() - KEPT_MS) {
+        while (commits.size() > MAX_COMMITS
+                || Math.abs(commit.logTime() - commits.getFirst().logTime()) > KEPT_MS) {
             commits.removeFirst();
         }
         return true;

@@ -23,6 +23,7 @@ final class Mirror {
         @Nullable
         CommitReader reader;
 
+        long sequence;
         long logTime;
         long wantedAtAwakeMs;
         long loadAtMs = Long.MIN_VALUE;
@@ -104,18 +105,20 @@ final class Mirror {
             }
             table.apply(commit);
             reader.take(commit);
+            state.sequence = commit.position().sequence();
             state.logTime = commit.logTime();
         }
         return !reader.isGone();
     }
 
     private void load(Shard state, ShardSnapshot snapshot) {
-        if (isTooOld(snapshot.logTime()) || snapshot.logTime() < state.logTime) {
+        if (isTooOld(snapshot.logTime()) || snapshot.position().sequence() < state.sequence) {
             retryLoad(state);
             return;
         }
         table.load(snapshot);
         state.reader = new CommitReader(feeds, snapshot.shard(), snapshot.position());
+        state.sequence = snapshot.position().sequence();
         state.logTime = snapshot.logTime();
         state.loadAtMs = feeds.loop().nowMs() + RETRY_MS;
         state.failedLoads = 0;

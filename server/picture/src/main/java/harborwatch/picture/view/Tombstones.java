@@ -27,7 +27,7 @@ final class Tombstones {
     }
 
     void expire(long logTime) {
-        if (logTime - rotatedAt >= KEPT_MS) {
+        if (Math.abs(logTime - rotatedAt) >= KEPT_MS) {
             rotatedAt = logTime;
             old = young;
             young = new Long2ObjectOpenHashMap<>(old.size());

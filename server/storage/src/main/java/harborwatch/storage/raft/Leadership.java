@@ -8,6 +8,8 @@ import harborwatch.storage.machine.Delivery;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +48,7 @@ public final class Leadership {
     private static final long FIRST_COMMIT_MS = 10_000;
     private static final long FOLLOWER_SILENT_MS = 500;
     private static final long TRANSFER_TIMEOUT_MS = 500;
+    private static final long SEEK_SUCCESSOR_EVERY_MS = 300;
     private static final long CAUGHT_UP_ENTRIES = 8;
 
     private final int group;
@@ -67,6 +70,7 @@ public final class Leadership {
     private long leadingSinceMs;
     private long awaitedFlush = -1;
     private long awaitedSinceMs;
+    private long soughtSuccessorAtMs = Long.MIN_VALUE / 2;
 
     Leadership(RaftMember.Parts parts, RaftServer.Division division, Links links, Executor executor) {
         group = parts.group();
@@ -218,7 +222,7 @@ public final class Leadership {
     }
 
     /** Called several times a second, on one thread. It takes no lock that a stalled disk can hold. */
-    void watch() {
+    void watch(boolean canServe) {
         long nowMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
         long term = division.getInfo().getCurrentTerm();
         if (!leads(term)) {
@@ -248,7 +252,20 @@ public final class Leadership {
             resign(term, "its disk has stalled");
         } else if (!ownRoom && othersWithRoom >= majority && nowMs - leadingSinceMs > silentMs) {
             resign(term, "its disk is nearly full");
+        } else if (!canServe && nowMs - soughtSuccessorAtMs >= SEEK_SUCCESSOR_EVERY_MS) {
+            soughtSuccessorAtMs = nowMs;
+            executor.execute(() -> yieldToAFitFollower(term));
         }
+    }
+
+    /** If none is fit, stepping down would gain nothing. */
+    private void yieldToAFitFollower(long term) {
+        var followersInTurn = new ArrayList<>(caughtUp());
+        // So that a node's logs spread over the others.
+        Collections.rotate(followersInTurn, group);
+        followersInTurn.stream().map(Ids::peer).filter(this::isFit).findFirst().ifPresent(successor -> {
+            var _ = handOver(term, () -> Optional.of(successor), "its node cannot serve");
+        });
     }
 
     /** Timed from when a majority without this replica has an entry: if all disks are slow, no one would do better. */

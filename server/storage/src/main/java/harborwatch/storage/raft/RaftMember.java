@@ -58,6 +58,9 @@ public final class RaftMember implements Closeable {
     public interface Owner {
         void onLeader(int node, long term);
 
+        /** Whether the rest of the node could make use of leading. */
+        boolean canServe();
+
         /** The leader can carry on only from a checkpoint as of this index or later. */
         void onTooFarBehind(long leastIndex);
 
@@ -150,7 +153,7 @@ public final class RaftMember implements Closeable {
         if (afterPause) {
             takeover.restartTimer();
         }
-        leadership.watch();
+        leadership.watch(owner.canServe());
         takeover.watch();
     }
 
@@ -224,6 +227,7 @@ public final class RaftMember implements Closeable {
     /** Whether the log would run well if it were led from here. */
     boolean isFit() {
         return !retiring
+                && owner.canServe()
                 && gate.admits(entries.end())
                 && disk.isGood()
                 && room.level().takesLoad()

@@ -27,7 +27,9 @@ public final class CommitBatch {
     public void add(Commit commit) {
         held.add(commit);
         rows += commit.tracks().size();
-        if (rows >= MAX_ROWS || held.size() >= MAX_COMMITS || commit.logTime() - flushedLogTime >= MAX_SPAN_MS) {
+        if (rows >= MAX_ROWS
+                || held.size() >= MAX_COMMITS
+                || Math.abs(commit.logTime() - flushedLogTime) >= MAX_SPAN_MS) {
             flush();
         }
     }

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IdSet {
     private static final long SLICE_MS = 8_192;
+    /** No cell has this id. In a group's place, it introduces the outline of the expired ids. */
+    private static final long EXPIRED_MARK = 0;
 
     /** One sensor's reports in one base cell and one slice of event time. */
     public record Group(long baseCell, long slice, String sensor) {
@@ -26,6 +28,8 @@ public final class IdSet {
     }
 
     private final Map<Group, Long2LongOpenHashMap> groups = new HashMap<>();
+    private final ExpiredIds expired = new ExpiredIds();
+    private long keepAllUntil;
     // Observations come in runs of one group, so most calls skip the outer map.
     private @Nullable Group recentGroup;
     private @Nullable Long2LongOpenHashMap recentWords;
@@ -35,6 +39,15 @@ public final class IdSet {
         return words != null && (words.get(seq >>> 6) & (1L << seq)) != 0;
     }
 
+    /** True for every id that has expired from this set, and for few others. */
+    public boolean mayHaveExpired(Group group, long seq) {
+        return expired.covers(group.sensor(), group.slice(), seq);
+    }
+
+    public void addExpired(IdSet other) {
+        expired.addAll(other.expired);
+    }
+
     /** Adds an id that is not in the set. */
     public void addNew(Group group, long seq) {
         findOrCreate(group).addTo(seq >>> 6, 1L << seq);
@@ -42,6 +55,7 @@ public final class IdSet {
 
     public void addAll(IdSet other) {
         other.groups.keySet().forEach(group -> addGroup(other, group));
+        addExpired(other);
     }
 
     /** Adds what another set has of one group, and returns the number of words. */
@@ -63,17 +77,28 @@ public final class IdSet {
                 .toList();
     }
 
-    /** Drops the ids that leave the repeat window as log time moves on. */
+    /** Drops the ids that leave the repeat window as log time moves on, but not at once after a jump, which may be undone. */
     public void expire(long previousLogTime, long logTime) {
+        if (Math.abs(logTime - previousLogTime) > Verdict.LATE_AFTER_MS) {
+            keepAllUntil = logTime + Verdict.REPEAT_WINDOW_MS;
+        }
         long oldestKept = Group.sliceOf(logTime - Verdict.REPEAT_WINDOW_MS);
-        if (oldestKept > Group.sliceOf(previousLogTime - Verdict.REPEAT_WINDOW_MS)) {
+        if (logTime >= keepAllUntil && oldestKept > Group.sliceOf(previousLogTime - Verdict.REPEAT_WINDOW_MS)) {
+            groups.forEach((group, words) -> {
+                if (group.slice() < oldestKept) {
+                    expired.add(group.sensor(), rangeOf(group.slice(), words));
+                }
+            });
             groups.keySet().removeIf(group -> group.slice() < oldestKept);
             recentGroup = null;
         }
     }
 
     public void write(ByteWriter out) {
-        out.putVarint(groups.size());
+        out.putVarint(groups.size() + (expired.isEmpty() ? 0 : 1));
+        if (!expired.isEmpty()) {
+            expired.write(out.putLong(EXPIRED_MARK));
+        }
         groups.forEach((group, words) -> {
             out.putLong(group.baseCell()).putVarint(group.slice()).putString(group.sensor());
             out.putVarint(words.size());
@@ -86,7 +111,12 @@ public final class IdSet {
     public static IdSet read(ByteReader in) {
         var ids = new IdSet();
         for (int groupsLeft = in.getCount(); groupsLeft > 0; groupsLeft--) {
-            var group = new Group(in.getLong(), in.getVarint(), in.getString());
+            long cell = in.getLong();
+            if (cell == EXPIRED_MARK) {
+                ids.expired.addFrom(in);
+                continue;
+            }
+            var group = new Group(cell, in.getVarint(), in.getString());
             int count = in.getCount();
             var words = new Long2LongOpenHashMap(count);
             for (int i = 0; i < count; i++) {
@@ -113,5 +143,16 @@ public final class IdSet {
             recentWords = words;
         }
         return words;
+    }
+
+    private static ExpiredIds.Range rangeOf(long slice, Long2LongOpenHashMap words) {
+        long lowest = Long.MAX_VALUE;
+        long highest = 0;
+        for (Long2LongMap.Entry word : Long2LongMaps.fastIterable(words)) {
+            long first = word.getLongKey() << 6;
+            lowest = Math.min(lowest, first + Long.numberOfTrailingZeros(word.getLongValue()));
+            highest = Math.max(highest, first + 63 - Long.numberOfLeadingZeros(word.getLongValue()));
+        }
+        return new ExpiredIds.Range(slice, slice, lowest, highest);
     }
 }

@@ -78,7 +78,7 @@ final class Admission {
         if (isRepeat(batch.seq[row])) {
             return Verdict.SAVED;
         }
-        if (time < logTime - Verdict.LATE_AFTER_MS) {
+        if (time < logTime - Verdict.LATE_AFTER_MS || mayHaveExpired(batch.seq[row])) {
             return Verdict.LATE;
         }
         meter.noteOffered(leaf);
@@ -103,5 +103,15 @@ final class Admission {
             }
         }
         return recordIds.contains(group, seq);
+    }
+
+    /** Only after log time has stepped back. */
+    private boolean mayHaveExpired(long seq) {
+        for (IdSet ids : earlierIds) {
+            if (ids.mayHaveExpired(group, seq)) {
+                return true;
+            }
+        }
+        return recordIds.mayHaveExpired(group, seq);
     }
 }

@@ -66,6 +66,7 @@ final class CellMove {
     }
 
     Transfer release(TransferSender outgoing, long logTime) {
+        newestIds.addExpired(committedIds);
         return outgoing.compose(receiver, new Cargo.Cell(cell, newestIds, logTime));
     }
 }

@@ -3,6 +3,7 @@ package harborwatch.stream.shard;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.CellMap;
 import harborwatch.model.Observations;
+import harborwatch.stream.cluster.ClusterTime;
 import harborwatch.stream.commit.Cargo;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.IdSet;
@@ -56,7 +57,7 @@ final class Composer {
         this.incoming = incoming;
         this.outgoing = outgoing;
         this.meter = meter;
-        logTime = state.logTime;
+        logTime = context.time().disproves(state.logTime) ? context.time().nowMs() : state.logTime;
         tracksBorn = state.tracksBorn;
         dependencies = state.dependencies;
         territory = new ShardTerritory(shard, state.ownership, outgoing::isReachable);
@@ -110,6 +111,10 @@ final class Composer {
         return published || (move != null && !move.awaitsReceipt(outgoing));
     }
 
+    long logTime() {
+        return logTime;
+    }
+
     boolean owns(long cell) {
         return territory.ownership().ownerOfWhole(cell) == shard;
     }
@@ -139,7 +144,10 @@ final class Composer {
                 case Cargo.Ids(IdSet savedIds) -> record.savedIds.addAll(savedIds);
                 case Cargo.Cell(long cell, IdSet newestIds, long releasedAt) -> {
                     record.savedIds.addAll(newestIds);
-                    logTime = Math.max(logTime, releasedAt);
+                    // From further ahead, it is a wrong clock's, or this shard's own clock is about to jump.
+                    if (releasedAt - logTime <= ClusterTime.LONGEST_WAIT_MS) {
+                        logTime = Math.max(logTime, releasedAt);
+                    }
                     territory.assign(cell, shard);
                 }
             }

@@ -1,5 +1,6 @@
 package harborwatch.stream.shard;
 
+import harborwatch.stream.cluster.ClusterTime;
 import harborwatch.stream.cluster.Directory;
 import harborwatch.stream.message.Network;
 import harborwatch.tracking.Territory;
@@ -12,13 +13,11 @@ import java.util.function.LongSupplier;
  * All that a replica needs from the world, apart from its log.
  *
  * @param nanoTime a monotonic clock
- * @param majorityTimeMs the newest wall time that a majority of the shard's replicas have reached, or 0 while that
- *     is unknown
  * @param trackers makes a tracker, given its territory and a source of new track ids
  */
 public record ShardContext(
         LongSupplier nanoTime,
-        LongSupplier majorityTimeMs,
+        ClusterTime time,
         Network network,
         Directory directory,
         BiFunction<Territory, LongSupplier, Tracking> trackers) {

@@ -75,7 +75,7 @@ public final class ShardReplica implements LogMachine {
 
     @Override
     public long poll() {
-        if (worker != null && worker.isStalled()) {
+        if (worker != null && (worker.isStalled() || worker.isAheadOfTime())) {
             resign();
         }
         return worker == null ? STANDBY_POLL_MS : worker.poll();

@@ -87,13 +87,18 @@ final class Worker {
             return Tick.IDLE_MS;
         }
         if (now >= nextRecordAtMs()) {
-            long majorityTime = context.majorityTimeMs().getAsLong();
+            long majorityTime = context.time().nowMs();
             if (majorityTime == 0) {
                 return config.tickMs();
             }
             appendRecord(majorityTime);
         }
         return Math.max(0, nextRecordAtMs() - context.monotonicMs());
+    }
+
+    /** A tracker cannot go back in time, so it takes a new worker to do so. */
+    boolean isAheadOfTime() {
+        return context.time().disproves(composer.logTime());
     }
 
     boolean isStalled() {

@@ -1,0 +1,84 @@
+package harborwatch.stream.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.model.Identity;
+import harborwatch.model.Observations;
+import harborwatch.model.TrackRows;
+import harborwatch.model.Verdict;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The time that the nodes agree on is wrong for a while, and is then corrected. */
+final class WrongClockTest {
+    private static final long HOUR_MS = 3_600_000;
+
+    private final ShardRig rig = new ShardRig();
+    private long term = 1;
+    private long requests;
+
+    @BeforeEach
+    void lead() {
+        rig.replica.onLeader(term);
+    }
+
+    @Test
+    void aRepeatIsStillKnownAfterAJumpAndBack() {
+        Observations batch = rig.reports("radar", 0, 3, 0);
+        assertThat(send(batch)).containsOnly(Verdict.SAVED);
+        runWithError(8 * 24 * HOUR_MS, 10_000);
+        runWithError(0, 1_000);
+
+        assertThat(send(batch)).containsOnly(Verdict.SAVED);
+        assertThat(send(rig.reports("radar", 3, 3, 0))).containsOnly(Verdict.SAVED);
+        assertThat(rig.appliedObservations()).isEqualTo(6);
+    }
+
+    @Test
+    void whenATimeComesRoundAgainOnlyNewReportsAreApplied() {
+        long errorMs = 300_000;
+        rig.clockErrorMs = errorMs;
+        Observations early = rig.reports("radar", 0, 3, -errorMs);
+        assertThat(send(early)).containsOnly(Verdict.SAVED);
+        runWithError(errorMs, 150_000);
+        rig.replica.restore(rig.replica.checkpoint());
+        runWithError(0, errorMs - 150_000);
+
+        assertThat(send(early)).containsOnly(Verdict.LATE);
+        assertThat(send(rig.reports("radar", 3, 3, 0))).containsOnly(Verdict.SAVED);
+        assertThat(send(rig.reports("another", 0, 3, 0))).containsOnly(Verdict.SAVED);
+        assertThat(rig.appliedObservations()).isEqualTo(9);
+    }
+
+    @Test
+    void aTrackThatIsLeftInTheFutureEnds() {
+        rig.clockErrorMs = HOUR_MS;
+        Observations fix = rig.reports("ais", 0, 1, -HOUR_MS);
+        fix.identity[0] = Identity.mmsi(240_000_123);
+        send(fix);
+        runWithError(HOUR_MS, 2_000);
+        TrackRows before = rig.replica.snapshot().tracks();
+        assertThat(IntStream.range(0, before.size()).mapToLong(before::time)).containsExactly(fix.time[0]);
+
+        runWithError(0, 2_000);
+        assertThat(rig.replica.snapshot().tracks().size()).isZero();
+    }
+
+    private List<Verdict> send(Observations batch) {
+        rig.submit(++requests, batch);
+        return rig.verdicts(term, requests, batch.size());
+    }
+
+    private void runWithError(long errorMs, long lengthMs) {
+        rig.clockErrorMs = errorMs;
+        for (long endMs = rig.nowMs + lengthMs; rig.nowMs < endMs; ) {
+            rig.tick();
+            rig.commitAppended(term);
+            if (rig.resigned.contains(term)) {
+                rig.replica.onLeader(++term);
+            }
+        }
+    }
+}
