@@ -4,14 +4,13 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which track each report of one look belongs to. Plots are assigned jointly, at most one to a track. A
- * report with an identity is decided alone, with the identity as strong evidence.
+ * report with an identity goes to the {@link FixAssociator}.
  */
 final class Associator {
-    private static final double GATE_SQUARED = 22;
+    static final double GATE_SQUARED = 22;
     private static final double NEW_TRACK_COST = 12.5;
     private static final double CLUTTER_MARGIN = 0.7;
     private static final double OVERTAKEN_COST = 20;
@@ -29,15 +28,13 @@ final class Associator {
     private static final int LONGEST_CHAIN = 5;
     private static final double SPARED_MISS_SHARE = 0.7;
     private static final double LEAST_CERTAINTY = 0.33;
-    private static final double IDENTITY_GATE_SQUARED = 60;
-    private static final double SAME_IDENTITY_BONUS = 8;
-    private static final double OTHER_IDENTITY_COST = 10;
 
     private final Tracks tracks;
     private final Edges edges;
     private final Updater updater;
     private final Births births;
     private final Gate gate;
+    private final FixAssociator fixes;
     private final Contest contest = new Contest();
     private final Assignment assignment = new Assignment();
     private final List<Report> plots = new ArrayList<>();
@@ -55,21 +52,17 @@ final class Associator {
         this.updater = updater;
         this.births = births;
         gate = new Gate(tracks);
+        fixes = new FixAssociator(tracks, edges, updater, births);
     }
 
     void associate(List<Report> look) {
         plots.clear();
         for (int i = 0; i < look.size(); i++) {
             Report report = look.get(i);
-            if (!report.hasIdentity()) {
-                plots.add(report);
-                continue;
-            }
-            Track track = bestForIdentity(report);
-            if (track == null) {
-                births.start(report, contest.unopposed(0));
+            if (report.hasIdentity()) {
+                fixes.associate(report, newTrackCost(report));
             } else {
-                updater.apply(track, report, contest.unopposed(Score.IDENTITY_EVIDENCE));
+                plots.add(report);
             }
         }
         if (!plots.isEmpty()) {
@@ -231,51 +224,5 @@ final class Associator {
             contest.allowForForwarding();
         }
         updater.apply(track, plot, contest);
-    }
-
-    private @Nullable Track bestForIdentity(Report report) {
-        Track best = null;
-        double least = Gate.NO_FIT;
-        for (Track holder = tracks.identities.firstHolder(report.identity);
-                holder != null;
-                holder = holder.nextWithIdentity) {
-            if (edges.mayTake(holder, report)) {
-                if (Identities.isEcho(holder, report) && holder.isLive()) {
-                    return holder;
-                }
-                if (!report.statesError && holder.nextWithIdentity == null) {
-                    gate.compare(holder, report);
-                    report.sensor.fixScatter.learn(gate.distanceSquared);
-                }
-                double cost = gate.cost(holder, report, IDENTITY_GATE_SQUARED) + Score.doubt(holder);
-                if (cost == Gate.NO_FIT && gate.couldHaveSailedTo(holder, report)) {
-                    cost = IDENTITY_GATE_SQUARED / 2;
-                }
-                if (cost < least) {
-                    if (gate.distanceSquared < 6 && holder.isLive()) {
-                        return holder;
-                    }
-                    least = cost;
-                    best = holder;
-                }
-            }
-        }
-        least = best == null ? newTrackCost(report) : least - SAME_IDENTITY_BONUS;
-        IntArrayList slots = gate.candidates(report);
-        for (int i = 0; i < slots.size(); i++) {
-            Track track = tracks.at(slots.getInt(i));
-            if (track == null || !edges.mayTake(track, report) || Identities.excludes(track, report)) {
-                continue;
-            }
-            double cost = gate.cost(track, report, GATE_SQUARED) + Score.doubt(track);
-            cost += track.identity == report.identity
-                    ? -SAME_IDENTITY_BONUS
-                    : track.hasIdentity() ? OTHER_IDENTITY_COST : 0;
-            if (cost < least) {
-                least = cost;
-                best = track;
-            }
-        }
-        return best;
     }
 }

@@ -46,13 +46,13 @@ final class Births {
         double speedMps = Motion.birthSpeedMps(report.kind, report.isAirborne());
         Measurement velocity = report.velocity;
         place(track, report, velocity.east, velocity.north, report.hasVelocity() ? velocity.ee : square(speedMps));
+        changes.apply(track, report);
         changes.describe(track, report);
         track.hits = 1;
         if (report.hasIdentity() && velocity.length() > UNDER_WAY_MPS) {
             // Its ship may already have a track, which has taken a neighbour's name.
             track.correctedMs = report.timeMs;
         }
-        changes.apply(track, report);
         tracks.index.follow(track);
         if (report.isOvertaken() || tracks.size() > MOST_TRACKS) {
             changes.finish(track, Status.ENDED, 0);
@@ -64,6 +64,15 @@ final class Births {
             tracks.looks.recordHit(track, report);
             proposeFastObject(report, track);
         }
+    }
+
+    /** Gives a report that must not be followed a track of its own, which ends at once. */
+    void startAndEnd(Report report) {
+        Track track = tracks.add();
+        place(track, report, 0, 0, square(Motion.birthSpeedMps(report.kind, report.isAirborne())));
+        changes.apply(track, report);
+        tracks.index.follow(track);
+        changes.finish(track, Status.ENDED, 0);
     }
 
     /** The plot's own track allows for a vessel's speed. If it lines up with earlier strays, a second one flies. */

@@ -9,6 +9,7 @@ import harborwatch.model.TrackRows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** One step's rows and lineage. A track gets its row and its next version when it first changes in the step. */
 final class Changes {
@@ -69,17 +70,75 @@ final class Changes {
         if (!Float.isNaN(report.altM)) {
             track.altM = report.altM;
         }
+        if (report.hasIdentity()) {
+            hear(track, report);
+        }
         char condition = observations.condition[report.row];
         if (report.hasIdentity() || condition != Condition.NONE) {
             Conditions.hear(track, condition, report.identity, report.timeMs);
         }
-        if (report.hasIdentity()) {
-            track.fixReachM = (float) report.reachM();
-            Track loser = tracks.identities.hear(track, report);
-            if (loser != null) {
-                touch(loser);
+    }
+
+    private void hear(Track track, Report fix) {
+        track.fixReachM = (float) fix.reachM();
+        track.fixBefore = track.lastFix;
+        track.lastFix = fix.fingerprint;
+        if (!track.hasIdentity()) {
+            Track holder = tracks.holders.first(fix.identity);
+            if (!Identities.claims(track, fix, holder)) {
+                return;
             }
+            if (holder != null && Identities.succeeds(track, fix, holder)) {
+                disown(holder, track);
+            }
+            tracks.holders.bind(track, fix.identity, fix.identityText);
+            Identities.begin(track, fix);
         }
+        Identities.note(track, fix);
+        tracks.relays.remember(track, fix);
+    }
+
+    /**
+     * Takes the id and the identity from a track that plots have carried off its transponder's object. It goes on under
+     * a new id. The old one goes to an heir that is on that object, or else ends.
+     */
+    void disown(Track holder, @Nullable Track heir) {
+        if (heir != null && !heir.isGhost() && holder.wasEverLive) {
+            closeId(heir, Status.MERGED, holder.id);
+            touch(holder);
+            long id = holder.id;
+            tracks.unname(holder);
+            tracks.name(heir, id);
+            heir.version = holder.version;
+            heir.birthMs = holder.birthMs;
+            heir.wasEverLive = true;
+            heir.identityIntervalS = holder.identityIntervalS;
+            heir.row = holder.row;
+            holder.row = Track.NONE;
+        } else {
+            closeId(holder, Status.ENDED, 0);
+        }
+        tracks.holders.unbind(holder);
+        holder.fixCourse = null;
+        holder.identityIntervalS = 0;
+        holder.condition = Condition.NONE;
+        holder.flags &= ~TrackRows.FLAG_IDENTITY_CONFLICT;
+        holder.version = 0;
+        touch(holder);
+    }
+
+    /** Writes the last row of a track's id, and leaves the track with none. */
+    private void closeId(Track track, Status last, long survivor) {
+        touch(track);
+        int row = track.row;
+        Status status = track.status;
+        track.status = last;
+        flush(track);
+        track.status = status;
+        if (last == Status.MERGED) {
+            rows.setMergedInto(row, survivor);
+        }
+        tracks.unname(track);
     }
 
     /** Writes the track's row now, if it has changed, since the track is about to leave. */
@@ -91,18 +150,16 @@ final class Changes {
     }
 
     void finish(Track track, Status status, long survivor) {
-        touch(track);
-        int row = track.row;
+        closeId(track, status, survivor);
         track.status = status;
-        flush(track);
-        if (status == Status.MERGED) {
-            rows.setMergedInto(row, survivor);
-        }
         tracks.remove(track);
     }
 
     /** Makes one of two of our tracks. The senior id survives, with the better of the two states. */
     void merge(Track one, Track other) {
+        if (Identities.conflict(one, other)) {
+            return;
+        }
         Track survivor = one.outranks(other) ? one : other;
         Track merged = survivor == one ? other : one;
         if (isBetterInformed(merged, survivor)) {
@@ -112,7 +169,13 @@ final class Changes {
             survivor.missesInARow = merged.missesInARow;
         }
         if (merged.hasIdentity() && (!survivor.hasIdentity() || merged.identityTimeMs > survivor.identityTimeMs)) {
-            tracks.identities.bind(survivor, merged.identity, merged.identityText);
+            if (!survivor.hasIdentity()) {
+                tracks.holders.bind(survivor, merged.identity, merged.identityText);
+                survivor.namedMs = merged.namedMs;
+            }
+            survivor.fixCourse = merged.fixCourse;
+            survivor.fixSensors = merged.fixSensors;
+            survivor.hits = Math.max(survivor.hits, merged.hits);
             survivor.identityTimeMs = merged.identityTimeMs;
             survivor.identityIntervalS = Math.max(survivor.identityIntervalS, merged.identityIntervalS);
         }

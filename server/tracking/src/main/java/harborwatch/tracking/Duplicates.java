@@ -2,6 +2,7 @@ package harborwatch.tracking;
 
 import static harborwatch.tracking.Numbers.square;
 
+import harborwatch.model.Status;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,7 @@ final class Duplicates {
     private static final double MARGIN_MPS = 2.3;
     private static final double MARGIN_S = 0.6;
     private static final double CLOSE_SQUARED = 9;
+    private static final double ALIAS_SQUARED = 30;
     /** Tracks this near can split an object's plots by sensor, each plot being off in its own sensor's way. */
     private static final double NEAR_SQUARED = 90;
     /** Closer than this, sensors seldom tell two objects apart, and a spare track can live on its neighbours' plots. */
@@ -88,8 +90,8 @@ final class Duplicates {
 
     /** Merges a live track into a namesake that has carried on from it, and then returns true. */
     boolean yieldsToNamesake(Track track) {
-        Track namesake = track.hasIdentity() ? tracks.identities.namesake(track) : null;
-        if (namesake == null || !namesake.isLive() || !tracks.identities.isOutpacedBy(track, namesake)) {
+        Track namesake = tracks.holders.namesake(track);
+        if (namesake == null || !namesake.isLive() || !Identities.isOutpacedBy(track, namesake)) {
             return false;
         }
         merge(track, namesake);
@@ -112,7 +114,8 @@ final class Duplicates {
                 track.mayLieInConvoy = false;
                 tracks.filters.suggest(track, other.eastMps, other.northMps);
             }
-            boolean junior = other.outranks(track);
+            boolean junior =
+                    Identities.conflict(track, other) ? Identities.isDisplacedBy(track, other) : other.outranks(track);
             boolean doubled = (junior || other.isGhost()) && shareOneObject(track, other, around);
             waiting |= doubled;
             // The junior's owner should act, but it may not be getting our ghosts.
@@ -146,7 +149,7 @@ final class Duplicates {
     }
 
     private static boolean eitherReportsItself(Track track, Track other) {
-        return reportsItself(track, other.timeMs) || reportsItself(other, track.timeMs);
+        return Identities.reportsItself(track, other.timeMs) || Identities.reportsItself(other, track.timeMs);
     }
 
     /** Ships do not run each other down, so a track that does not move may be taking a convoy's ships in turn. */
@@ -173,7 +176,7 @@ final class Duplicates {
         double variance = square(MARGIN_M) + square(track.errM) + square(MARGIN_S) * track.speedSquared();
         boolean mayBeSplit = track.hasIdentity()
                 && (!tracks.looks.hasSeenSince(track, track.timeMs - WINDOW_MS)
-                        || tracks.identities.namesake(track) != null);
+                        || tracks.holders.namesake(track) != null);
         double leastM = mayBeSplit ? NAMESAKE_NEAR_M : nearM(track);
         double radius = Math.max(Math.sqrt(variance * NEAR_SQUARED), leastM) + extraM;
         gap.spread(radius * radius, 0, radius * radius);
@@ -185,20 +188,12 @@ final class Duplicates {
     }
 
     private static boolean areKnownApart(Track track, Track other) {
-        return goByDifferentNames(track, other)
+        return Identities.areKnownApart(track, other)
+                || (track.hasIdentity() && Identities.areTwoTransponders(track, other))
                 || (track.isMoored() && other.isMoored())
-                || track.differsInNatureFrom(other)
+                || (track.differsInNatureFrom(other) && !Identities.areAliases(track, other))
                 || overflies(track, other)
                 || overflies(other, track);
-    }
-
-    /** Tracks swap ships now and then. Once one is put right, the other's name says nothing until its next fix. */
-    private static boolean goByDifferentNames(Track track, Track other) {
-        return track.hasIdentity()
-                && other.hasIdentity()
-                && track.identity != other.identity
-                && track.identityTimeMs >= other.correctedMs
-                && other.identityTimeMs >= track.correctedMs;
     }
 
     private static boolean overflies(Track aircraft, Track ship) {
@@ -209,7 +204,7 @@ final class Duplicates {
 
     private boolean isProvenApart(Track track, Track other, IntArrayList around) {
         compare(track, other, Math.max(track.timeMs, other.timeMs));
-        if (mayBeFixesOf(track, other) || mayBeFixesOf(other, track)) {
+        if (mayBeFixesOf(track, other) || mayBeFixesOf(other, track) || areOneAircraft(track, other)) {
             return false;
         }
         if (!isNear(track, other, around)) {
@@ -227,6 +222,9 @@ final class Duplicates {
 
     private boolean shareOneObject(Track track, Track other, IntArrayList around) {
         compare(track, other, Math.max(track.timeMs, other.timeMs));
+        if (areOneAircraft(track, other)) {
+            return true;
+        }
         boolean splitBySensor = mayBeFixesOf(track, other) || mayBeFixesOf(other, track);
         if (!splitBySensor && !isNear(track, other, around)) {
             return false;
@@ -246,6 +244,11 @@ final class Duplicates {
         }
         return looks.either() >= (looks.both() == 0 ? LOOKS_TO_MERGE : LOOKS_TO_MERGE_NEAR)
                 && looks.both() <= (isTouching() ? TOUCHING_MERGE_SHARE : MERGE_SHARE) * looks.either();
+    }
+
+    /** Aircraft keep far apart, so transponders of two schemes that fly this close are on one. */
+    private boolean areOneAircraft(Track track, Track other) {
+        return Identities.areAliases(track, other) && gap.distanceSquared() < ALIAS_SQUARED;
     }
 
     /** A young or vague track can live on the plots of a sensor whose bias and scatter are not yet known. */
@@ -291,7 +294,10 @@ final class Duplicates {
     /** True if a track that is being fed was where a silent one was last seen, and no look has seen the two. */
     private boolean tookOver(Track fed, Track silent) {
         int laterMs = Math.clamp(fed.timeMs - silent.timeMs, 0, 60_000);
-        if (laterMs < silent.overdueMs() / 2 || reportsItself(silent, fed.timeMs) || fliesPast(silent, fed)) {
+        if (laterMs < silent.overdueMs() / 2
+                || Identities.reportsItself(silent, fed.timeMs)
+                || fliesPast(silent, fed)
+                || Identities.conflict(fed, silent)) {
             return false;
         }
         compare(silent, fed, silent.timeMs);
@@ -304,8 +310,8 @@ final class Duplicates {
 
     /** The nearest once-shown track that has had no report since this one began, and could have turned into it. */
     private @Nullable Track lostPredecessor(Track track) {
-        Track namesake = track.hasIdentity() ? tracks.identities.namesake(track) : null;
-        if (namesake != null && shareOfReach(track, namesake) < 2) {
+        Track namesake = tracks.holders.namesake(track);
+        if (namesake != null && !Identities.areTwoTransponders(track, namesake) && shareOfReach(track, namesake) < 2) {
             return namesake;
         }
         Track best = null;
@@ -313,7 +319,10 @@ final class Duplicates {
         IntArrayList around = neighbours(track, LOST_SEARCH_M + 8 * track.speedMps());
         for (int i = 0; i < around.size(); i++) {
             Track other = tracks.at(around.getInt(i));
-            if (other != null && !reportsItself(other, track.timeMs) && !areKnownApart(track, other)) {
+            if (other != null
+                    && !Identities.reportsItself(other, track.timeMs)
+                    && !areKnownApart(track, other)
+                    && !Identities.conflict(track, other)) {
                 double share = shareOfReach(track, other);
                 if (share < nearest) {
                     nearest = share;
@@ -327,11 +336,6 @@ final class Duplicates {
     /** An aircraft that is lost over a ship has not become it. */
     private static boolean fliesPast(Track lost, Track other) {
         return lost.hits >= YOUNG_HITS && lost.speedMps() > Math.max(Motion.FASTEST_VESSEL_MPS, 3 * other.speedMps());
-    }
-
-    /** Silence is normal for a track that only its own transponder feeds. */
-    private static boolean reportsItself(Track track, long timeMs) {
-        return track.identityTimeMs >= track.timeMs && track.missesInARow == 0 && Identities.isFresh(track, timeMs);
     }
 
     /**
@@ -374,7 +378,12 @@ final class Duplicates {
     }
 
     private void merge(Track track, Track other) {
-        if (other.isGhost()) {
+        if (Identities.conflict(track, other)) {
+            Track displaced = Identities.isDisplacedBy(track, other) ? track : other;
+            if (!displaced.isGhost()) {
+                changes.finish(displaced, Status.ENDED, 0);
+            }
+        } else if (other.isGhost()) {
             edges.sendToMerge(track, other);
         } else {
             changes.merge(track, other);

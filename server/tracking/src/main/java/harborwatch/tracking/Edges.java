@@ -282,7 +282,7 @@ final class Edges {
 
     /** Shows a neighbour our track with the identity of one of its own, wherever the two are. */
     private void answerNamesake(Track ghost) {
-        Track namesake = tracks.identities.namesake(ghost);
+        Track namesake = tracks.holders.namesake(ghost);
         if (namesake != null && !namesake.isGhost() && namesake.isLive() && (!ghost.isLive() || ghost.hits == 1)) {
             sendGhost(namesake, ghost.ghostOf);
         }

@@ -20,7 +20,6 @@ final class Gate {
     private static final double DRIFT_GAPS = 1.5;
     private static final double FOUND_AGAIN_M = 80;
     private static final double FOUND_SIGMAS = 2.5;
-    private static final double POOR_FIX_M = 200;
     static final double LONG_SILENCE_S = 15;
     private static final double WRONG_KIND_COST = 6;
     private static final double WRONG_HEIGHT_COST = 8;
@@ -85,20 +84,6 @@ final class Gate {
             cost = Math.min(cost, costWithin(report, widestSquared) + MANOEUVRE_COST);
         }
         return cost + natureCost(track, report);
-    }
-
-    /** True if an object could have got from its track to a report that bears its identity, by any manoeuvre. */
-    boolean couldHaveSailedTo(Track track, Report report) {
-        double seconds = (report.timeMs - track.timeMs) * 1e-3;
-        double speedMps = Math.max(track.speedMps(), report.velocity.length());
-        double distanceM = compare(track, report).length();
-        if (seconds > LONG_SILENCE_S || seconds * 1000 < -Trails.PAST_MS) {
-            return distanceM < (1.5 * speedMps + 1) * Math.abs(seconds);
-        }
-        if (track.hits == 1 && !report.hasVelocity() && report.kind != Kind.VESSEL) {
-            return distanceM < Motion.FASTEST_AIRCRAFT_MPS * seconds + POOR_FIX_M;
-        }
-        return residual.length() < POOR_FIX_M + Motion.swerveM(speedMps, seconds);
     }
 
     /** After a long silence an aircraft's gate is full of ships and clutter. It is found afresh, and then merged. */

@@ -1,27 +1,49 @@
 package harborwatch.tracking;
 
 import harborwatch.model.Identity;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import harborwatch.model.Kind;
 import org.jspecify.annotations.Nullable;
 
-/** Which tracks go by which identity. An identity is evidence, never a key: several tracks can hold one. */
+/**
+ * The rules on identity. They keep one invariant: <b>a track never passes from one transponder's object to another's.</b>
+ *
+ * <ul>
+ *   <li>An id gets an identity once. It takes no fix of another transponder, and is merged with no track of one.
+ *   <li>Plots can carry a track off to a neighbour. When its fixes show that, the id goes back to them, and what it was
+ *       following gets a new id. If a neighbour's fixes show it first, the track ends.
+ *   <li>Tracks with one identity are one object only if their fixes could all have come from one transponder.
+ * </ul>
+ *
+ * A <i>fix</i> is a report with an identity. {@link FixAssociator} finds its track, and {@link Changes} moves the ids.
+ */
 final class Identities {
-    /** Further holders of one identity are found by position only. */
-    private static final int MOST_LISTED = 8;
+    /** Receivers' clocks differ, so one transmission can come with times this far apart. */
+    private static final long ECHO_MS = 2_200;
     /** Within this distance, a track that has stopped hearing its identity has lost it to a neighbour. */
     private static final double SWAP_M = 600;
 
     private static final double FIRST_INTERVAL_S = 10;
     private static final double LONGEST_INTERVAL_S = 250;
-    private static final long ECHO_MS = 2_200;
 
-    private final Long2ObjectOpenHashMap<Track> firstHolders = new Long2ObjectOpenHashMap<>();
-    private final Offset offset = new Offset();
+    // How far from where a fix leads its object is likely to be, and for how long the fix says so. A ship at anchor
+    // reports every 3 minutes and one under way every 30 s at most, and either may lose a report.
+    private static final double FIX_TOLERANCE_M = 30;
+    private static final double OFF_COURSE_SHARE = 0.25;
+    static final double AT_REST_MPS = 0.5;
+    static final long FIX_AT_REST_HOLDS_MS = 400_000;
+    private static final long FIX_UNDER_WAY_HOLDS_MS = 75_000;
 
-    @Nullable
-    Track firstHolder(long identity) {
-        return firstHolders.get(identity);
-    }
+    /** Two transponders nearer than this, and than they move in {@link #MISTIMING_S}, look like one. */
+    private static final double RESOLUTION_M = 60;
+    /** Loggers stamp a fix when it reaches them, which can be seconds after it was taken. */
+    static final double MISTIMING_S = 4;
+
+    /** Barometric and satellite heights of one aircraft differ by less than this. */
+    private static final double SAME_HEIGHT_M = 200;
+
+    private static final double SAME_VELOCITY_MPS = 5;
+
+    private Identities() {}
 
     /** True if the track's own transponder is still reporting, as of a time. */
     static boolean isFresh(Track track, long timeMs) {
@@ -33,134 +55,195 @@ final class Identities {
         return (track.hasIdentity() && track.identityTimeMs >= track.timeMs) || track.claimTimeMs >= track.timeMs;
     }
 
-    /** True if the track is known to be some other object than the report's. */
-    static boolean excludes(Track track, Report report) {
-        return track.identity != report.identity
-                && (isFresh(track, report.timeMs) || (track.hasIdentity() && track.identityTimeMs >= track.timeMs));
+    /** Silence is normal for a track that only its own transponder feeds. */
+    static boolean reportsItself(Track track, long timeMs) {
+        return track.identityTimeMs >= track.timeMs && track.missesInARow == 0 && isFresh(track, timeMs);
     }
 
     /** True for a second reception of a transmission that the track already has. */
-    static boolean isEcho(Track track, Report report) {
+    static boolean isEcho(Track track, Report fix) {
         // A row does not hold the fingerprints, and a wild fix that came again must not seem to confirm itself.
         boolean mayBeForgotten = track.lastFix == 0
                 && !track.isLive()
-                && track.identity == report.identity
-                && track.identityTimeMs - report.timeMs < ECHO_MS;
-        return (report.fix == track.lastFix || report.fix == track.fixBefore || mayBeForgotten)
-                && report.timeMs - Math.max(track.identityTimeMs, track.claimTimeMs) < ECHO_MS;
+                && track.identity == fix.identity
+                && track.identityTimeMs - fix.timeMs < ECHO_MS;
+        return (fix.fingerprint == track.lastFix || fix.fingerprint == track.fixBefore || mayBeForgotten)
+                && fix.timeMs - Math.max(track.identityTimeMs, track.claimTimeMs) < ECHO_MS;
     }
 
-    void bind(Track track, long identity, @Nullable String text) {
-        if (track.identity == identity) {
-            return;
-        }
-        unbind(track);
-        track.identity = identity;
-        track.identityText = text;
-        if (identity == Identity.NONE) {
-            return;
-        }
-        track.nextWithIdentity = firstHolders.put(identity, track);
-        Track last = track;
-        for (int listed = 1; last != null && listed < MOST_LISTED; listed++) {
-            last = last.nextWithIdentity;
-        }
-        if (last != null) {
-            last.nextWithIdentity = null;
-        }
+    /** True if the track is some other transponder's than the fix's. */
+    static boolean excludes(Track track, Report fix) {
+        return track.hasIdentity()
+                && track.identity != fix.identity
+                && !(canCarryBoth(track, fix.identity, fix.identityText, fix.kind, fix.altM)
+                        && (!fix.hasVelocity() || movesAt(track, fix.velocity.east, fix.velocity.north)));
     }
 
-    void unbind(Track track) {
-        Track before = null;
-        Track holder = track.hasIdentity() ? firstHolder(track.identity) : null;
-        while (holder != null && holder != track) {
-            before = holder;
-            holder = holder.nextWithIdentity;
-        }
-        if (holder != null && before != null) {
-            before.nextWithIdentity = track.nextWithIdentity;
-        } else if (holder != null && track.nextWithIdentity != null) {
-            firstHolders.put(track.identity, track.nextWithIdentity);
-        } else if (holder != null) {
-            firstHolders.remove(track.identity);
-        }
-        track.nextWithIdentity = null;
-        track.identity = Identity.NONE;
-        track.identityText = null;
+    /** True if the tracks are those of two transponders that cannot be on one object. They are never merged. */
+    static boolean conflict(Track track, Track other) {
+        return track.hasIdentity()
+                && other.hasIdentity()
+                && track.identity != other.identity
+                && !areAliases(track, other);
     }
 
-    /** Another track with this one's identity, a live one if there is any. */
-    @Nullable
-    Track namesake(Track track) {
-        Track found = null;
-        for (Track holder = firstHolder(track.identity); holder != null; holder = holder.nextWithIdentity) {
-            if (holder != track && (found == null || holder.isLive())) {
-                found = holder;
-            }
-        }
-        return found;
+    /** True for tracks that could be one aircraft's, such as a rescue helicopter's by AIS and by ADS-B. */
+    static boolean areAliases(Track track, Track other) {
+        return track.hasIdentity()
+                && other.hasIdentity()
+                && canCarryBoth(track, other.identity, other.identityText, other.kind, other.altM)
+                && movesAt(track, other.eastMps, other.northMps);
+    }
+
+    /** Ships lie and sail side by side, so for them even identities of two schemes are taken for two objects. */
+    private static boolean canCarryBoth(Track track, long identity, @Nullable String text, Kind kind, float altM) {
+        return (track.kind == Kind.AIRCRAFT || track.kind == Kind.DRONE)
+                && (kind == Kind.AIRCRAFT || kind == Kind.DRONE)
+                && !(Math.abs(track.altM - altM) > SAME_HEIGHT_M)
+                && !scheme(track.identity, track.identityText).equals(scheme(identity, text));
+    }
+
+    private static String scheme(long identity, @Nullable String text) {
+        String whole = String.valueOf(Identity.text(identity, text));
+        return whole.substring(0, whole.indexOf(':') + 1);
+    }
+
+    private static boolean movesAt(Track track, double eastMps, double northMps) {
+        return Math.hypot(track.eastMps - eastMps, track.northMps - northMps)
+                < SAME_VELOCITY_MPS + 3 * track.errMps + track.speedMps() / 2;
+    }
+
+    /** True if plots may have carried a track onto the object that another transponder's newer fix has claimed. */
+    static boolean isDisplacedBy(Track track, Track other) {
+        return track.timeMs > track.identityTimeMs
+                && other.identityTimeMs > track.identityTimeMs
+                && (track.identityTimeMs < other.correctedMs || !isFresh(track, other.timeMs))
+                && !liesWhereItsFixLeads(track);
+    }
+
+    /** True if the tracks' identities show them to be two objects, however close they are. */
+    static boolean areKnownApart(Track track, Track other) {
+        return conflict(track, other) && !isDisplacedBy(track, other) && !isDisplacedBy(other, track);
+    }
+
+    private static boolean liesWhereItsFixLeads(Track track) {
+        Course fix = track.fixCourse;
+        return fix != null && holdsAt(fix, track.timeMs) && fix.distanceTo(track) < toleranceM(fix, track.timeMs);
+    }
+
+    /** True if a fix lies where the track's last one leads. Then it is not wild, wherever plots have put the track. */
+    static boolean followsItsLastFix(Track track, Report fix) {
+        Course last = track.fixCourse;
+        return last != null
+                && track.identity == fix.identity
+                && fix.timeMs > last.timeMs()
+                && holdsAt(last, fix.timeMs)
+                && last.distanceTo(fix.timeMs, fix.position.latE7, fix.position.lonE7) < toleranceM(last, fix.timeMs);
+    }
+
+    private static boolean holdsAt(Course fix, long timeMs) {
+        return timeMs - fix.timeMs() < (fix.speedMps() < AT_REST_MPS ? FIX_AT_REST_HOLDS_MS : FIX_UNDER_WAY_HOLDS_MS);
+    }
+
+    private static double toleranceM(Course fix, long timeMs) {
+        return FIX_TOLERANCE_M + OFF_COURSE_SHARE * fix.speedMps() * (timeMs - fix.timeMs()) * 1e-3;
     }
 
     /**
-     * Notes a report's identity on the track that took it. One report is not enough to claim an identity that is
-     * held elsewhere, since it may be a wild fix. Returns the track that has lost the identity, if any.
+     * True if two tracks with one identity have each gone on getting fixes, in two places, and one receiver hears both.
+     * Two sensors that merely disagree about one object would each feed a track of their own.
      */
-    @Nullable
-    Track hear(Track track, Report report) {
-        track.fixBefore = track.lastFix;
-        track.lastFix = report.fix;
-        Track loser = null;
-        if (track.identity != report.identity) {
-            Track holder = firstHolder(report.identity);
-            if (holder != null && track.hits > 0 && (holder.hits > 1 || !track.isLive())) {
-                if (track.claimedIdentity != report.identity) {
-                    track.claimedIdentity = report.identity;
-                    track.claimTimeMs = report.timeMs;
-                }
-                if (report.timeMs - track.claimTimeMs < ECHO_MS / 2) {
-                    return null;
-                }
-                if (areNear(track, holder) && !holder.isGhost() && holder.identityTimeMs < track.claimTimeMs) {
-                    unbind(holder);
-                    loser = holder;
-                }
-            }
-            bind(track, report.identity, report.identityText);
-            track.claimedIdentity = Identity.NONE;
-            track.identityIntervalS = 0;
-            track.identityTimeMs = report.timeMs;
-        } else if (report.timeMs > track.identityTimeMs) {
-            double intervalS = Math.min((report.timeMs - track.identityTimeMs) * 1e-3, LONGEST_INTERVAL_S);
-            track.identityIntervalS = (float) Math.max(intervalS, 0.8 * track.identityIntervalS);
-            track.identityTimeMs = report.timeMs;
-        }
-        return loser;
+    static boolean areTwoTransponders(Track track, Track namesake) {
+        return track.identity == namesake.identity
+                && hasReportedSince(track, namesake.namedMs)
+                && hasReportedSince(namesake, track.namedMs)
+                && (track.fixSensors == 0 || namesake.fixSensors == 0 || (track.fixSensors & namesake.fixSensors) != 0)
+                && Course.of(track).distanceTo(namesake) > RESOLUTION_M + MISTIMING_S * track.speedMps();
     }
 
-    /** True if a track's transponder has gone on reporting, but on a namesake. */
-    boolean hasLostTo(Track track, Track namesake) {
+    private static boolean hasReportedSince(Track track, long timeMs) {
+        return track.identityIntervalS > 0 && track.identityTimeMs > timeMs + ECHO_MS;
+    }
+
+    /** True if a track lives on plots, while its transponder has gone on reporting on a namesake. */
+    static boolean hasLostTo(Track track, Track namesake) {
         long behindMs = namesake.identityTimeMs - track.identityTimeMs;
         return namesake.isLive()
                 && track.timeMs > track.identityTimeMs
-                && (areNear(track, namesake)
+                && (haveSwapped(track, namesake)
                         ? behindMs > 1_200 * track.identityIntervalS + ECHO_MS
-                        : behindMs > 0 && !isFresh(track, track.timeMs));
+                        : behindMs > 0 && !isFresh(track, track.timeMs) && !liesWhereItsFixLeads(track));
     }
 
-    private boolean areNear(Track one, Track other) {
-        return offset.between(one.latE7, one.lonE7, other.latE7, other.lonE7).length() < SWAP_M;
+    /** True if a namesake is more likely on this track's object than on one of its own. */
+    static boolean haveSwapped(Track track, Track namesake) {
+        return areNear(track, namesake) && !areTwoTransponders(track, namesake);
     }
 
     /** True if a namesake goes on reporting, from where this track's object could be, while this one is silent. */
-    boolean isOutpacedBy(Track track, Track namesake) {
+    static boolean isOutpacedBy(Track track, Track namesake) {
         long patienceMs =
                 track.speedSquared() < 4 ? track.overdueMs() : Math.min(track.overdueMs(), 2 * namesake.overdueMs());
-        if (namesake.identityTimeMs - track.timeMs < patienceMs) {
-            return false;
-        }
         double seconds = (namesake.timeMs - track.timeMs) * 1e-3;
-        double distanceM = offset.between(track.latE7, track.lonE7, namesake.latE7, namesake.lonE7)
+        return namesake.identityTimeMs - track.timeMs >= patienceMs
+                && distanceM(track, namesake) < SWAP_M + 3 * namesake.speedMps() * seconds
+                && !areTwoTransponders(track, namesake);
+    }
+
+    /**
+     * Notes a fix on a track with no identity, and returns true once the track has earned the identity. One fix does not
+     * take it from its holder, since that fix may be wild.
+     */
+    static boolean claims(Track track, Report fix, @Nullable Track holder) {
+        if (holder == null
+                || track.hits == 0
+                || (holder.hits <= 1 && track.isLive())
+                || followsItsLastFix(holder, fix)) {
+            return true;
+        }
+        if (track.claimedIdentity != fix.identity) {
+            track.claimedIdentity = fix.identity;
+            track.claimTimeMs = fix.timeMs;
+        }
+        return fix.timeMs - track.claimTimeMs >= ECHO_MS / 2;
+    }
+
+    /** True if a track that has just earned an identity is on the holder's object, and the holder is not. */
+    static boolean succeeds(Track track, Report fix, Track holder) {
+        boolean silentSinceClaim = track.claimedIdentity == fix.identity && holder.identityTimeMs < track.claimTimeMs;
+        return !holder.isGhost()
+                && track.hits > 0
+                && (followsItsLastFix(holder, fix) || (silentSinceClaim && areNear(track, holder)));
+    }
+
+    /** Notes a track's first fix. */
+    static void begin(Track track, Report fix) {
+        track.claimedIdentity = Identity.NONE;
+        track.namedMs = track.identityTimeMs = fix.timeMs;
+        track.fixCourse = Course.of(fix, track);
+        track.fixSensors = 0;
+    }
+
+    /** Notes a fix of the track's own transponder. */
+    static void note(Track track, Report fix) {
+        if (fix.timeMs > track.identityTimeMs) {
+            double intervalS = Math.min((fix.timeMs - track.identityTimeMs) * 1e-3, LONGEST_INTERVAL_S);
+            track.identityIntervalS = (float) Math.max(intervalS, 0.8 * track.identityIntervalS);
+            track.identityTimeMs = fix.timeMs;
+        }
+        track.fixSensors |= fix.sensor.bit();
+        if (fix.timeMs == track.identityTimeMs && (!track.lastFixWasFarOff || followsItsLastFix(track, fix))) {
+            track.fixCourse = Course.of(fix, track);
+        }
+    }
+
+    private static boolean areNear(Track one, Track other) {
+        return distanceM(one, other) < SWAP_M;
+    }
+
+    private static double distanceM(Track one, Track other) {
+        return new Offset()
+                .between(one.latE7, one.lonE7, other.latE7, other.lonE7)
                 .length();
-        return distanceM < SWAP_M + 3 * namesake.speedMps() * seconds;
     }
 }

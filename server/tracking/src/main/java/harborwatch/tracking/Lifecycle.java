@@ -185,7 +185,7 @@ final class Lifecycle {
             return true;
         }
         if (track.identityIntervalS > 0
-                && tracks.identities.namesake(track) == null
+                && tracks.holders.namesake(track) == null
                 && track.identityTimeMs >= track.timeMs) {
             return true;
         }
@@ -247,18 +247,17 @@ final class Lifecycle {
 
     /** Takes the identity from a track whose transponder now reports on another, and then returns true. */
     private boolean yieldsIdentity(Track track) {
-        Track namesake = track.hasIdentity() ? tracks.identities.namesake(track) : null;
-        if (namesake == null || !tracks.identities.hasLostTo(track, namesake)) {
+        Track namesake = tracks.holders.namesake(track);
+        if (namesake == null || !Identities.hasLostTo(track, namesake)) {
             return false;
         }
-        tracks.identities.unbind(track);
-        changes.touch(track);
+        changes.disown(track, Identities.haveSwapped(track, namesake) ? namesake : null);
         return true;
     }
 
     private void flag(Track track, long quietMs) {
         var _ = yieldsIdentity(track);
-        Track namesake = track.hasIdentity() ? tracks.identities.namesake(track) : null;
+        Track namesake = tracks.holders.namesake(track);
         boolean coasting = quietMs > Math.max(QUIET_TO_COAST_MS, track.overdueMs())
                 && !(Identities.isFresh(track, track.timeMs + quietMs) && track.identityTimeMs >= track.timeMs);
         int flags = (coasting ? TrackRows.FLAG_COASTING : 0)

@@ -50,7 +50,8 @@ final class Report {
     @Nullable
     String identityText;
 
-    int fix;
+    /** Of its position as it was sent. */
+    int fingerprint;
 
     Report(Sensor sensor, Patch patch) {
         this.sensor = sensor;
@@ -69,7 +70,7 @@ final class Report {
         kind = Kind.of(batch.kind[row]);
         identity = batch.identity[row];
         identityText = batch.identityText[row];
-        fix = fingerprint(batch.latE7[row], batch.lonE7[row]);
+        fingerprint = fingerprint(batch.latE7[row], batch.lonE7[row]);
         position.set(batch.latE7[row], batch.lonE7[row]);
         boolean bearingsHold = Math.abs(position.latE7) < BEARINGS_HOLD_E7;
         readError(batch, bearingsHold);

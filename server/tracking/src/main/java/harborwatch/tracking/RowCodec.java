@@ -21,6 +21,9 @@ final class RowCodec {
     private static final double LARGEST_HALF_FLOAT = 65_000;
     private static final double SCORE_UNITS = 4;
     private static final int IDENTITY_AGE_UNIT_MS = 100;
+    /** The low bits of a birth time span 49.7 days. An older track is written as this old. */
+    private static final long OLDEST_MS = 49 * 86_400_000L;
+
     private static final double SHORTEST_GAP_MS = 500;
     /** A kind that was only read off the speed must not come back as one that a sensor stated. */
     private static final int KIND_INFERRED = 0x20;
@@ -61,7 +64,7 @@ final class RowCodec {
         double vv = root(p.vv - vx * vx - vy * vy - vu * vu);
         rows.setMemo(row, 0, half(xx) | half(yx) << 16 | half(yy) << 32 | half(ux) << 48);
         rows.setMemo(row, 1, half(uy) | half(uu) << 16 | half(vx) << 32 | half(vy) << 48);
-        rows.setMemo(row, 2, half(vu) | half(vv) << 16 | (long) track.birthMs << 32);
+        rows.setMemo(row, 2, half(vu) | half(vv) << 16 | Math.max(track.birthMs, track.timeMs - OLDEST_MS) << 32);
         long identityAge = Math.clamp((track.timeMs - track.identityTimeMs) / IDENTITY_AGE_UNIT_MS, 0, 0xffff);
         rows.setMemo(
                 row,
@@ -105,10 +108,11 @@ final class RowCodec {
         track.altM = rows.altM(row);
         track.heardAwakeMs = clock.awakeMs();
         track.leap = null;
-        tracks.identities.bind(track, rows.identity(row), rows.identityText(row));
+        tracks.holders.bind(track, rows.identity(row), rows.identityText(row));
 
         long counts = rows.memo(row, 3);
-        track.birthMs = (int) (rows.memo(row, 2) >> 32);
+        long ageMs = Integer.toUnsignedLong((int) (track.timeMs - (rows.memo(row, 2) >> 32)));
+        track.namedMs = track.birthMs = track.timeMs - (ageMs > OLDEST_MS ? (int) ageMs : ageMs);
         track.score = (float) ((octet(counts, 2) - 128) / SCORE_UNITS);
         track.hits = octet(counts, 3) & 0xf;
         track.usualGapMs = (float) (SHORTEST_GAP_MS * Math.pow(2, (octet(counts, 3) >> 4) / 2.0));
@@ -120,6 +124,7 @@ final class RowCodec {
         track.identityIntervalS = octet(counts, 5);
         track.identityTimeMs = track.timeMs - (counts >>> 48) * IDENTITY_AGE_UNIT_MS;
         tracks.filters.start(track, readBelief(rows, row), octet(counts, 1) / 255.0, (octet(counts, 0) >> 4) / 15.2);
+        track.fixCourse = track.hasIdentity() ? Course.of(track) : null;
         tracks.index.follow(track);
         if (known == null) {
             tracks.name(track, rows.id(row));

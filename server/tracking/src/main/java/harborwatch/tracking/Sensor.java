@@ -84,6 +84,11 @@ final class Sensor {
         return nowMs - timeMs > Math.max(usualDelayMs, 0) + LATE_MS;
     }
 
+    /** Its place in a set of sensors that is kept in one word. Two sensors may share one. */
+    long bit() {
+        return 1L << (key >>> 1);
+    }
+
     /** The time of its newest report. */
     long progressMs() {
         return progressMs;

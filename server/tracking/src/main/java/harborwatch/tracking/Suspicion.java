@@ -88,7 +88,7 @@ final class Suspicion {
             return true;
         }
         return Identities.isFresh(track, clock.nowMs())
-                && tracks.identities.namesake(track) == null
+                && tracks.holders.namesake(track) == null
                 && track.lastFixFitted
                 && (track.identityIntervalS > 0 || track.speedSquared() < 1)
                 && (clock.nowMs() - track.identityTimeMs < FIX_HOLDS_MS

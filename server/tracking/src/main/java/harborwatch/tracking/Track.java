@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Track {
     static final int NONE = -1;
+    /** A row cannot tell ages much above these 40 days apart. */
+    private static final long OLDEST_RANKED_MS = 40 * 86_400_000L;
 
     final int slot;
     /** Zero for a candidate that no observation has met yet. */
@@ -104,8 +106,8 @@ final class Track {
     boolean wasEverShown;
     /** True once looks have told it from a near neighbour. It outlives a failover, which the looks do not. */
     boolean isProvenDistinct;
-    /** The low bits of its first report's time. It never changes, so every tracker ranks two tracks alike. */
-    int birthMs;
+    /** The time of its first report, by which every tracker ranks two tracks alike. */
+    long birthMs;
     /** The low bits of the time from which its looks are known: its birth, or the last failover. */
     int watchedSinceMs;
     /** When an observation last came, or for a ghost a word from its owner. */
@@ -131,7 +133,16 @@ final class Track {
 
     long conditionTimeMs;
 
+    /** The times of its first fix and of its newest. */
+    long namedMs;
+
     long identityTimeMs;
+    /** Where its last credible fix put it. */
+    @Nullable
+    Course fixCourse;
+    /** The sensors that have heard its transponder, by {@link Sensor#bit}; none for a track that was read from a row. */
+    long fixSensors;
+
     float identityIntervalS;
 
     /** An identity that one report has claimed for this track, while another track holds it. */
@@ -173,7 +184,8 @@ final class Track {
     /** Starts its clocks. */
     void begin(long firstMs, long awakeMs) {
         timeMs = firstMs;
-        watchedSinceMs = birthMs = (int) firstMs;
+        birthMs = firstMs;
+        watchedSinceMs = (int) firstMs;
         heardAwakeMs = countedAwakeMs = awakeMs;
     }
 
@@ -228,9 +240,9 @@ final class Track {
         return Math.sqrt(speedSquared());
     }
 
-    /** The time from its first report to its newest; long enough for any rule, once the low bits have wrapped. */
+    /** The time from its first report to its newest. */
     long spanMs() {
-        return Integer.toUnsignedLong((int) timeMs - birthMs);
+        return Math.max(0, timeMs - birthMs);
     }
 
     int watchedFor(int untilMs) {
@@ -251,7 +263,8 @@ final class Track {
         if (wasEverLive != other.wasEverLive) {
             return wasEverLive;
         }
-        return birthMs != other.birthMs ? birthMs - other.birthMs < 0 : id < other.id;
+        boolean bothAreOld = Math.min(spanMs(), other.spanMs()) > OLDEST_RANKED_MS;
+        return (birthMs == other.birthMs || bothAreOld) ? id < other.id : birthMs < other.birthMs;
     }
 
     /** Where the track would be at a time, if it held its course. */

@@ -14,7 +14,8 @@ final class Tracks {
     final Looks looks = new Looks();
     final Trails trails = new Trails();
     final TrackIndex index;
-    final Identities identities = new Identities();
+    final Holders holders = new Holders();
+    final Relays relays = new Relays();
 
     final RadarCover radarCover;
     final Census census;
@@ -50,9 +51,15 @@ final class Tracks {
         byId.put(id, track);
     }
 
+    /** Leaves a track with no id, like a candidate. */
+    void unname(Track track) {
+        byId.remove(track.id);
+        track.id = 0;
+    }
+
     void remove(Track track) {
         byId.remove(track.id);
-        identities.unbind(track);
+        holders.unbind(track);
         index.remove(track);
         bySlot[track.slot] = null;
         freeSlots.add(track.slot);

@@ -97,6 +97,11 @@ final class Updater {
         Score.credit(track, contest.evidence, !timely || (late && !track.isLive()));
     }
 
+    /** Lists a report in the lineage of one of our tracks, which it tells nothing new. */
+    void list(Track track, Report report) {
+        changes.apply(track, report);
+    }
+
     /** Radars that see a track again at almost the same moment test its speed only once. */
     private static void countRepeat(Track track, int timeMs, int intervalMs) {
         if (track.repeats == 0 || timeMs - track.repeatedMs > intervalMs / 2) {
@@ -157,11 +162,11 @@ final class Updater {
     }
 
     /**
-     * Returns by how much to widen a fix's error. One fix that is far off is doubted. After a second, or if there is
-     * little to hold against it, the track is doubted instead.
+     * Returns by how much to widen a fix's error. One fix that is far off is doubted. If the fix before bears it out, or
+     * if there is little to hold against it, the track is doubted instead.
      */
     private double weighFix(Track track, Report report) {
-        boolean wasFarOff = track.lastFixWasFarOff;
+        boolean isBorneOut = track.lastFixWasFarOff || Identities.followsItsLastFix(track, report);
         double seconds = Math.max(1, (report.timeMs - track.timeMs) * 1e-3);
         double missM = gate.residual.length();
         track.lastFixFitted = gate.distanceSquared < FITTING_SQUARED && missM < FITTING_M;
@@ -174,10 +179,10 @@ final class Updater {
         if (gate.distanceSquared <= FAR_OFF_SQUARED) {
             return 1;
         }
-        if (!wasFarOff && track.hits > 2 && seconds < Gate.LONG_SILENCE_S / 3) {
+        if (!isBorneOut && track.hits > 2 && seconds < Gate.LONG_SILENCE_S / 3) {
             return gate.distanceSquared;
         }
-        boolean ledAstrayByPlots = wasFarOff && track.timeMs > track.identityTimeMs && !report.isErrorAssumed();
+        boolean ledAstrayByPlots = isBorneOut && track.timeMs > track.identityTimeMs && !report.isErrorAssumed();
         if (ledAstrayByPlots) {
             tracks.filters.loosen(track, gate.residual.length(), Filters.LOOSE_MPS);
             track.correctedMs = report.timeMs;

@@ -1,8 +1,12 @@
 package harborwatch.tracking;
 
+import harborwatch.model.Kind;
+
 /** A transponder now and then reports a place where its ship is not. These rules keep such a fix from showing a track. */
 final class WildFixes {
     private static final int HITS_TO_SHOW_NAMESAKE = 5;
+    /** A ship's gate is too narrow for wild fixes to fall in it twice. */
+    private static final int HITS_TO_SHOW_NAMESAKE_SHIP = 3;
 
     private final Tracks tracks;
 
@@ -12,7 +16,7 @@ final class WildFixes {
 
     /** True if what speaks for showing a track may be no more than wild fixes. */
     boolean mayExplain(Track track) {
-        boolean hasNamesake = tracks.identities.namesake(track) != null;
+        boolean hasNamesake = tracks.holders.namesake(track) != null;
         if (track.isLoneFix()) {
             return hasNamesake || shouldHaveBeenSeen(track);
         }
@@ -28,7 +32,8 @@ final class WildFixes {
     /** Two can lie as if one object had made them. */
     private boolean mayBeTwoInARow(Track track, boolean hasNamesake) {
         if (hasNamesake) {
-            return track.lastFixWasFarOff || (track.repeats == 0 && track.hits < HITS_TO_SHOW_NAMESAKE);
+            int hitsToShow = track.kind == Kind.VESSEL ? HITS_TO_SHOW_NAMESAKE_SHIP : HITS_TO_SHOW_NAMESAKE;
+            return track.lastFixWasFarOff || (track.repeats == 0 && track.hits < hitsToShow);
         }
         boolean disagree = track.lastFixWasFarOff || (track.hits == 2 && Misfit.isNotable(track));
         return disagree && (Identities.hadAFixLast(track) || !tracks.looks.hasAny(track)) && shouldHaveBeenSeen(track);

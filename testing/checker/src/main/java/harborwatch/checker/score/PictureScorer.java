@@ -2,6 +2,7 @@ package harborwatch.checker.score;
 
 import harborwatch.checker.SeqTable;
 import harborwatch.checker.score.Sample.Shown;
+import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Lineage;
 import harborwatch.model.Observations;
@@ -31,6 +32,7 @@ public final class PictureScorer {
     /** Tracks further than this from the strait belong to another coast. */
     private static final double MARGIN_M = 50_000;
 
+    private static final long SOUND_FIX = 1L << 34;
     private static final long LABELLED = 1L << 33;
     private static final long TIMELY = 1L << 32;
 
@@ -43,6 +45,7 @@ public final class PictureScorer {
     private final Careers careers;
     private final Doubles doubles = new Doubles();
     private final ScreenScorer screen = new ScreenScorer();
+    private final NameScorer names = new NameScorer();
 
     private final List<SeenTrack> appliedTo = new ArrayList<>();
     private final IntArrayList appliedFrom = new IntArrayList();
@@ -79,9 +82,10 @@ public final class PictureScorer {
         for (int row = 0; row < rows.size(); row++) {
             int object = packet.objects()[row];
             long timely = packet.sendMs() - rows.time[row] < TIMELY_MS ? TIMELY : 0;
-            long label = LABELLED | timely | Integer.toUnsignedLong(object);
-            labels.put(rows.sensor[row], rows.seq[row], label, packet.sendMs());
             float errorM = packet.errorsM()[row];
+            long fix = rows.identity[row] != Identity.NONE && !Float.isNaN(errorM) ? SOUND_FIX : 0;
+            long label = LABELLED | timely | fix | Integer.toUnsignedLong(object);
+            labels.put(rows.sensor[row], rows.seq[row], label, packet.sendMs());
             if (!Float.isNaN(errorM)) {
                 careers.reported(object, packet.sendMs());
                 rawSquaredError.add(errorM * errorM, 1);
@@ -94,11 +98,19 @@ public final class PictureScorer {
         for (int row = 0; row < rows.size(); row++) {
             updated[row] = update(rows, row, nowMs);
         }
+        for (SeenTrack track : updated) {
+            if (track.mergedInto != null) {
+                names.merged(track, track.mergedInto);
+            }
+        }
         for (int entry = 0; entry < lineage.size(); entry++) {
             long label = labels.get(lineage.sensor(entry), lineage.seq(entry));
             SeenTrack track = updated[lineage.trackRow(entry)];
             if ((label & TIMELY) != 0) {
                 track.addReportOf((int) label);
+                if ((label & SOUND_FIX) != 0) {
+                    names.applied(track, (int) label);
+                }
             }
             if (label != 0 && (int) label != Truth.NOBODY) {
                 appliedTo.add(track);
@@ -159,7 +171,8 @@ public final class PictureScorer {
                 demotions.get() * 3_600,
                 careers.medianWarmWaitS(),
                 careers.medianColdWaitS(),
-                screen.score());
+                screen.score(),
+                names.score());
     }
 
     private SeenTrack update(TrackRows rows, int row, long nowMs) {
@@ -234,6 +247,7 @@ public final class PictureScorer {
         if (shown == null) {
             gospa.add(sample.gateSquared(slot) / 2, 1);
         } else {
+            names.shown(truth.ids()[slot], shown.track());
             squaredError.add(sample.missSquared(shown.at(), slot), 1);
             gospa.add(sample.missSquared(shown.at(), slot), 1);
         }

@@ -34,7 +34,8 @@ public record Score(
         double demotionsPerHour,
         double secondsToLive,
         double secondsToLiveAtColdStart,
-        Screen screen) {
+        Screen screen,
+        Names names) {
     static final int PROMISED_S = 10;
 
     /**
@@ -59,6 +60,15 @@ public record Score(
             double unmatchedUnconfirmed,
             double lossesPerHour,
             List<Spell> spells) {}
+
+    /**
+     * How well the tracks keep their names.
+     *
+     * @param passed tracks that bore a name and took the fixes of two objects' transponders, by a merge or otherwise
+     * @param wrong the share of named live tracks that lie on another object than their transponder's
+     * @param missing of the live tracks on objects that have been named, the share with no name
+     */
+    public record Names(int passed, double wrong, double missing) {}
 
     /** One line of the table. A figure that only informs has a limit of NaN. */
     public record Figure(String name, double value, boolean atLeast, double limit) {
@@ -113,6 +123,9 @@ public record Score(
                 new Figure("  of the raw reports", rawRmsErrorM, false, Double.NaN),
                 new Figure("GOSPA per object, m", gospaM, false, Double.NaN),
                 new Figure("observations on their own object's track, %", 100 * ownTrack, true, 96),
+                new Figure("tracks that pass between two transponders", names.passed, false, 0),
+                new Figure("names shown on another object, %", 100 * names.wrong, false, Double.NaN),
+                new Figure("named objects shown with no name, %", 100 * names.missing, false, Double.NaN),
                 new Figure("id switches per object-hour", switchesPerHour, false, 2),
                 new Figure("blinks per object-hour", blinksPerHour, false, 2),
                 new Figure("real objects leaving the screen, an hour each", screen.lossesPerHour, false, 0.3),

@@ -27,6 +27,10 @@ final class SeenTrack {
 
     int lastObjectOnScreen = Truth.NOBODY;
 
+    long identity;
+    /** The object whose transponder last fed it. */
+    int transponder = Truth.NOBODY;
+
     @Nullable
     SeenTrack mergedInto;
 
@@ -37,7 +41,6 @@ final class SeenTrack {
     private int lonE7;
     private float eastMps;
     private float northMps;
-    private long identity;
 
     /** The commonest source of a track's last reports. */
     record Owner(int object, boolean firm) {}

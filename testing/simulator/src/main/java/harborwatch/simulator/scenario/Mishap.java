@@ -11,7 +11,13 @@ public enum Mishap {
     /** No radar reports, and none keeps a backlog. */
     SILENT_RADARS(15_000),
     /** Every report is lost. A run with no cluster also stops its trackers, and restores them afterwards. */
-    OUTAGE(120_000);
+    OUTAGE(120_000),
+    /** Two relays pass on the transponders' messages, 45 s and two minutes late, stamped with their own time. */
+    DELAYED_RELAYS(Long.MAX_VALUE),
+    /** Every aircraft switches on a ship's transponder beside its own, as a rescue helicopter does. */
+    SECOND_TRANSPONDERS(Long.MAX_VALUE),
+    /** One ship in twenty has the same factory identity. This holds from the start. */
+    FACTORY_IDENTITY(Long.MAX_VALUE);
 
     public static final long START_MS = 45_000;
 

@@ -44,6 +44,13 @@ public final class Scenarios {
         add("knocked-radar", SMALL, n -> mixed(n).with(Mishap.KNOCKED_RADAR));
         add("silent-radars", SMALL, n -> mixed(n).with(Mishap.SILENT_RADARS));
         add("outage", SMALL, n -> mixed(n).with(Mishap.OUTAGE));
+        add("delayed-relays", SMALL, n -> mixed(n).with(Mishap.DELAYED_RELAYS));
+        add("second-transponders", SMALL, n -> mixed(n).with(Mishap.SECOND_TRANSPONDERS));
+        add("factory-identity", SMALL, n -> mixed(n).with(Mishap.FACTORY_IDENTITY));
+        add(
+                "harbor-without-radar",
+                5_000,
+                n -> Scenario.of(Traffic.harborOnly(n, 0)).with(new Sensors(0, 3, 1, false, 1)));
         add("edges", 1_000, Scenarios::edges);
         add("antimeridian", 1_000, n -> edges(n).with(Site.ANTIMERIDIAN));
         add("arctic", 1_000, n -> edges(n).with(Site.ARCTIC));

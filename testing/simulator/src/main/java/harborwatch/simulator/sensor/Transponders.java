@@ -2,15 +2,20 @@ package harborwatch.simulator.sensor;
 
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
+import harborwatch.simulator.scenario.Mishap;
 import harborwatch.simulator.scenario.Scenario;
 import harborwatch.simulator.world.Coast;
 import harborwatch.simulator.world.Craft;
 import harborwatch.simulator.world.Plane;
 import harborwatch.simulator.world.Plane.Point;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Queue;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /** The objects that report themselves, and the receivers that hear them: about three for each transmission. */
 final class Transponders implements Sensor {
@@ -20,10 +25,16 @@ final class Transponders implements Sensor {
     private static final double FIX_ERROR_M = 5;
     private static final float ALTITUDE_ERROR_M = 15;
 
+    private static final long[] RELAY_DELAYS_MS = {Mishap.START_MS, 120_000};
+    private static final int FACTORY_IDENTITY_ONE_IN = 20;
+    private static final long SECOND_TRANSPONDER_MS = 10_000;
+
+    private final Feed.Context context;
     private final Scenario scenario;
     private final Plane plane;
     private final RandomGenerator random;
     private final List<Receiver> receivers = new ArrayList<>();
+    private final List<Relay> relays = new ArrayList<>();
     private final Craft[] carriers;
     private final long[] nextFixMs;
     /** The carrier whose identity each one uses: nearly always itself. */
@@ -33,9 +44,14 @@ final class Transponders implements Sensor {
 
     private record Receiver(Feed feed, double x) {}
 
+    private record Relay(Feed feed, long delayMs, Queue<Message> held) {}
+
+    private record Message(int object, Kind kind, int namedAfter, Fix fix) {}
+
     private record Fix(long timeMs, double x, double y, double errorM, float speedMps, float courseDeg, float altM) {}
 
     Transponders(List<Craft> fleet, Feed.Context context) {
+        this.context = context;
         scenario = context.scenario();
         plane = context.plane();
         random = context.random();
@@ -55,6 +71,19 @@ final class Transponders implements Sensor {
             boolean borrows = random.nextDouble() < scenario.quirks().sharedIdentityShare();
             namesake[carrier] = borrows && carriers[other].kind() == craft.kind() ? other : carrier;
         }
+        if (scenario.mishaps().contains(Mishap.FACTORY_IDENTITY)) {
+            int[] ships = IntStream.range(0, carriers.length)
+                    .filter(carrier ->
+                            carrier % FACTORY_IDENTITY_ONE_IN == 0 && carriers[carrier].kind() == Kind.VESSEL)
+                    .toArray();
+            Arrays.stream(ships).forEach(ship -> namesake[ship] = ships[0]);
+        }
+        if (scenario.mishaps().contains(Mishap.DELAYED_RELAYS)) {
+            for (long delayMs : RELAY_DELAYS_MS) {
+                var feed = new Feed("relay-" + (relays.size() + 1), false, context);
+                relays.add(new Relay(feed, delayMs, new ArrayDeque<>()));
+            }
+        }
     }
 
     @Override
@@ -68,11 +97,31 @@ final class Transponders implements Sensor {
                 Craft craft = carriers[carrier];
                 if (craft.isPresent(nextFixMs[carrier])) {
                     transmit(craft, carriers[namesake[carrier]].id(), fix(craft, nextFixMs[carrier]));
+                    transmitAsShipIfDue(craft, nextFixMs[carrier]);
                 }
                 nextFixMs[carrier] += intervalMs(craft, nowMs);
             }
         }
         receivers.forEach(receiver -> receiver.feed().send(nowMs));
+        relays.forEach(relay -> passOn(relay, nowMs));
+    }
+
+    private void transmitAsShipIfDue(Craft craft, long timeMs) {
+        if (craft.kind() == Kind.AIRCRAFT
+                && context.suffers(Mishap.SECOND_TRANSPONDERS, timeMs)
+                && timeMs % SECOND_TRANSPONDER_MS < intervalMs(craft, timeMs)) {
+            Feed feed = receivers.get(craft.id() % receivers.size()).feed();
+            int row = report(feed, timeMs, new Message(craft.id(), craft.kind(), craft.id(), fix(craft, timeMs)));
+            feed.rows().identity[row] = Identities.vessel(scenario.coast(), craft.id());
+        }
+    }
+
+    private void passOn(Relay relay, long nowMs) {
+        while (!relay.held.isEmpty() && relay.held.element().fix.timeMs + relay.delayMs <= nowMs) {
+            Message message = relay.held.remove();
+            report(relay.feed, message.fix.timeMs + relay.delayMs, message);
+        }
+        relay.feed.send(nowMs);
     }
 
     private boolean carriesTransponder(Craft craft) {
@@ -106,16 +155,25 @@ final class Transponders implements Sensor {
     }
 
     private void transmit(Craft craft, int namedAfter, Fix fix) {
+        var message = new Message(craft.id(), craft.kind(), namedAfter, fix);
+        if (craft.kind() == Kind.VESSEL) {
+            relays.forEach(relay -> relay.held.add(message));
+        }
         double dy = fix.y() - Coast.NEAR_SIDE_Y;
         for (Receiver receiver : receivers) {
             double dx = fix.x() - receiver.x();
             if (dx * dx + dy * dy < RANGE_M * RANGE_M && random.nextDouble() < RECEPTION) {
-                Feed feed = receiver.feed();
-                int row = feed.report(fix.timeMs(), fix.x(), fix.y(), craft.id(), fix.errorM());
-                feed.stateError(row, FIX_ERROR_M);
-                describe(feed.rows(), row, craft.kind(), namedAfter, fix);
+                report(receiver.feed(), fix.timeMs(), message);
             }
         }
+    }
+
+    private int report(Feed feed, long timeMs, Message message) {
+        Fix fix = message.fix;
+        int row = feed.report(timeMs, fix.x(), fix.y(), message.object, fix.errorM());
+        feed.stateError(row, FIX_ERROR_M);
+        describe(feed.rows(), row, message.kind, message.namedAfter, fix);
+        return row;
     }
 
     private void describe(Observations rows, int row, Kind kind, int namedAfter, Fix fix) {
