@@ -13,7 +13,9 @@ final class Associator {
     static final double GATE_SQUARED = 22;
     private static final double NEW_TRACK_COST = 12.5;
     private static final double CLUTTER_MARGIN = 0.7;
-    private static final double OVERTAKEN_COST = 20;
+    /** By the time that a late plot comes, its object most likely has a track. */
+    private static final double LATE_BIRTH_COST = X.d("lb", 20);
+
     private static final int PLOTS_AT_ONCE = 64;
     private static final int MOST_EDGES = 8;
     /** A plot this close to a track shows that the sensor covers the track. */
@@ -138,7 +140,7 @@ final class Associator {
     /** However vague a report is, one that lies on a track must cost less there than as a new track. */
     private double newTrackCost(Report report) {
         double inThisClutter = Math.max(NEW_TRACK_COST, CLUTTER_MARGIN - Numbers.roughLog(report.patch.clutterPerM2()));
-        return Math.max(report.isOvertaken() ? OVERTAKEN_COST : inThisClutter, report.error.cost(GATE_SQUARED / 2));
+        return Math.max(report.isLate() && !report.hasIdentity() ? LATE_BIRTH_COST : inThisClutter, report.error.cost(GATE_SQUARED / 2));
     }
 
     private int keepIfAmongNearest(int count, Track track, double cost) {

@@ -19,6 +19,7 @@ final class Births {
     private final Lifecycle lifecycle;
     private final Calibration calibration;
     private final FastStarter fastStarter;
+    private final LateReports lateReports;
     private final AwakeClock clock;
     private final Measurement place = new Measurement();
     private final Gaussian belief = new Gaussian();
@@ -29,12 +30,14 @@ final class Births {
             Lifecycle lifecycle,
             Calibration calibration,
             FastStarter fastStarter,
+            LateReports lateReports,
             AwakeClock clock) {
         this.tracks = tracks;
         this.changes = changes;
         this.lifecycle = lifecycle;
         this.calibration = calibration;
         this.fastStarter = fastStarter;
+        this.lateReports = lateReports;
         this.clock = clock;
     }
 
@@ -53,8 +56,10 @@ final class Births {
             // Its ship may already have a track, which has taken a neighbour's name.
             track.correctedMs = report.timeMs;
         }
+        lateReports.noteAtHead(track, report, contest.unopposed(0));
+        if (report.isLate()) X.births++;
         tracks.index.follow(track);
-        if (report.isOvertaken() || tracks.size() > MOST_TRACKS) {
+        if (tracks.size() > MOST_TRACKS) {
             changes.finish(track, Status.ENDED, 0);
             return;
         }
@@ -92,7 +97,8 @@ final class Births {
     }
 
     private void place(Track track, Report report, double eastMps, double northMps, double velocityVariance) {
-        track.begin(report.timeMs, clock.awakeMs());
+        track.begin(report.timeMs, report.dueAwakeMs);
+        track.isBehind = report.isLate();
         track.latE7 = report.position.latE7;
         track.lonE7 = report.position.lonE7;
         if (!report.hasIdentity()) {

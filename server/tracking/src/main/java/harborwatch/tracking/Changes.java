@@ -4,6 +4,7 @@ import harborwatch.model.Condition;
 import harborwatch.model.Kind;
 import harborwatch.model.Lineage;
 import harborwatch.model.Observations;
+import harborwatch.model.Revisions;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ final class Changes {
 
     final TrackRows rows = new TrackRows();
     final Lineage lineage = new Lineage();
+    final Revisions revisions = new Revisions();
 
     private final Tracks tracks;
     private final Observations observations;
@@ -41,6 +43,7 @@ final class Changes {
         if (sealed) {
             rows.clear();
             lineage.clear();
+            revisions.clear();
             sealed = false;
         }
     }
@@ -162,7 +165,10 @@ final class Changes {
         }
         Track survivor = one.outranks(other) ? one : other;
         Track merged = survivor == one ? other : one;
-        if (isBetterInformed(merged, survivor)) {
+        boolean takesOver = isBetterInformed(merged, survivor);
+        tracks.trails.absorb(survivor, merged, takesOver ? merged.timeMs : survivor.timeMs);
+        if (takesOver) {
+            survivor.isBehind = merged.isBehind;
             survivor.leap = merged.leap;
             tracks.filters.copy(merged, survivor);
             tracks.looks.copy(merged, survivor);

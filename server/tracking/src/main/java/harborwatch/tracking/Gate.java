@@ -33,7 +33,7 @@ final class Gate {
     double distanceSquared;
 
     private final Tracks tracks;
-    private final Gaussian predicted = new Gaussian();
+    final Gaussian predicted = new Gaussian();
     private final Measurement velocityResidual = new Measurement();
     private final Offset offset = new Offset();
     private boolean onTrail;
@@ -64,7 +64,7 @@ final class Gate {
     }
 
     double cost(Track track, Report report, double widestSquared) {
-        if (!track.wasEverLive && track.timeMs - report.timeMs >= Trails.PAST_MS + track.spanMs()) {
+        if (!track.wasEverLive && !LateReports.isWithinReach(track, report)) {
             return NO_FIT;
         }
         if (isFlownOutOfReach(track, report)) {

@@ -113,7 +113,7 @@ final class Inbox {
             if (i == spareReports.size()) {
                 spareReports.add(new Report(sensor, patch));
             }
-            spareReports.get(i).read(observations, row, sensor, patch);
+            spareReports.get(i).read(observations, row, sensor, patch, clock);
         }
         sensor.advance(spareReports.get(to - from - 1).sensorTimeMs, clock.nowMs());
         return spareReports.subList(0, to - from);

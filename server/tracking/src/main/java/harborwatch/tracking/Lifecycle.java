@@ -76,10 +76,10 @@ final class Lifecycle {
     }
 
     /** Counts a report that has updated the track's filter. */
-    void countHit(Track track) {
+    void countHit(Track track, Report report) {
         track.hits = Math.min(track.hits + 1, 255);
         track.missesInARow = 0;
-        track.heardAwakeMs = clock.awakeMs();
+        track.heardAwakeMs = Math.max(track.heardAwakeMs, report.dueAwakeMs);
         track.flags &= ~TrackRows.FLAG_COASTING;
         if (!track.isLive()) {
             edges.announce(track);
@@ -93,6 +93,7 @@ final class Lifecycle {
             if (tracks.holds(track)
                     && !track.isGhost()
                     && !track.isLive()
+                    && LateReports.isOfThePresent(track)
                     // Fixes that proved to be another track's, and one stray plot, are no proof of an object.
                     && (track.wasEverLive || !yieldsIdentity(track))
                     && isProven(track)
@@ -124,7 +125,7 @@ final class Lifecycle {
                 tracks.remove(track);
             }
         } else if (isOver(track, quietMs) || track.timeMs > clock.nowMs() + STRANDED_AHEAD_MS) {
-            if (!track.wasEverLive && track.patch != null) {
+            if (!track.wasEverLive && !track.isBehind && track.patch != null) {
                 track.patch.countStray();
             }
             changes.finish(track, Status.ENDED, 0);
@@ -214,6 +215,9 @@ final class Lifecycle {
     }
 
     private boolean isOver(Track track, long quietMs) {
+        if (track.isBehind && !track.wasEverLive && !track.hasIdentity()) {
+            return !LateReports.awaitsBacklog(track, clock.awakeMs());
+        }
         if (Score.isHopeless(track)) {
             return !(track.wasEverLive && Identities.isFresh(track, track.timeMs + quietMs));
         }

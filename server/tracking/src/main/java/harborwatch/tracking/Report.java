@@ -21,7 +21,6 @@ final class Report {
     /** Many feeds cut their times to whole seconds. */
     private static final double WHOLE_SECOND_VARIANCE = 0.12;
 
-    private static final long OVERTAKEN_MS = 4_000;
     private static final double AIRBORNE_M = 120;
     /** Closer to a pole, the report's north is not the track's. */
     private static final int BEARINGS_HOLD_E7 = 899_700_000;
@@ -33,6 +32,10 @@ final class Report {
 
     long sensorTimeMs;
     long timeMs;
+    /** When it came, or if it is late, when it should have. A track's silence counts from then. */
+    long dueAwakeMs;
+
+    private boolean late;
     /** In s2. */
     double timeVariance;
 
@@ -58,13 +61,16 @@ final class Report {
         this.patch = patch;
     }
 
-    void read(Observations batch, int batchRow, Sensor source, Patch sourcePatch) {
+    void read(Observations batch, int batchRow, Sensor source, Patch sourcePatch, AwakeClock clock) {
         row = batchRow;
         sensor = source;
         patch = sourcePatch;
         sensorTimeMs = batch.time[row];
         timeMs = sensorTimeMs - (long) (sensor.clockS.value() * 1000);
         timeVariance = sensor.clockVariance() + (sensorTimeMs % 1000 == 0 ? WHOLE_SECOND_VARIANCE : 0);
+        long latenessMs = sensor.latenessMs(sensorTimeMs, clock.nowMs());
+        late = latenessMs > 0;
+        dueAwakeMs = clock.awakeMs() - latenessMs;
         scan = batch.scan[row];
         altM = batch.altM[row];
         kind = Kind.of(batch.kind[row]);
@@ -93,9 +99,9 @@ final class Report {
         return identity != Identity.NONE;
     }
 
-    /** True for a plot so far behind its own sensor's newest that its object has a track by now. */
-    boolean isOvertaken() {
-        return !hasIdentity() && sensor.progressMs() - sensorTimeMs > OVERTAKEN_MS;
+    /** True if it came well after its sensor's reports usually do. Such a report is evidence of the past only. */
+    boolean isLate() {
+        return late;
     }
 
     /** True for a fix whose error is neither stated nor learnt. */

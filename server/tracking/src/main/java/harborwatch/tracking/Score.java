@@ -15,7 +15,6 @@ final class Score {
     private static final double TO_END_UNPROVEN = -4;
     private static final double MOST_EVIDENCE = 7;
     private static final double LEAST_EVIDENCE = -3;
-    private static final double LATE_EVIDENCE_SHARE = 0.2;
     private static final double MISS_SCALE = 1.15;
     private static final double MERGED_PLOTS = 0.45;
     /** The census counts a moored track's misses, and does it better. */
@@ -28,10 +27,12 @@ final class Score {
 
     private Score() {}
 
-    /** A late report says that the object was there, and little of whether it still is. */
-    static void credit(Track track, double evidence, boolean late) {
-        double gain = Numbers.clamp(evidence, LEAST_EVIDENCE, MOST_EVIDENCE)
-                * (!late ? 1 : track.missesInARow == 0 ? LATE_EVIDENCE_SHARE : 0);
+    static double bounded(double evidence) {
+        return Numbers.clamp(evidence, LEAST_EVIDENCE, MOST_EVIDENCE);
+    }
+
+    static void credit(Track track, double evidence) {
+        double gain = bounded(evidence);
         double highest = track.leap == null ? TOP : Math.min(TOP, track.leap.highestScore());
         track.score = (float) Math.min(track.score + gain, highest);
     }

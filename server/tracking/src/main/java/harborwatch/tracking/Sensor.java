@@ -18,6 +18,8 @@ final class Sensor {
     private static final double CLOCK_JITTER_S2 = 0.002;
     private static final double SILENCE_MS = 2_500;
     private static final double LATE_MS = 4_000;
+    private static final long STEADY_WITHIN_MS = 2_000;
+    private static final long STEADY_FOR_MS = 5_000;
     private static final double SETTLING_MS = 1_500;
     private static final double DELAY_MEMORY_MS = 60_000;
     private static final long PATCH_WRITTEN_MS = 90_000;
@@ -55,6 +57,8 @@ final class Sensor {
     private final Position site = new Position();
     private long progressMs;
     private double usualDelayMs = Double.NaN;
+    private long steadyDelayMs = Integer.MIN_VALUE;
+    private long steadySinceMs;
     private long flowingSinceMs;
 
     Sensor(String name, int key) {
@@ -77,11 +81,24 @@ final class Sensor {
             watchedMs += (long) stepMs;
             usualDelayMs += stepMs / DELAY_MEMORY_MS * (nowMs - timeMs - usualDelayMs);
         }
+        followSteadyDelay(nowMs - timeMs, nowMs);
         progressMs = timeMs;
     }
 
-    boolean isLate(long timeMs, long nowMs) {
-        return nowMs - timeMs > Math.max(usualDelayMs, 0) + LATE_MS;
+    /** By how much a report has overrun the sensor's usual delay, or zero if that is not enough to call it late. */
+    long latenessMs(long timeMs, long nowMs) {
+        double overrunMs = nowMs - timeMs - (usualDelayMs > 0 ? usualDelayMs : 0);
+        return overrunMs > LATE_MS ? (long) overrunMs : 0;
+    }
+
+    /** A delay that holds is the link's own, such as a relay's. That of a backlog falls as the backlog is sent. */
+    private void followSteadyDelay(long delayMs, long nowMs) {
+        if (Math.abs(delayMs - steadyDelayMs) > STEADY_WITHIN_MS) {
+            steadyDelayMs = delayMs;
+            steadySinceMs = nowMs;
+        } else if (nowMs - steadySinceMs > STEADY_FOR_MS && Math.abs(delayMs - usualDelayMs) > STEADY_WITHIN_MS) {
+            usualDelayMs = (double) delayMs;
+        }
     }
 
     /** Its place in a set of sensors that is kept in one word. Two sensors may share one. */

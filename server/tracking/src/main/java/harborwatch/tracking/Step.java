@@ -1,6 +1,7 @@
 package harborwatch.tracking;
 
 import harborwatch.model.Lineage;
+import harborwatch.model.Revisions;
 import harborwatch.model.TrackRows;
 import java.util.SortedMap;
 
@@ -11,6 +12,7 @@ import java.util.SortedMap;
  * @param changes one row for each track that changed, with a version above any that it had before, here or at
  *     another tracker. Every adopted track has a row. A track that is in a parcel may have one too.
  * @param lineage every observation that was applied, once. An observation is here or in a parcel, never both.
+ * @param revisions the points of trails that late reports have added or corrected
  * @param parcels by neighbour
  * @param ghosts by neighbour: soft state, which may be lost, delayed or repeated on the way
  * @param lessons what it has learnt about its sensors, every few seconds, for {@link Tracking#restore}; else empty
@@ -18,6 +20,7 @@ import java.util.SortedMap;
 public record Step(
         TrackRows changes,
         Lineage lineage,
+        Revisions revisions,
         SortedMap<Integer, Parcel> parcels,
         SortedMap<Integer, byte[]> ghosts,
         byte[] lessons) {}

@@ -43,10 +43,19 @@ final class Track {
     float errM;
     float errMps;
     float altM = Float.NaN;
-    /** How many waypoints its trail has, and the time of the newest. */
-    int waypoints;
-
+    @Nullable
+    Trail trail;
+    /** The time of its trail's newest waypoint. */
     int waypointMs;
+    /** True if its newest report came late. */
+    boolean isBehind;
+    /** When a late report last came, and how much they have added to its trail since that was refiltered. */
+    long lateAwakeMs = Long.MIN_VALUE;
+
+    float trailGain;
+    /** What late reports say for its object having been there, as log odds. */
+    float lateEvidence;
+    long publishedHeadMs;
 
     /** Where its last plot fell. */
     @Nullable

@@ -25,12 +25,12 @@ final class TrackIndex {
 
     /** Call it when a track's course has changed, and at least once a second. */
     void follow(Track track) {
-        present.cover(track.slot, sweep.present(track, clock.nowMs()));
+        present.cover(track.slot, sweep.present(track, LateReports.horizonMs(track, clock.nowMs())));
     }
 
     /** Call it every few seconds. */
     void followTrail(Track track) {
-        if (track.wasEverLive) {
+        if (track.wasEverLive || (track.isBehind && track.trail != null)) {
             past.cover(track.slot, sweep.past(track, trails.chord(track, clock.nowMs(), chord), clock.nowMs()));
         }
     }

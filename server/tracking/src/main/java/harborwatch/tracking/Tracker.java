@@ -26,6 +26,7 @@ public final class Tracker implements Tracking {
     private final Changes changes;
     private final Edges edges;
     private final Lifecycle lifecycle;
+    private final LateReports lateReports;
     private final Associator associator;
     private long reviewedUntilMs;
     private long lessonsAwakeMs;
@@ -35,10 +36,11 @@ public final class Tracker implements Tracking {
         changes = new Changes(tracks, inbox.observations, newTrackIds);
         edges = new Edges(territory, tracks, sensors, inbox, changes, clock);
         lifecycle = new Lifecycle(tracks, sensors, changes, edges, clock);
+        lateReports = new LateReports(tracks, changes, clock);
         var calibration = new Calibration(tracks);
         var fastStarter = new FastStarter();
-        var updater = new Updater(tracks, changes, edges, lifecycle, calibration, fastStarter, clock);
-        var births = new Births(tracks, changes, lifecycle, calibration, fastStarter, clock);
+        var updater = new Updater(tracks, changes, edges, lifecycle, calibration, fastStarter, lateReports, clock);
+        var births = new Births(tracks, changes, lifecycle, calibration, fastStarter, lateReports, clock);
         associator = new Associator(tracks, edges, updater, births);
     }
 
@@ -94,10 +96,11 @@ public final class Tracker implements Tracking {
         enter(nowMs);
         reviewWhatIsDue();
         inbox.drain(associator::associate);
+        lateReports.refilter();
         tracks.census.work();
         lifecycle.showProven();
         changes.seal();
-        return new Step(changes.rows, changes.lineage, edges.takeParcels(), edges.takeGhosts(), lessonsIfDue());
+        return new Step(changes.rows, changes.lineage, changes.revisions, edges.takeParcels(), edges.takeGhosts(), lessonsIfDue());
     }
 
     @Override
@@ -138,6 +141,7 @@ public final class Tracker implements Tracking {
             edges.expireIfStale(track);
             return;
         }
+        lateReports.review(track);
         lifecycle.review(track);
         if (tracks.holds(track) && !track.isCandidate() && !track.isGhost()) {
             edges.review(track);

@@ -12,7 +12,7 @@ final class Tracks {
 
     final Filters filters = new Filters();
     final Looks looks = new Looks();
-    final Trails trails = new Trails();
+    final Trails trails = new Trails(filters);
     final TrackIndex index;
     final Holders holders = new Holders();
     final Relays relays = new Relays();
@@ -109,7 +109,9 @@ final class Tracks {
 
     /** Sets where a track was or will be, measured from its position. Returns true if that was read off its trail. */
     boolean locate(Track track, long timeMs, Gaussian into) {
-        if (track.timeMs - timeMs >= Trails.PAST_MS && trails.locate(track, timeMs, filters.stillness(track), into)) {
+        if (track.timeMs - timeMs >= Trails.PAST_MS
+                && (trails.locate(track, timeMs, filters.stillness(track), into)
+                        || trails.extend(track, timeMs, filters.stillness(track), into))) {
             return true;
         }
         filters.predict(track, timeMs, into);

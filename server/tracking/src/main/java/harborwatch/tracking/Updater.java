@@ -26,6 +26,7 @@ final class Updater {
     private final Lifecycle lifecycle;
     private final Calibration calibration;
     private final FastStarter fastStarter;
+    private final LateReports lateReports;
     private final AwakeClock clock;
     private final Gate gate;
     private final Measurement place = new Measurement();
@@ -38,6 +39,7 @@ final class Updater {
             Lifecycle lifecycle,
             Calibration calibration,
             FastStarter fastStarter,
+            LateReports lateReports,
             AwakeClock clock) {
         this.tracks = tracks;
         this.changes = changes;
@@ -45,6 +47,7 @@ final class Updater {
         this.lifecycle = lifecycle;
         this.calibration = calibration;
         this.fastStarter = fastStarter;
+        this.lateReports = lateReports;
         this.clock = clock;
         gate = new Gate(tracks);
     }
@@ -74,27 +77,34 @@ final class Updater {
         if (report.hasIdentity() && Identities.isEcho(track, report)) {
             return;
         }
-        boolean timely = track.timeMs - report.timeMs < Trails.PAST_MS && !isPremature(track, report);
-        if (timely) {
-            filter(track, report, contest);
-            boolean surprising = gate.distanceSquared > SURPRISE_SQUARED;
-            changes.describe(track, report);
-            if (track.hits < SETTLED_HITS
-                    || surprising
-                    || report.hasVelocity()
-                    || clock.awakeMs() - track.heardAwakeMs > 3_000) {
-                tracks.index.follow(track);
-            }
-            if (surprising && track.hits < 3 && !track.isLive()) {
-                fastStarter.remember(report, track);
-            }
-            lifecycle.countHit(track);
+        if (track.timeMs - report.timeMs >= Trails.PAST_MS) {
+            lateReports.addToTrail(track, report, contest);
+        } else if (!isPremature(track, report)) {
+            advance(track, report, contest);
         }
-        boolean late = !timely || report.sensor.isLate(report.sensorTimeMs, clock.nowMs());
-        if (!late && !report.hasIdentity()) {
+    }
+
+    private void advance(Track track, Report report, Contest contest) {
+        filter(track, report, contest);
+        boolean surprising = gate.distanceSquared > SURPRISE_SQUARED;
+        changes.describe(track, report);
+        lateReports.noteAtHead(track, report, contest);
+        if (track.hits < SETTLED_HITS
+                || surprising
+                || report.hasVelocity()
+                || clock.awakeMs() - track.heardAwakeMs > 3_000) {
+            tracks.index.follow(track);
+        }
+        if (surprising && track.hits < 3 && !track.isLive()) {
+            fastStarter.remember(report, track);
+        }
+        lifecycle.countHit(track, report);
+        if (!report.isLate() && !report.hasIdentity()) {
             Pace.count(track, report, clock.awakeMs());
         }
-        Score.credit(track, contest.evidence, !timely || (late && !track.isLive()));
+        if (!report.isLate() || track.isLive()) {
+            Score.credit(track, contest.evidence);
+        }
     }
 
     /** Lists a report in the lineage of one of our tracks, which it tells nothing new. */
@@ -226,7 +236,7 @@ final class Updater {
         double credibleMs = Math.max(
                 (track.isLive() ? 1.3 * track.usualGapMs : 0) + CREDIBLE_GAP_MS,
                 rhythm.isRegular() ? rhythm.periodMs() : 0);
-        double gapMs = (double) (clock.awakeMs() - track.heardAwakeMs);
+        double gapMs = (double) (report.dueAwakeMs - track.heardAwakeMs);
         track.usualGapMs = (float)
                 Math.max(GAP_MEMORY * track.usualGapMs, report.hasIdentity() ? gapMs : Math.min(gapMs, credibleMs));
     }

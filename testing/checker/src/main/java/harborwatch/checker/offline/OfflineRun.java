@@ -8,11 +8,12 @@ import harborwatch.simulator.scenario.Mishap;
 import harborwatch.simulator.scenario.Scenario;
 import harborwatch.simulator.sensor.Packet;
 import harborwatch.tracking.Step;
+import harborwatch.simulator.world.Truth;
 import java.util.function.Consumer;
 
 /** A scenario played through trackers and scored, in simulated time and with no cluster. */
 public final class OfflineRun {
-    private static final long START_MS = 1_800_000_000_000L;
+    static final long START_MS = 1_800_000_000_000L;
     private static final long STEP_MS = 40;
     private static final long OLDEST_ADMITTED_MS = 30_000;
 
@@ -36,13 +37,17 @@ public final class OfflineRun {
 
     /** Plays on, and shows each tracker's steps to an onlooker. */
     public OfflineRun play(int seconds, Consumer<Step> onlooker) {
+        return play(seconds, onlooker, _ -> {});
+    }
+
+    OfflineRun play(int seconds, Consumer<Step> onlooker, Consumer<Truth> truths) {
         for (long endMs = nowMs + seconds * 1000L; nowMs < endMs; ) {
             nowMs += STEP_MS;
             if (scenario.suffers(Mishap.OUTAGE, nowMs - START_MS)) {
                 sitOutOutage();
                 endMs += nowMs - START_MS - Mishap.START_MS;
             }
-            simulation.advanceTo(nowMs, this::admit, scorer::sample);
+            simulation.advanceTo(nowMs, this::admit, truths.andThen(scorer::sample));
             trackers.step(nowMs, step -> {
                 scorer.published(step.changes(), step.lineage(), nowMs);
                 onlooker.accept(step);

@@ -25,6 +25,9 @@ public final class TrailScorer {
     /** Points further from the span than this are not kept. */
     private static final long MARGIN_MS = 45_000;
 
+    /** As in history, the points of a merged track are used only this far from the survivor's own. */
+    private static final long GAP_MS = 30_000;
+
     private final Plane plane;
     private final Grid grid;
     private final long fromMs;
@@ -107,7 +110,7 @@ public final class TrailScorer {
     }
 
     private static void fillGaps(NavigableMap<Long, Point> trail, NavigableMap<Long, Point> merged) {
-        merged.keySet().removeIf(timeMs -> !trail.subMap(timeMs - Revisions.REACH_MS, timeMs + Revisions.REACH_MS).isEmpty());
+        merged.keySet().removeIf(timeMs -> !trail.subMap(timeMs - GAP_MS, timeMs + GAP_MS).isEmpty());
         trail.putAll(merged);
     }
 
