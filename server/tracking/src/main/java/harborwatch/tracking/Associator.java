@@ -14,7 +14,7 @@ final class Associator {
     private static final double NEW_TRACK_COST = 12.5;
     private static final double CLUTTER_MARGIN = 0.7;
     /** By the time that a late plot comes, its object most likely has a track. */
-    private static final double LATE_BIRTH_COST = X.d("lb", 20);
+    private static final double LATE_BIRTH_COST = 20;
 
     private static final int PLOTS_AT_ONCE = 64;
     private static final int MOST_EDGES = 8;

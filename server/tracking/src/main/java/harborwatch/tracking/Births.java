@@ -56,8 +56,7 @@ final class Births {
             // Its ship may already have a track, which has taken a neighbour's name.
             track.correctedMs = report.timeMs;
         }
-        lateReports.noteAtHead(track, report, contest.unopposed(0));
-        if (report.isLate()) X.births++;
+        lateReports.noteAtHead(track, report, 0);
         tracks.index.follow(track);
         if (tracks.size() > MOST_TRACKS) {
             changes.finish(track, Status.ENDED, 0);

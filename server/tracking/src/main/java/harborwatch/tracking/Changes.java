@@ -64,6 +64,12 @@ final class Changes {
         lineage.add(track.row, report.sensor.name, observations.seq[report.row]);
     }
 
+    /** Gives a track a row, for points of its trail to belong to. */
+    Revisions revise(Track track) {
+        touch(track);
+        return revisions;
+    }
+
     /** Takes in what a report says of its object, besides where it is. */
     void describe(Track track, Report report) {
         track.lastSensorKey = report.sensor.key;

@@ -2,6 +2,8 @@ package harborwatch.tracking;
 
 import static harborwatch.tracking.Numbers.square;
 
+import java.util.Arrays;
+
 /**
  * Refilters a {@link Trail}: a Kalman filter from the track's present state back through the waypoints' evidence, and
  * a Rauch-Tung-Striebel pass forwards again (Särkkä, Bayesian Filtering and Smoothing, 2013, theorem 8.2). East and
@@ -9,14 +11,14 @@ import static harborwatch.tracking.Numbers.square;
  * a corner stays sharp and a straight course is averaged over its length.
  */
 final class Smoother {
-    private static final int ROUNDS = (int) X.d("rounds", 3);
-    private static final double LEAST_NOISE = X.d("ln", 0.004);
-    private static final double NOISE_GAIN = X.d("ng", 1);
-    private static final double PRESENT_DOUBT = X.d("pd", 1.5);
+    private static final int ROUNDS = 3;
+    /** In m2/s3. */
+    private static final double LEAST_NOISE = 0.004;
+    /** The present state has seen the waypoints' evidence already. */
+    private static final double PRESENT_DOUBT = 1.5;
 
-    /** The state at each waypoint, in metres from the track's position. The track itself comes after the last. */
-    final State[] states = new State[Trail.MOST_WAYPOINTS + 1];
-
+    private final State[] states = new State[Trail.MOST_WAYPOINTS + 1];
+    private final Position position = new Position();
     private final Offset offset = new Offset();
     private final Measurement evidence = new Measurement();
 
@@ -31,10 +33,9 @@ final class Smoother {
         double vv;
         double pv;
         /** Where the estimate was before. */
-        double oldEast;
+        private double oldEast;
 
-        double oldNorth;
-
+        private double oldNorth;
         private double measuredEast;
         private double measuredNorth;
         private double measuredVariance;
@@ -46,15 +47,26 @@ final class Smoother {
         private double priorPp;
         private double priorPv;
         private double priorVv;
+
+        private boolean isSound() {
+            return pp > 0 && pp * vv > pv * pv && Double.isFinite(pp + vv + east + north + eastMps + northMps);
+        }
     }
 
     Smoother() {
-        java.util.Arrays.setAll(states, _ -> new State());
+        Arrays.setAll(states, _ -> new State());
     }
 
-    void smooth(Track track, Trail trail) {
+    /** The state at a waypoint, in metres from the track's position. The track itself comes after the last. */
+    State state(int point) {
+        return states[point];
+    }
+
+    /** Renews a trail's estimates. Returns false, and leaves them, if rounding has spoilt the result. */
+    boolean smooth(Track track, Trail trail) {
         int size = trail.size();
         read(track, trail);
+        double newestNoise = states[size - 1].noise;
         for (int round = 0; round < ROUNDS; round++) {
             startAt(track, states[size]);
             for (int point = size - 1; point >= 0; point--) {
@@ -63,10 +75,18 @@ final class Smoother {
             for (int point = 0; point < size; point++) {
                 smooth(states[point], states[point + 1]);
             }
+            // Nothing after the present can show that the last leg was straight.
+            states[size - 1].noise = Math.max(states[size - 1].noise, newestNoise);
         }
-        if (X.SMOOTH == 0) for (int point = 0; point < size; point++) {
-            State s = states[point]; s.east = s.measuredEast; s.north = s.measuredNorth; s.pp = s.measuredVariance;
+        if (!Arrays.stream(states, 0, size + 1).allMatch(State::isSound)) {
+            return false;
         }
+        for (int point = 0; point < size; point++) {
+            State state = states[point];
+            position.set(track.latE7, track.lonE7).move(state.east, state.north);
+            trail.moveEstimate(point, position, state.east - state.oldEast, state.north - state.oldNorth, state.pp);
+        }
+        return true;
     }
 
     private void read(Track track, Trail trail) {
@@ -146,6 +166,6 @@ final class Smoother {
         state.vv += gainVp * (gainVp * pp + 2 * gainVv * pv) + square(gainVv) * vv;
 
         double turnSquared = square(earlier.eastMps - state.eastMps) + square(earlier.northMps - state.northMps);
-        earlier.noise = LEAST_NOISE + NOISE_GAIN * turnSquared / -t;
+        earlier.noise = LEAST_NOISE + turnSquared / -t;
     }
 }

@@ -55,7 +55,6 @@ final class Track {
     float trailGain;
     /** What late reports say for its object having been there, as log odds. */
     float lateEvidence;
-    long publishedHeadMs;
 
     /** Where its last plot fell. */
     @Nullable
@@ -252,6 +251,11 @@ final class Track {
     /** The time from its first report to its newest. */
     long spanMs() {
         return Math.max(0, timeMs - birthMs);
+    }
+
+    /** The whole of a time near the track's own, from its low bits. */
+    long timeOf(int lowBits) {
+        return timeMs + (lowBits - (int) timeMs);
     }
 
     int watchedFor(int untilMs) {

@@ -8,6 +8,7 @@ import java.util.Arrays;
  * estimates. The evidence is in information form, so that a report is taken in by adding.
  */
 final class Trail {
+    static final int USUAL_WAYPOINTS = 10;
     static final int MOST_WAYPOINTS = 18;
     static final int NONE = -1;
 
@@ -31,8 +32,8 @@ final class Trail {
     private static final int IS_PUBLISHED = 8;
     private static final int EVIDENCE = 9;
 
-    private int[] estimates = new int[10 * ESTIMATE];
-    private float[] evidence = new float[10 * EVIDENCE];
+    private int[] estimates = new int[USUAL_WAYPOINTS * ESTIMATE];
+    private float[] evidence = new float[USUAL_WAYPOINTS * EVIDENCE];
     private int size;
 
     int size() {

@@ -2,6 +2,8 @@ package harborwatch.tracking;
 
 import static harborwatch.tracking.Numbers.square;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Lays and reads each track's {@link Trail}. A late report is compared with the trail, since running the present
  * course backwards fails for anything that has turned.
@@ -19,9 +21,12 @@ final class Trails {
     /** A filter's successive estimates share their errors, so each is worth less than its variance says. */
     private static final double WAYPOINT_DOUBT = 1.5;
 
-    private static final double EVIDENCE_DOUBT = X.d("ed", 1.5);
-
     private static final double BEND_NOISE_SHARE = 0.3;
+    /** How much of the doubt in a trail's velocity a report takes on, when it is moved to a waypoint's time. */
+    private static final double DRIFT_SHARE = 0.2;
+
+    /** A right-angle turn in the middle of a gap lies about this share of the distance sailed from the straight way. */
+    private static final double DETOUR_SHARE = 0.4;
 
     private final Filters filters;
     private final Offset offset = new Offset();
@@ -55,14 +60,14 @@ final class Trails {
     /** Takes in a report's place, given from where the trail was thought to be at its time. */
     void add(Track track, long timeMs, Gaussian thought, Measurement residual, float altM) {
         Trail trail = trailOf(track);
-        int point = isInGap(track, (int) timeMs) && makeRoom(track, trail) ? Trail.NONE : nearest(trail, (int) timeMs);
+        int point = isInGap(trail, (int) timeMs, (int) track.timeMs) && makeRoom(track, trail) ? Trail.NONE : nearest(trail, (int) timeMs);
         if (point == Trail.NONE) {
             point = trail.before((int) timeMs) + 1;
             position.set(track.latE7, track.lonE7).move(thought.x, thought.y);
             trail.insert(point, (int) timeMs, position.latE7, position.lonE7, thought.xx, altM);
             track.waypointMs = trail.timeMs(trail.size() - 1);
         }
-        double drift = thought.uu * square(((int) timeMs - trail.timeMs(point)) * 1e-3) * X.DRIFT;
+        double drift = thought.uu * square(((int) timeMs - trail.timeMs(point)) * 1e-3) * DRIFT_SHARE;
         trail.addEvidence(point, residual.spread(residual.ee + drift, residual.en, residual.nn + drift));
     }
 
@@ -72,11 +77,11 @@ final class Trails {
             mark(survivor);
         }
         mark(merged);
-        Trail trail = trailOf(survivor);
         Trail other = trailOf(merged);
         for (int from = 0; from < other.size(); from++) {
             int timeMs = other.timeMs(from);
-            if (isInGap(trail, timeMs, (int) newestMs) && makeRoom(survivor, trail)) {
+            if (isInGap(survivor.trail, timeMs, (int) newestMs) && makeRoom(survivor, trailOf(survivor))) {
+                Trail trail = trailOf(survivor);
                 int point = trail.before(timeMs) + 1;
                 trail.insert(point, timeMs, other.latE7(from), other.lonE7(from), other.variance(from), other.altM(from));
                 trail.addEvidence(point, other.evidence(from, place));
@@ -99,7 +104,7 @@ final class Trails {
     /** As {@link #locate} for a time before the trail, by running its oldest stretch backwards. */
     boolean extend(Track track, long timeMs, double stillness, Gaussian into) {
         Trail trail = track.trail;
-        if (trail == null || trail.size() == 0 || (int) track.timeMs - trail.timeMs(0) < GAP_MS) {
+        if (trail == null || (int) track.timeMs - trail.timeMs(0) < GAP_MS) {
             return false;
         }
         int end = Math.max(1, trail.before(trail.timeMs(0) + GAP_MS));
@@ -113,7 +118,7 @@ final class Trails {
         into.northMps = track.northMps;
         into.strayM = 0;
         int oldest = trail == null ? 0 : Math.max(0, trail.before((int) nowMs - USEFUL_MS));
-        double span = trail == null || trail.size() == 0 ? 0 : ((int) track.timeMs - trail.timeMs(oldest)) * 1e-3;
+        double span = trail == null ? 0 : ((int) track.timeMs - trail.timeMs(oldest)) * 1e-3;
         if (trail != null && span > 2 * SPACING_MS * 1e-3) {
             offsetOf(track, trail, oldest);
             into.eastMps = -offset.east / span;
@@ -127,7 +132,8 @@ final class Trails {
                 strayed = miss > strayed ? miss : strayed;
                 longestMs = Math.max(longestMs, trail.timeMs(point) - trail.timeMs(point - 1));
             }
-            into.strayM = Math.sqrt(strayed) + track.speedMps() * Math.clamp(longestMs - GAP_MS, 0, USEFUL_MS) * 0.4e-3;
+            double gapS = Math.clamp(longestMs - GAP_MS, 0, USEFUL_MS) * 1e-3;
+            into.strayM = Math.sqrt(strayed) + DETOUR_SHARE * track.speedMps() * gapS;
         }
         double uncharted = Math.max(0, Math.min(USEFUL_MS - (nowMs - track.timeMs), track.spanMs()) * 1e-3 - span);
         uncharted = Math.max(uncharted, track.isBehind ? LateReports.REACH_MS * 1e-3 : 0);
@@ -137,7 +143,7 @@ final class Trails {
 
     private void mark(Track track) {
         Trail trail = trailOf(track);
-        if ((trail.size() > 0 && (int) track.timeMs - track.waypointMs <= 0)) {
+        if (trail.size() > 0 && (int) track.timeMs - track.waypointMs <= 0) {
             return;
         }
         if (!makeRoom(track, trail)) {
@@ -149,7 +155,7 @@ final class Trails {
         filters.mixture(track, belief);
         trail.addEvidence(
                 point,
-                place.at(0, 0).spread(EVIDENCE_DOUBT * belief.xx, EVIDENCE_DOUBT * belief.xy, EVIDENCE_DOUBT * belief.yy));
+                place.at(0, 0).spread(WAYPOINT_DOUBT * belief.xx, WAYPOINT_DOUBT * belief.xy, WAYPOINT_DOUBT * belief.yy));
         if (track.isLive()) {
             trail.markPublished(point);
         }
@@ -164,17 +170,16 @@ final class Trails {
 
     /** Drops the waypoints that no report can need, and returns false if the trail is still full. */
     private static boolean makeRoom(Track track, Trail trail) {
-        if (trail.size() >= 10) {
+        if (trail.size() >= Trail.USUAL_WAYPOINTS) {
             trail.dropOldest(Math.max(0, trail.before((int) track.timeMs - USEFUL_MS)));
         }
         return trail.size() < Trail.MOST_WAYPOINTS;
     }
 
-    private static boolean isInGap(Track track, int timeMs) {
-        return isInGap(trailOf(track), timeMs, (int) track.timeMs);
-    }
-
-    private static boolean isInGap(Trail trail, int timeMs, int newestMs) {
+    private static boolean isInGap(@Nullable Trail trail, int timeMs, int newestMs) {
+        if (trail == null) {
+            return newestMs - timeMs >= CLOSEST_MS;
+        }
         int before = trail.before(timeMs);
         int sinceMs = before == Trail.NONE ? GAP_MS : timeMs - trail.timeMs(before);
         int untilMs = (before + 1 < trail.size() ? trail.timeMs(before + 1) : newestMs) - timeMs;

@@ -88,7 +88,7 @@ final class Updater {
         filter(track, report, contest);
         boolean surprising = gate.distanceSquared > SURPRISE_SQUARED;
         changes.describe(track, report);
-        lateReports.noteAtHead(track, report, contest);
+        lateReports.noteAtHead(track, report, contest.evidence);
         if (track.hits < SETTLED_HITS
                 || surprising
                 || report.hasVelocity()

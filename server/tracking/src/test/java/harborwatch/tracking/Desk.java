@@ -3,6 +3,7 @@ package harborwatch.tracking;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.Observations;
+import harborwatch.model.Revisions;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackTable;
@@ -11,7 +12,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -39,6 +42,7 @@ final class Desk {
     private long nextSeq;
     private long lastId;
     boolean ghostsArrive = true;
+    final Map<Long, NavigableMap<Long, Position>> revisedTrails = new HashMap<>();
     Consumer<Step> onlooker = _ -> {};
 
     interface Owners {
@@ -129,6 +133,13 @@ final class Desk {
                 .length();
     }
 
+    double missM(Position position, double eastM, double northM) {
+        Position at = new Position().set(origin.latE7, origin.lonE7).move(eastM, northM);
+        return new Offset()
+                .between(at.latE7, at.lonE7, position.latE7, position.lonE7)
+                .length();
+    }
+
     void assertAllApplied() {
         play(0, 1, _ -> {});
         assertThat(unapplied).isEmpty();
@@ -142,6 +153,14 @@ final class Desk {
         TrackRows rows = step.changes();
         for (int row = 0; row < rows.size(); row++) {
             check(number, rows, row);
+        }
+        Revisions revisions = step.revisions();
+        for (int point = 0; point < revisions.size(); point++) {
+            revisedTrails
+                    .computeIfAbsent(rows.id(revisions.trackRow(point)), _ -> new TreeMap<>())
+                    .put(
+                            revisions.time(point, rows),
+                            new Position().set(revisions.latE6(point) * 10, revisions.lonE6(point) * 10));
         }
         for (int entry = 0; entry < step.lineage().size(); entry++) {
             assertThat(unapplied.remove(step.lineage().seq(entry)))
