@@ -50,6 +50,9 @@ public final class QualityCommand implements Callable<Integer> {
     @Option(names = "--threads", paramLabel = "N", description = "Runs at a time. One of Tessaly takes 1.5 GB.")
     private int threads = 2;
 
+    @Option(names = "--trails", description = "Score the trails of a 20 s silence instead, against a run with none.")
+    private boolean trails;
+
     @Spec
     @SuppressWarnings("NullAway.Init")
     private CommandSpec spec;
@@ -60,7 +63,10 @@ public final class QualityCommand implements Callable<Integer> {
             throw new UserError(
                     "--seeds, --trackers and --threads must be at least 1, --seconds at least 40, and --cell-level from 0 to 16");
         }
-        var table = QualityTable.measure(scenarios(), new Partitioning(trackers, cellLevel), seconds, threads);
+        var partitioning = new Partitioning(trackers, cellLevel);
+        var table = trails
+                ? QualityTable.measureTrails(scenarios(), partitioning, threads)
+                : QualityTable.measure(scenarios(), partitioning, seconds, threads);
         spec.commandLine().getOut().append(table.toString()).flush();
         return table.meetsEveryTarget() ? 0 : 1;
     }

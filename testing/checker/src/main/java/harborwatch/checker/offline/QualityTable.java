@@ -28,6 +28,13 @@ public final class QualityTable {
                 .toList());
     }
 
+    public static QualityTable measureTrails(List<Scenario> scenarios, Partitioning partitioning, int threads) {
+        return new QualityTable(scenarios.stream()
+                .gather(Gatherers.mapConcurrent(
+                        threads, scenario -> TrailComparison.of(scenario, partitioning).figures()))
+                .toList());
+    }
+
     public boolean meetsEveryTarget() {
         return runs.stream().flatMap(List::stream).noneMatch(Figure::missed);
     }

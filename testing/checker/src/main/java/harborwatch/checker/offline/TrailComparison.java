@@ -1,9 +1,11 @@
 package harborwatch.checker.offline;
 
+import harborwatch.checker.score.Score.Figure;
 import harborwatch.checker.score.TrailScorer;
 import harborwatch.checker.score.TrailScorer.TrailScore;
 import harborwatch.simulator.scenario.Scenario;
 import harborwatch.simulator.scenario.Storms;
+import java.util.List;
 
 /** The final trails of the seconds in which feeds were silent, beside those of the same run with no silence. */
 public record TrailComparison(TrailScore silenced, TrailScore unbroken) {
@@ -12,6 +14,7 @@ public record TrailComparison(TrailScore silenced, TrailScore unbroken) {
 
     private static final long END_MS = 55_000;
     private static final int RUN_S = 85;
+    private static final double LARGEST_RATIO = 1.2;
 
     /** The scenario's own storms give the share of the feeds that fall silent, and the order of their backlogs. */
     public static TrailComparison of(Scenario scenario, Partitioning partitioning) {
@@ -20,6 +23,15 @@ public record TrailComparison(TrailScore silenced, TrailScore unbroken) {
 
     public double ratio() {
         return silenced.rmsErrorM() / unbroken.rmsErrorM();
+    }
+
+    List<Figure> figures() {
+        return List.of(
+                new Figure("RMS error of trails in a silence, m", silenced.rmsErrorM(), false, Double.NaN),
+                new Figure("  with no silence", unbroken.rmsErrorM(), false, Double.NaN),
+                new Figure("  ratio", ratio(), false, LARGEST_RATIO),
+                new Figure("objects with a trail in a silence, %", 100 * silenced.covered(), true, Double.NaN),
+                new Figure("trails that match no object, %", 100 * silenced.spurious(), false, Double.NaN));
     }
 
     /** A silence of a millisecond leaves the simulation's random draws as they are. */

@@ -33,6 +33,7 @@ public final class TrailScorer {
     private final long fromMs;
     private final long toMs;
     private final List<Truth> truths = new ArrayList<>();
+    /** By track and time. The times of revisions are made odd, since they replace only the other points. */
     private final Map<Long, NavigableMap<Long, Point>> trails = new Long2ObjectLinkedOpenHashMap<>();
 
     /**
@@ -71,8 +72,9 @@ public final class TrailScorer {
             trail.put(timeMs | 1, plane.point(revisions.latE6(point) * 10, revisions.lonE6(point) * 10));
         }
         for (int row = 0; row < rows.size(); row++) {
-            if (rows.status(row) == Status.MERGED && trails.containsKey(rows.id(row))) {
-                fillGaps(trailOf(rows.mergedInto(row)), trails.remove(rows.id(row)));
+            var merged = rows.status(row) == Status.MERGED ? trails.remove(rows.id(row)) : null;
+            if (merged != null) {
+                fillGaps(trailOf(rows.mergedInto(row)), merged);
             }
         }
     }

@@ -152,6 +152,16 @@ class ScenariosTest {
     }
 
     @Test
+    void aFlushMakesTrailsAsGoodAsIfThereHadBeenNoSilence() {
+        Scenario scenario = scenario("sharp-turns", 200).with(Storms.blackout(Storms.FlushOrder.BY_FEED));
+
+        var trails = TrailComparison.of(scenario, SMALL_CELLS);
+
+        assertThat(trails.ratio()).as(trails.toString()).isLessThan(1.2);
+        assertThat(trails.silenced().spurious()).as(trails.toString()).isLessThan(0.02);
+    }
+
+    @Test
     void theSameInputGivesTheSameOutput() {
         assertThat(digest()).isEqualTo(digest());
     }
