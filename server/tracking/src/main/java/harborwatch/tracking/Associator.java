@@ -140,7 +140,9 @@ final class Associator {
     /** However vague a report is, one that lies on a track must cost less there than as a new track. */
     private double newTrackCost(Report report) {
         double inThisClutter = Math.max(NEW_TRACK_COST, CLUTTER_MARGIN - Numbers.roughLog(report.patch.clutterPerM2()));
-        return Math.max(report.isLate() && !report.hasIdentity() ? LATE_BIRTH_COST : inThisClutter, report.error.cost(GATE_SQUARED / 2));
+        return Math.max(
+                report.isLate() && !report.hasIdentity() ? LATE_BIRTH_COST : inThisClutter,
+                report.error.cost(GATE_SQUARED / 2));
     }
 
     private int keepIfAmongNearest(int count, Track track, double cost) {

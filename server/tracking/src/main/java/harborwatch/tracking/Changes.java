@@ -64,8 +64,9 @@ final class Changes {
         lineage.add(track.row, report.sensor.name, observations.seq[report.row]);
     }
 
-    /** Gives a track a row, for points of its trail to belong to. */
+    /** Gives a track a history, and a row for points of its trail to belong to. */
     Revisions revise(Track track) {
+        track.wasEverShown = true;
         touch(track);
         return revisions;
     }

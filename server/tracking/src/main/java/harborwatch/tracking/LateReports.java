@@ -157,7 +157,7 @@ final class LateReports {
             Track survivor = tracks.holds(track) ? track : whole;
             survivor.lateEvidence = track.lateEvidence;
             note(survivor, 0, GAIN_AT_ONCE);
-        } else if (track.wasEverLive || (track.hasIdentity() ? tracks.identities.namesake(track) == null : proven)) {
+        } else if (track.wasEverLive || (track.hasIdentity() ? tracks.holders.namesake(track) == null : proven)) {
             publish(track);
         }
     }
@@ -186,7 +186,14 @@ final class LateReports {
                 Smoother.State state = smoother.state(point);
                 trail.markPublished(point);
                 changes.revise(track)
-                        .add(track.row, timeMs, trail.latE7(point), trail.lonE7(point), state.eastMps, state.northMps, trail.altM(point));
+                        .add(
+                                track.row,
+                                timeMs,
+                                trail.latE7(point),
+                                trail.lonE7(point),
+                                state.eastMps,
+                                state.northMps,
+                                trail.altM(point));
             }
         }
         if (track.isBehind && !track.isLive()) {

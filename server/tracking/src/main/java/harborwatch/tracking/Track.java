@@ -43,6 +43,7 @@ final class Track {
     float errM;
     float errMps;
     float altM = Float.NaN;
+
     @Nullable
     Trail trail;
     /** The time of its trail's newest waypoint. */

@@ -100,7 +100,13 @@ public final class Tracker implements Tracking {
         tracks.census.work();
         lifecycle.showProven();
         changes.seal();
-        return new Step(changes.rows, changes.lineage, changes.revisions, edges.takeParcels(), edges.takeGhosts(), lessonsIfDue());
+        return new Step(
+                changes.rows,
+                changes.lineage,
+                changes.revisions,
+                edges.takeParcels(),
+                edges.takeGhosts(),
+                lessonsIfDue());
     }
 
     @Override

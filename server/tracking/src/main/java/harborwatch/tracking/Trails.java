@@ -60,7 +60,9 @@ final class Trails {
     /** Takes in a report's place, given from where the trail was thought to be at its time. */
     void add(Track track, long timeMs, Gaussian thought, Measurement residual, float altM) {
         Trail trail = trailOf(track);
-        int point = isInGap(trail, (int) timeMs, (int) track.timeMs) && makeRoom(track, trail) ? Trail.NONE : nearest(trail, (int) timeMs);
+        int point = isInGap(trail, (int) timeMs, (int) track.timeMs) && makeRoom(track, trail)
+                ? Trail.NONE
+                : nearest(trail, (int) timeMs);
         if (point == Trail.NONE) {
             point = trail.before((int) timeMs) + 1;
             position.set(track.latE7, track.lonE7).move(thought.x, thought.y);
@@ -83,7 +85,8 @@ final class Trails {
             if (isInGap(survivor.trail, timeMs, (int) newestMs) && makeRoom(survivor, trailOf(survivor))) {
                 Trail trail = trailOf(survivor);
                 int point = trail.before(timeMs) + 1;
-                trail.insert(point, timeMs, other.latE7(from), other.lonE7(from), other.variance(from), other.altM(from));
+                trail.insert(
+                        point, timeMs, other.latE7(from), other.lonE7(from), other.variance(from), other.altM(from));
                 trail.addEvidence(point, other.evidence(from, place));
                 survivor.waypointMs = trail.timeMs(trail.size() - 1);
             }
@@ -155,7 +158,8 @@ final class Trails {
         filters.mixture(track, belief);
         trail.addEvidence(
                 point,
-                place.at(0, 0).spread(WAYPOINT_DOUBT * belief.xx, WAYPOINT_DOUBT * belief.xy, WAYPOINT_DOUBT * belief.yy));
+                place.at(0, 0)
+                        .spread(WAYPOINT_DOUBT * belief.xx, WAYPOINT_DOUBT * belief.xy, WAYPOINT_DOUBT * belief.yy));
         if (track.isLive()) {
             trail.markPublished(point);
         }

@@ -33,7 +33,8 @@ class LateReportsTest {
     }
 
     static Stream<Arguments> flushes() {
-        return Stream.of(Order.values()).flatMap(order -> Stream.of(Arguments.of(order, true), Arguments.of(order, false)));
+        return Stream.of(Order.values())
+                .flatMap(order -> Stream.of(Arguments.of(order, true), Arguments.of(order, false)));
     }
 
     @ParameterizedTest
@@ -105,8 +106,10 @@ class LateReportsTest {
     /** Sends a backlog within three seconds, beside the live reports if the object is being tracked. */
     private void flush(Order order, int fromS, int toS, boolean named, int nowS) {
         boolean tracked = fromS > 40;
-        var seconds = new ArrayList<>(
-                IntStream.range(fromS, toS).filter(second -> second % 2 == 0).boxed().toList());
+        var seconds = new ArrayList<>(IntStream.range(fromS, toS)
+                .filter(second -> second % 2 == 0)
+                .boxed()
+                .toList());
         if (order == Order.MIXED) {
             Collections.shuffle(seconds, random);
         }

@@ -7,8 +7,8 @@ import harborwatch.simulator.Simulation;
 import harborwatch.simulator.scenario.Mishap;
 import harborwatch.simulator.scenario.Scenario;
 import harborwatch.simulator.sensor.Packet;
-import harborwatch.tracking.Step;
 import harborwatch.simulator.world.Truth;
+import harborwatch.tracking.Step;
 import java.util.function.Consumer;
 
 /** A scenario played through trackers and scored, in simulated time and with no cluster. */

@@ -31,7 +31,8 @@ public final class QualityTable {
     public static QualityTable measureTrails(List<Scenario> scenarios, Partitioning partitioning, int threads) {
         return new QualityTable(scenarios.stream()
                 .gather(Gatherers.mapConcurrent(
-                        threads, scenario -> TrailComparison.of(scenario, partitioning).figures()))
+                        threads,
+                        scenario -> TrailComparison.of(scenario, partitioning).figures()))
                 .toList());
     }
 

@@ -37,6 +37,8 @@ public final class TrailScorer {
     private final Map<Long, NavigableMap<Long, Point>> trails = new Long2ObjectLinkedOpenHashMap<>();
 
     /**
+     * How good the trails were.
+     *
      * @param rmsErrorM over all objects, where one with no trail in its gate counts as lying at the gate
      * @param covered the share of the objects that have a trail in their gate
      * @param spurious the share of the trails that match no object
@@ -58,7 +60,7 @@ public final class TrailScorer {
 
     public void published(TrackRows rows, Revisions revisions) {
         for (int row = 0; row < rows.size(); row++) {
-            if (rows.status(row) == Status.LIVE && (rows.flags(row) & TrackRows.FLAG_COASTING) == 0) {
+            if (rows.isOnScreen(row) && (rows.flags(row) & TrackRows.FLAG_COASTING) == 0) {
                 add(rows.id(row), rows.time(row), rows.latE7(row), rows.lonE7(row));
             }
         }
@@ -112,7 +114,9 @@ public final class TrailScorer {
     }
 
     private static void fillGaps(NavigableMap<Long, Point> trail, NavigableMap<Long, Point> merged) {
-        merged.keySet().removeIf(timeMs -> !trail.subMap(timeMs - GAP_MS, timeMs + GAP_MS).isEmpty());
+        merged.keySet()
+                .removeIf(timeMs ->
+                        !trail.subMap(timeMs - GAP_MS, timeMs + GAP_MS).isEmpty());
         trail.putAll(merged);
     }
 
