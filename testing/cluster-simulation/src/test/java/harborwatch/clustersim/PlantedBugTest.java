@@ -26,10 +26,14 @@ class PlantedBugTest {
 
     static final List<Bug> BUGS = List.of(
             new Bug(
-                    "a dead node's clock still votes",
+                    "time is the median of all clocks, dead or alive",
                     "node/gossip/ClusterClock.java",
-                    "nowMs - peer.heardAtMs() < Gossip.DOWN_AFTER_MS",
-                    "true",
+                    "choose(slow, fast, agreedEarlier(live), timeOfReports(live))",
+                    """
+                    new Time(LongStream.concat(LongStream.of(wallMs.getAsLong() - nowMs),
+                            peers.values().stream().mapToLong(Peer::offsetMs))
+                        .sorted().toArray()[peers.size() / 2], Basis.CLOCKS)
+                    """,
                     "TRUE_TIME"),
             new Bug(
                     "log time never steps back",

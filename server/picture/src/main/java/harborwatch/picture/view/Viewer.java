@@ -5,6 +5,7 @@ import harborwatch.picture.port.Subscriber;
 import harborwatch.picture.view.ViewFormat.Header;
 import harborwatch.picture.view.ViewFormat.StaleShard;
 import harborwatch.picture.view.ViewFormat.State;
+import harborwatch.stream.cluster.ClusterTime;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
@@ -119,7 +120,8 @@ final class Viewer {
         since = frame.stamp;
         // A JSON client may know of no other sign that tracks are missing, so its time stands still until all are in.
         if (query.binary() || scope.isConfirmed()) {
-            logTime = Math.max(logTime, scope.logTime());
+            boolean disproved = logTime - frame.now > ClusterTime.LONGEST_WAIT_MS;
+            logTime = disproved ? scope.logTime() : Math.max(logTime, scope.logTime());
         }
         return pieces;
     }

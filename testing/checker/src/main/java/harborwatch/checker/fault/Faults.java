@@ -97,6 +97,16 @@ final class Faults {
         holdAndHeal(stage, node);
     }
 
+    /** Cuts all of a node's links of one kind, whoever opened them. */
+    static void block(Stage stage, int node, Rig.Port port) throws IOException, InterruptedException {
+        stage.hurt(node, "has lost its " + port + " links, and no others");
+        for (int other : stage.rig.nodesBut(node)) {
+            stage.rig.refuseCalls(node, other, port);
+            stage.rig.refuseCalls(other, node, port);
+        }
+        holdAndHeal(stage, node);
+    }
+
     static void slowDisk(Stage stage, int node) throws IOException, InterruptedException {
         stage.hurt(node, "has a disk that stalls for 1.5 s at a time");
         for (long spentMs = 0; spentMs < stage.plan.holdS() * 1000L; spentMs += FROZEN_MS + THAWED_MS) {

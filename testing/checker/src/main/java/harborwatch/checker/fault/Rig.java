@@ -47,6 +47,18 @@ final class Rig implements AutoCloseable {
         ONE_CORE
     }
 
+    /** Where {@code harbor-watch init} puts the ports that nodes call each other on. */
+    enum Port {
+        PEERS(300),
+        LOG(600);
+
+        private final int offset;
+
+        Port(int offset) {
+            this.offset = offset;
+        }
+    }
+
     Rig(Path folder, int size, int basePort, Installer installer) {
         this.folder = folder;
         this.size = size;
@@ -145,6 +157,11 @@ final class Rig implements AutoCloseable {
     /** Cuts the connections that one node opens to another, and spares those opened the other way. */
     void refuseCalls(int from, int to) throws IOException {
         network().cutPorts(from, to, basePort, basePort + PORTS);
+    }
+
+    void refuseCalls(int from, int to, Port port) throws IOException {
+        int number = basePort + port.offset + to;
+        network().cutPorts(from, to, number, number);
     }
 
     boolean isRunning(int node) {
