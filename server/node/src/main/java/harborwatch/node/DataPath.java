@@ -12,14 +12,16 @@ import harborwatch.picture.port.PictureContext;
 import harborwatch.stream.cluster.Directory;
 import harborwatch.stream.cluster.Peers;
 import harborwatch.stream.gateway.Router;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.security.SecureRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 
 /** The parts that an observation passes on one node: router, network, shards, then picture and history. */
 record DataPath(StreamNetwork network, HostedShards shards, Picture picture, History history, NameDirectory names) {
-    static DataPath create(
-            NodeConfig.Tuning tuning, Peers peers, Gossip gossip, HostedShards shards, NameDirectory names) {
+    static DataPath create(NodeConfig config, Peers peers, Gossip gossip, HostedShards shards, NameDirectory names)
+            throws IOException {
         Directory directory = gossip.directory();
         long firstRequestId = new SecureRandom().nextLong(1L << 60);
         var network = new StreamNetwork(peers, shards, gossip, System::nanoTime, firstRequestId);
@@ -27,7 +29,10 @@ record DataPath(StreamNetwork network, HostedShards shards, Picture picture, His
         var context = new PictureContext(
                 shards, peers, directory, router::barrier, names, System::nanoTime, gossip.clock()::bestEstimateMs);
         var picture = new Picture(context, thread("updates"), thread("views"));
-        var retention = new Retention(tuning.historyAge(), tuning.historyBytes());
+        // History takes up to 1.4 times its budget, and a disk that it had filled would refuse observations for days.
+        long mostForHistory = Files.getFileStore(config.data()).getTotalSpace() / 5 * 3;
+        var retention = new Retention(
+                config.tuning().historyAge(), Math.min(config.tuning().historyBytes(), mostForHistory));
         return new DataPath(network, shards, picture, new History(peers, directory, router::barrier, retention), names);
     }
 

@@ -109,7 +109,7 @@ public final class Node implements Closeable {
                 DISK_READ_THREADS,
                 Thread.ofPlatform().name("log-read-", 1).daemon().factory()));
         var names = new NameDirectory(controller, InstantSource.system());
-        data = DataPath.create(config.tuning(), peers, gossip, shards, names);
+        data = DataPath.create(config, peers, gossip, shards, names);
         var workers = new RemoteWorkers(peers, gossip.directory(), shards);
         logs = startLogs(onFatal);
         var policy = new Placer.Policy(

@@ -6,7 +6,7 @@ import harborwatch.storage.disk.DiskRoom;
 import harborwatch.storage.disk.DurableFiles;
 import harborwatch.storage.disk.LogFiles;
 import harborwatch.storage.disk.ReplicaFolder;
-import harborwatch.storage.gate.Gate;
+import harborwatch.storage.gate.LocalVoteGate;
 import harborwatch.storage.machine.Delivery;
 import harborwatch.storage.raft.Ids;
 import harborwatch.storage.raft.Leadership;
@@ -48,7 +48,7 @@ final class Keeper implements RaftMember.Owner {
     private final List<Integer> membersHint;
     private final Services services;
     private final ReplicaFolder folder;
-    private final Gate gate;
+    private final LocalVoteGate gate;
     private final Delivery delivery;
     private final Exports exports;
 
@@ -69,7 +69,7 @@ final class Keeper implements RaftMember.Owner {
             List<Integer> membersHint,
             Services services,
             ReplicaFolder folder,
-            Gate gate,
+            LocalVoteGate gate,
             Delivery delivery) {
         this.group = group;
         this.membersHint = membersHint;
@@ -133,7 +133,7 @@ final class Keeper implements RaftMember.Owner {
         List<Set<Integer>> voters = disk.members().isEmpty()
                 ? List.of(Set.copyOf(membersHint))
                 : Ids.voters(disk.members().getLast());
-        gate.inspected(new Gate.Holdings(disk.progress(), voters));
+        gate.inspected(new LocalVoteGate.Holdings(disk.progress(), voters));
         String damage = folder.store().damage();
         if (damage != null) {
             log.warn("replacing the store group={} why=\"{}\"", group, damage);
@@ -141,13 +141,14 @@ final class Keeper implements RaftMember.Owner {
             return;
         }
         while (running) {
-            Optional<Progress> floor = gate.seekFloor();
+            Optional<Progress> target = gate.seekTarget();
             List<Set<Integer>> startsWith = disk.members().isEmpty() ? List.of(gate.voters()) : voters;
-            if (floor.isPresent() && gate.mayRunWith(startsWith, disk.progress().end())) {
-                runRaft(disk, Math.max(disk.progress().term(), floor.get().term()));
+            if (target.isPresent()
+                    && gate.mayRunWith(startsWith, disk.progress().end())) {
+                runRaft(disk, Math.max(disk.progress().term(), target.get().term()));
                 return;
             }
-            Optional<Checkpoint> copy = floor.isPresent() ? fetch(gate.voters(), 0) : Optional.empty();
+            Optional<Checkpoint> copy = target.isPresent() ? fetch(gate.voters(), 0) : Optional.empty();
             if (copy.isPresent()) {
                 install(copy.get());
                 return;

@@ -5,7 +5,7 @@ import harborwatch.storage.disk.Checkpoint;
 import harborwatch.storage.disk.DiskRoom;
 import harborwatch.storage.disk.ProgressMark;
 import harborwatch.storage.disk.ReplicaFolder;
-import harborwatch.storage.gate.Gate;
+import harborwatch.storage.gate.LocalVoteGate;
 import harborwatch.storage.gate.Reports;
 import harborwatch.storage.link.Request;
 import harborwatch.storage.machine.Delivery;
@@ -34,7 +34,7 @@ public final class Replica<M extends LogMachine> implements LogReader {
     private final List<Integer> membersHint;
     private final ReplicaFolder folder;
     private final ProgressMark mark;
-    private final Gate gate;
+    private final LocalVoteGate gate;
     private final ExecutorService appender;
     private final MachineThread<M> thread;
     private final Keeper keeper;
@@ -51,7 +51,8 @@ public final class Replica<M extends LogMachine> implements LogReader {
         this.folder = folder;
         this.mark = mark;
         membersHint = List.copyOf(members);
-        gate = new Gate(group, services.self(), membersHint, folder, mark, services.reports(), System::nanoTime);
+        gate = new LocalVoteGate(
+                group, services.self(), membersHint, folder, mark, services.reports(), System::nanoTime);
         appender = Executors.newSingleThreadExecutor(
                 Thread.ofPlatform().name("log-" + group + "-append").daemon().factory());
         Optional<Checkpoint> checkpoint = folder.open();
@@ -141,7 +142,7 @@ public final class Replica<M extends LogMachine> implements LogReader {
         return new IOException("log " + group + " is not running here: " + gate.waitingFor());
     }
 
-    Gate gate() {
+    LocalVoteGate gate() {
         return gate;
     }
 

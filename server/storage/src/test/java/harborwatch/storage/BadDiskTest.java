@@ -53,7 +53,7 @@ class BadDiskTest extends LogFixture {
 
     /** Only nodes 1, 2 and 3 have the last entries. Nodes 1 and 2 forget them, and node 3 is down. */
     @Test
-    void twoOldDisksOfFiveDoNotVouchForEachOther() throws Exception {
+    void twoOldDisksOfFiveAreNoWitnessesForEachOther() throws Exception {
         startOfFive(1, 2, 3, 4, 5);
         write(3, 100);
         awaitComplete(1, 2, 3, 4, 5);
@@ -164,7 +164,7 @@ class BadDiskTest extends LogFixture {
     }
 
     @Test
-    void anEmptyReplicaThatKnowsItsFloorVotesForACompleteLog() throws Exception {
+    void anEmptyReplicaThatKnowsItsTargetVotesForACompleteLog() throws Exception {
         start(1, 2, 3);
         write(3, 100);
         awaitComplete(1, 2, 3);

@@ -42,7 +42,7 @@ final class SimulatedLog implements ReplicatedLog {
     private final Set<Integer> votes = new HashSet<>();
     private final Map<Integer, Integer> nextIndex = new HashMap<>();
     private final Map<Integer, Integer> matchIndex = new HashMap<>();
-    private @Nullable Progress floor;
+    private @Nullable Progress target;
     private boolean leads;
     private int applied = -1;
     private long electionAtMs;
@@ -56,7 +56,7 @@ final class SimulatedLog implements ReplicatedLog {
         this.shard = shard;
         this.disk = disk;
         members = process.cluster.replicasOf(shard);
-        floor = disk.marked ? disk.progress() : null;
+        target = disk.marked ? disk.progress() : null;
         machine = machines.apply(this);
     }
 
@@ -70,8 +70,8 @@ final class SimulatedLog implements ReplicatedLog {
 
     @Override
     public String toString() {
-        return "node %d shard %d: %s floor=%s intact=%s applied=%d leads=%s"
-                .formatted(process.node, shard, disk.progress(), floor, disk.intact, applied, leads);
+        return "node %d shard %d: %s target=%s intact=%s applied=%d leads=%s"
+                .formatted(process.node, shard, disk.progress(), target, disk.intact, applied, leads);
     }
 
     boolean leads() {
@@ -79,7 +79,7 @@ final class SimulatedLog implements ReplicatedLog {
     }
 
     boolean isCaughtUp() {
-        return floor != null && VoteGate.admits(floor, disk.end());
+        return target != null && VoteGate.admits(target, disk.end());
     }
 
     List<Entry> committedFrom(long index) {
@@ -131,8 +131,8 @@ final class SimulatedLog implements ReplicatedLog {
     }
 
     private void heartbeat() {
-        if (floor == null) {
-            askForFloor();
+        if (target == null) {
+            askForTarget();
         } else if (leads) {
             peers().forEach(this::replicate);
             if (++heartbeatsLed % HEARTBEATS_PER_ANNOUNCEMENT == 0) {
@@ -165,9 +165,9 @@ final class SimulatedLog implements ReplicatedLog {
         return new Report(disk.progress(), trust, List.of(Set.copyOf(members)));
     }
 
-    private void askForFloor() {
-        VoteGate.floor(report(), process.node, gateReports).ifPresent(proven -> {
-            floor = proven;
+    private void askForTarget() {
+        VoteGate.catchUpTarget(report(), process.node, gateReports).ifPresent(proven -> {
+            target = proven;
             disk.term = proven.term();
             disk.votedFor = process.node;
             noteCaughtUp();
@@ -191,8 +191,8 @@ final class SimulatedLog implements ReplicatedLog {
     }
 
     private void onVoteRequest(int candidate, long term, LogEnd end) {
-        if (floor != null && noteTerm(term) && disk.votedFor == 0) {
-            if (!end.isBefore(disk.end()) && VoteGate.admits(floor, end)) {
+        if (target != null && noteTerm(term) && disk.votedFor == 0) {
+            if (!end.isBefore(disk.end()) && VoteGate.admits(target, end)) {
                 disk.votedFor = candidate;
                 postponeElection();
                 tell(candidate, other -> other.onVote(process.node, term));
@@ -240,7 +240,7 @@ final class SimulatedLog implements ReplicatedLog {
             @Nullable Checkpoint checkpoint) {}
 
     private void onBatch(Batch batch) {
-        if (floor == null) {
+        if (target == null) {
             return;
         }
         boolean current = noteTerm(batch.term());

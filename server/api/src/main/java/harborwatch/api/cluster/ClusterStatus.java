@@ -23,7 +23,7 @@ public record ClusterStatus(int node, List<Node> nodes, List<Shard> shards, Cont
      * One node.
      *
      * @param waiting why some of its replicas may not vote yet
-     * @param standingBy true while it is warming up or stopping; else absent, as from earlier releases
+     * @param standingBy true while it is warming up or stopping; else absent
      */
     public record Node(
             int id,

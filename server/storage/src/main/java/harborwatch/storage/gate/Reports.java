@@ -24,7 +24,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.Empty;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
 /** Asks other nodes how far their replicas have come, and answers them. */
-public final class Reports implements Gate.Witnesses {
+public final class Reports implements LocalVoteGate.Witnesses {
     private static final int VERSION = 2;
     private static final Duration PATIENCE = Duration.ofSeconds(2);
 
@@ -36,7 +36,7 @@ public final class Reports implements Gate.Witnesses {
         this.executor = executor;
     }
 
-    public static MessageLite answer(Gate gate) throws IOException {
+    public static MessageLite answer(LocalVoteGate gate) throws IOException {
         return Request.bytes(encode(gate.report()));
     }
 

@@ -3,7 +3,7 @@ package harborwatch.storage.raft;
 import harborwatch.storage.disk.DiskHealth;
 import harborwatch.storage.disk.DiskRoom;
 import harborwatch.storage.disk.ReplicaFolder;
-import harborwatch.storage.gate.Gate;
+import harborwatch.storage.gate.LocalVoteGate;
 import harborwatch.storage.link.Link;
 import harborwatch.storage.link.Links;
 import harborwatch.storage.link.Request;
@@ -77,11 +77,11 @@ public final class RaftMember implements Closeable {
             DiskHealth disk,
             DiskRoom room,
             Patience patience,
-            Gate gate,
+            LocalVoteGate gate,
             Delivery delivery) {}
 
     private final int group;
-    private final Gate gate;
+    private final LocalVoteGate gate;
     private final DiskHealth disk;
     private final DiskRoom room;
     private final Delivery delivery;
@@ -376,9 +376,9 @@ public final class RaftMember implements Closeable {
                 .toList();
     }
 
-    public Gate.Holdings holdings() {
+    public LocalVoteGate.Holdings holdings() {
         LogEnd end = entries.end();
-        return new Gate.Holdings(new Progress(term(), end), voters());
+        return new LocalVoteGate.Holdings(new Progress(term(), end), voters());
     }
 
     @Override

@@ -11,8 +11,8 @@ import java.util.stream.Stream;
  * Decides when a replica that has just started may take part in its log. Its disk may be empty, old or damaged, so it
  * may have forgotten entries that it acknowledged and votes that it gave.
  *
- * <p>The <i>floor</i> is a progress that covers all it may have forgotten. Until the floor is known, the replica does
- * nothing. It then takes the floor's term as its own, with its vote in that term spent, and backs only a log that is
+ * <p>The <i>catch-up target</i> is a progress that covers all it may have forgotten. Until the target is known, the replica does
+ * nothing. It then takes the target's term as its own, with its vote in that term spent, and backs only a log that is
  * {@link #admits admitted}, its own included. The gate is open once its own log is.
  */
 public final class VoteGate {
@@ -42,7 +42,7 @@ public final class VoteGate {
         INCOMPLETE,
         /** It looks sound, as an old copy does too. */
         UNPROVEN,
-        /** It has reached a floor that was learnt since the last reboot. */
+        /** It has reached a target that was learnt since the last reboot. */
         CURRENT
     }
 
@@ -56,11 +56,11 @@ public final class VoteGate {
     private VoteGate() {}
 
     /**
-     * The floor, if these reports prove one. They must have been made after this replica started.
+     * The target, if these reports prove one. They must have been made after this replica started.
      *
      * @param peers the reports by node, without this one's
      */
-    public static Optional<Progress> floor(Report own, int self, Map<Integer, Report> peers) {
+    public static Optional<Progress> catchUpTarget(Report own, int self, Map<Integer, Report> peers) {
         Progress highest = highest(own, peers);
         boolean brandNew = highest.equals(Progress.NONE);
         for (Set<Integer> voters : voters(own, peers)) {
@@ -82,7 +82,7 @@ public final class VoteGate {
         return Optional.of(highest);
     }
 
-    /** The floor to take when an operator vouches that no silent or damaged disk held more. */
+    /** The target to take when an operator vouches that no silent or damaged disk held more. */
     public static Progress highest(Report own, Map<Integer, Report> peers) {
         return peers.values().stream().map(Report::progress).reduce(own.progress(), Progress::max);
     }
@@ -96,8 +96,8 @@ public final class VoteGate {
                 .voters();
     }
 
-    /** Whether a replica with this floor may vote for such a log, or stand with it. */
-    public static boolean admits(Progress floor, LogEnd candidate) {
-        return !candidate.isBefore(floor.end());
+    /** Whether a replica with this target may vote for such a log, or stand with it. */
+    public static boolean admits(Progress target, LogEnd candidate) {
+        return !candidate.isBefore(target.end());
     }
 }

@@ -43,13 +43,13 @@ class VoteGateTest {
 
     @Test
     void aBrandNewLogStartsOnlyWhenAllItsMembersSaySo() {
-        assertThat(VoteGate.floor(BLANK, 1, Map.of(2, BLANK))).isEmpty();
-        assertThat(VoteGate.floor(BLANK, 1, Map.of(2, BLANK, 3, BLANK))).contains(Progress.NONE);
+        assertThat(VoteGate.catchUpTarget(BLANK, 1, Map.of(2, BLANK))).isEmpty();
+        assertThat(VoteGate.catchUpTarget(BLANK, 1, Map.of(2, BLANK, 3, BLANK))).contains(Progress.NONE);
     }
 
     @Test
     void twoWipedDisksOfThreeAreNotTakenForANewLog() {
-        assertThat(VoteGate.floor(BLANK, 1, Map.of(2, BLANK, 3, current(9, THREE))))
+        assertThat(VoteGate.catchUpTarget(BLANK, 1, Map.of(2, BLANK, 3, current(9, THREE))))
                 .isEmpty();
     }
 
@@ -57,33 +57,35 @@ class VoteGateTest {
     void theMembersComeFromTheMostCompleteLog() {
         Report old = rebooted(5, THREE);
         Report moved = current(9, List.of(Set.of(1, 3, 4)));
-        assertThat(VoteGate.floor(old, 1, Map.of(2, old, 3, moved))).isEmpty();
-        assertThat(VoteGate.floor(old, 1, Map.of(3, moved, 4, moved))).contains(moved.progress());
+        assertThat(VoteGate.catchUpTarget(old, 1, Map.of(2, old, 3, moved))).isEmpty();
+        assertThat(VoteGate.catchUpTarget(old, 1, Map.of(3, moved, 4, moved))).contains(moved.progress());
     }
 
     @Test
     void whileMembersChangeBothSetsNeedAWitness() {
         Report changing = current(9, List.of(Set.of(1, 3, 4), Set.of(1, 2, 3)));
         Report own = rebooted(9, changing.voters());
-        assertThat(VoteGate.floor(own, 1, Map.of(3, changing, 4, changing))).isEmpty();
-        assertThat(VoteGate.floor(own, 1, Map.of(2, changing, 3, changing, 4, changing)))
+        assertThat(VoteGate.catchUpTarget(own, 1, Map.of(3, changing, 4, changing)))
+                .isEmpty();
+        assertThat(VoteGate.catchUpTarget(own, 1, Map.of(2, changing, 3, changing, 4, changing)))
                 .isPresent();
     }
 
     @Test
-    void twoRebootedReplicasOfFiveDoNotVouchForEachOther() {
+    void twoRebootedReplicasOfFiveAreNoWitnessesForEachOther() {
         Report old = rebooted(5, FIVE);
         Report behind = current(5, FIVE);
         Report silentUntilNow = rebooted(9, FIVE);
-        assertThat(VoteGate.floor(old, 1, Map.of(2, old, 4, behind, 5, behind))).isEmpty();
-        assertThat(VoteGate.floor(old, 1, Map.of(2, old, 3, silentUntilNow, 4, behind, 5, behind)))
+        assertThat(VoteGate.catchUpTarget(old, 1, Map.of(2, old, 4, behind, 5, behind)))
+                .isEmpty();
+        assertThat(VoteGate.catchUpTarget(old, 1, Map.of(2, old, 3, silentUntilNow, 4, behind, 5, behind)))
                 .contains(silentUntilNow.progress());
     }
 
     @Test
     void threeCurrentReplicasOfFiveAreEnough() {
         Report running = current(9, FIVE);
-        assertThat(VoteGate.floor(rebooted(5, FIVE), 1, Map.of(3, running, 4, running, 5, running)))
+        assertThat(VoteGate.catchUpTarget(rebooted(5, FIVE), 1, Map.of(3, running, 4, running, 5, running)))
                 .contains(running.progress());
     }
 
@@ -110,7 +112,7 @@ class VoteGateTest {
             Disk backup = Disk.NEW;
 
             @Nullable
-            Progress floor;
+            Progress target;
 
             boolean leads;
         }
@@ -138,7 +140,7 @@ class VoteGateTest {
                     restart(node);
                 } else if (choice == 1) {
                     node.backup = node.disk;
-                } else if (node.floor == null) {
+                } else if (node.target == null) {
                     askPeers(node);
                 } else if (node.leads) {
                     replicate(node);
@@ -151,7 +153,7 @@ class VoteGateTest {
 
         private void restart(Node node) {
             node.leads = false;
-            node.floor = null;
+            node.target = null;
             if (hurt.size() < nodes.size() / 2 && !committed.isEmpty()) {
                 hurt.add(node);
                 node.disk = random.nextBoolean() ? node.backup : Disk.NEW;
@@ -161,12 +163,13 @@ class VoteGateTest {
         private void askPeers(Node node) {
             Map<Integer, Report> reports = new HashMap<>();
             reached(node).forEach(peer -> reports.put(nodes.indexOf(peer), report(peer)));
-            Progress floor = gated
-                    ? VoteGate.floor(report(node), nodes.indexOf(node), reports).orElse(null)
+            Progress target = gated
+                    ? VoteGate.catchUpTarget(report(node), nodes.indexOf(node), reports)
+                            .orElse(null)
                     : Progress.NONE;
-            if (floor != null) {
-                node.floor = floor;
-                store(node, Math.max(node.disk.term, floor.term()), node.disk.log);
+            if (target != null) {
+                node.target = target;
+                store(node, Math.max(node.disk.term, target.term()), node.disk.log);
             }
         }
 
@@ -195,7 +198,7 @@ class VoteGateTest {
             store(leader, term, log);
             int copies = 1;
             for (Node follower : reached(leader)) {
-                if (follower.floor != null && follower.disk.term <= term) {
+                if (follower.target != null && follower.disk.term <= term) {
                     store(follower, term, log);
                     copies++;
                 }
@@ -217,7 +220,7 @@ class VoteGateTest {
         }
 
         private static boolean admits(Node node, LogEnd end) {
-            return node.floor != null && VoteGate.admits(node.floor, end);
+            return node.target != null && VoteGate.admits(node.target, end);
         }
 
         private Report report(Node node) {

@@ -18,18 +18,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** One replica of three, whose peers are silent. */
-final class GateTest {
+final class LocalVoteGateTest {
     private static final Progress DISK = new Progress(2, new LogEnd(2, 9));
-    private static final Gate.Holdings HOLDINGS = new Gate.Holdings(DISK, List.of(Set.of(1, 2, 3)));
+    private static final LocalVoteGate.Holdings HOLDINGS = new LocalVoteGate.Holdings(DISK, List.of(Set.of(1, 2, 3)));
 
     private final ProgressMark mark;
-    private final Gate gate;
+    private final LocalVoteGate gate;
     private boolean vouchAtNextClockReading;
 
-    GateTest(@TempDir Path root) throws IOException {
+    LocalVoteGateTest(@TempDir Path root) throws IOException {
         mark = new ProgressMark(root.resolve("mark"));
         var folder = new ReplicaFolder(root.resolve("replica"), new UUID(0, 0));
-        gate = new Gate(0, 1, List.of(1, 2, 3), folder, mark, (_, _) -> Map.of(), this::readClock);
+        gate = new LocalVoteGate(0, 1, List.of(1, 2, 3), folder, mark, (_, _) -> Map.of(), this::readClock);
     }
 
     @AfterEach
@@ -43,8 +43,8 @@ final class GateTest {
         gate.inspected(HOLDINGS);
         vouchAtNextClockReading = true;
 
-        assertThat(gate.seekFloor()).isEmpty();
-        assertThat(gate.seekFloor()).contains(DISK);
+        assertThat(gate.seekTarget()).isEmpty();
+        assertThat(gate.seekTarget()).contains(DISK);
     }
 
     @Test

@@ -23,11 +23,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One replica's {@link VoteGate}. It takes the floor from the progress mark, from the peers' reports or from an
+ * One replica's {@link VoteGate}. It takes the target from the progress mark, from the peers' reports or from an
  * operator's word, whichever gives the lowest. Only the replica's keeper thread changes it.
  */
-public final class Gate {
-    private static final Logger log = LoggerFactory.getLogger(Gate.class);
+public final class LocalVoteGate {
+    private static final Logger log = LoggerFactory.getLogger(LocalVoteGate.class);
     private static final Duration LISTEN_IF_ALONE = Duration.ofMillis(1500);
     private static final String UNLESS_VOUCHED = "; put the lost disks back, or vouch to go on with what is left";
 
@@ -51,12 +51,12 @@ public final class Gate {
     private final Set<Integer> callers = ConcurrentHashMap.newKeySet();
     private long inspectedNs;
     private volatile @Nullable Supplier<Holdings> holdings;
-    private volatile @Nullable Progress floor;
+    private volatile @Nullable Progress target;
     private volatile boolean open;
     private volatile boolean vouched;
     private volatile String waitingFor = "checking its disk";
 
-    public Gate(
+    public LocalVoteGate(
             int group,
             int self,
             List<Integer> members,
@@ -88,8 +88,8 @@ public final class Gate {
     }
 
     public void inspected(Holdings disk) throws IOException {
-        floor = mark.get().orElse(null);
-        boolean behind = floor != null && !admits(disk.progress().end());
+        target = mark.get().orElse(null);
+        boolean behind = target != null && !admits(disk.progress().end());
         if (behind) {
             folder.markIncomplete("its disk is older than what it acknowledged");
         }
@@ -106,11 +106,11 @@ public final class Gate {
         holdings = running;
     }
 
-    /** Asks the peers once, unless the mark shows that the disk is current. Returns the floor to start with, if any. */
-    public Optional<Progress> seekFloor() throws IOException {
+    /** Asks the peers once, unless the mark shows that the disk is current. Returns the target to start with, if any. */
+    public Optional<Progress> seekTarget() throws IOException {
         Report own = report();
         if (admits(own.progress().end())) {
-            return Optional.ofNullable(floor);
+            return Optional.ofNullable(target);
         }
         VoteGate.voters(own, heard).forEach(nodesToAsk::addAll);
         nodesToAsk.addAll(callers);
@@ -119,8 +119,8 @@ public final class Gate {
         heard.putAll(answers);
         // Read once: a word that comes after this line is kept for the next round.
         boolean onWord = vouched;
-        Optional<Progress> found = onWord ? Optional.of(VoteGate.highest(own, answers)) : provenFloor(own);
-        Progress known = floor;
+        Optional<Progress> found = onWord ? Optional.of(VoteGate.highest(own, answers)) : provenTarget(own);
+        Progress known = target;
         if (found.isPresent() && (known == null || found.get().end().isBefore(known.end()))) {
             if (known != null && found.get().end().equals(LogEnd.EMPTY)) {
                 log.error("no replica has this log any more, so it starts again empty group={}", group);
@@ -129,29 +129,29 @@ public final class Gate {
                 folder.keepWhatWasSetAside();
             }
             mark.set(found.get());
-            floor = found.get();
+            target = found.get();
         }
         if (onWord) {
             vouched = false;
         }
         explain(own, answers);
-        // Starting writes the floor's term to the disk. If all copies were wiped, none would then pass for blank.
+        // Starting writes the target's term to the disk. If all copies were wiped, none would then pass for blank.
         boolean blankSoFar = VoteGate.highest(own, heard).equals(Progress.NONE);
-        return blankSoFar && !admits(LogEnd.EMPTY) ? Optional.empty() : Optional.ofNullable(floor);
+        return blankSoFar && !admits(LogEnd.EMPTY) ? Optional.empty() : Optional.ofNullable(target);
     }
 
     /** A log that was founded with one member may have grown since. Its other members soon call, if so. */
-    private Optional<Progress> provenFloor(Report own) {
+    private Optional<Progress> provenTarget(Report own) {
         boolean alone = VoteGate.voters(own, heard).equals(List.of(Set.of(self)));
         boolean listened = nanoTime.getAsLong() - inspectedNs > LISTEN_IF_ALONE.toNanos();
         return alone && !(listened && heard.keySet().containsAll(callers))
                 ? Optional.empty()
-                : VoteGate.floor(own, self, heard);
+                : VoteGate.catchUpTarget(own, self, heard);
     }
 
-    /** Opens the gate if the running log has reached the floor. */
+    /** Opens the gate if the running log has reached the target. */
     public void review() throws IOException {
-        if (!open && seekFloor().isPresent() && admits(report().progress().end())) {
+        if (!open && seekTarget().isPresent() && admits(report().progress().end())) {
             folder.markComplete();
             openAndForgetWord();
             log.info("gate open group={}", group);
@@ -178,7 +178,7 @@ public final class Gate {
     }
 
     private String need(LogEnd bestHeard, Set<Integer> silent) {
-        Progress known = floor;
+        Progress known = target;
         if (known == null) {
             return silent.isEmpty()
                     ? "too few replicas have an intact disk to show that nothing is lost" + UNLESS_VOUCHED
@@ -198,7 +198,7 @@ public final class Gate {
 
     /** Whether the replica may vote for such a log, or stand with it. */
     public boolean admits(LogEnd candidate) {
-        Progress known = floor;
+        Progress known = target;
         return open || (known != null && VoteGate.admits(known, candidate));
     }
 
@@ -225,7 +225,7 @@ public final class Gate {
 
     /** Peers rely on the term too, which an old disk may lack although it has every entry. */
     private boolean isCurrent(Progress disk) {
-        Progress known = floor;
+        Progress known = target;
         return open || (known != null && disk.max(known).equals(disk));
     }
 
