@@ -8,6 +8,11 @@ public final class FeedCommands {
 
     public static List<Class<?>> all() {
         return List.of(
-                FeedCommand.class, DecodeCommand.class, TrackCommand.class, TransmitCommand.class, CotCommand.class);
+                FeedCommand.class,
+                DecodeCommand.class,
+                TrackCommand.class,
+                ExportCommand.class,
+                TransmitCommand.class,
+                CotCommand.class);
     }
 }

@@ -213,11 +213,18 @@ final class InterfaceTest {
         if (type.endsWith("json")) {
             ObjectNode schema = JsonMapper.shared().createObjectNode().set("components", document.path("components"));
             schema.putArray("allOf").add(content.path(type).required("schema"));
-            assertThat(SchemaRegistry.withDefaultDialect(SpecificationVersion.DRAFT_2020_12)
-                            .getSchema(schema)
-                            .validate(JsonMapper.shared().readTree(reply.body())))
-                    .as(operation.path)
-                    .isEmpty();
+            List<JsonNode> values = JsonMapper.shared()
+                    .readerFor(JsonNode.class)
+                    .<JsonNode>readValues(reply.body())
+                    .readAll();
+            assertThat(values).hasSizeBetween(1, type.endsWith("ndjson") ? Integer.MAX_VALUE : 1);
+            for (JsonNode value : values) {
+                assertThat(SchemaRegistry.withDefaultDialect(SpecificationVersion.DRAFT_2020_12)
+                                .getSchema(schema)
+                                .validate(value))
+                        .as(operation.path)
+                        .isEmpty();
+            }
         }
     }
 

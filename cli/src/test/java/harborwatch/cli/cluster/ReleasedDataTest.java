@@ -37,7 +37,7 @@ final class ReleasedDataTest {
     private static final Pattern PORT = Pattern.compile("(?<=127\\.0\\.0\\.1:)[0-9]+");
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"})
     @Timeout(120)
     void aNodeFindsAllThatAReleaseSaved(String release) throws Exception {
         ClusterFolder folder = unpack(release);
@@ -79,6 +79,8 @@ final class ReleasedDataTest {
                         .isGreaterThanOrEqualTo(saved.required("version").asLong());
                 assertThat(found.required("identity").asString()).isEqualTo("mmsi:240000123");
                 assertThat(found.required("name").asString()).isEqualTo("ARGO");
+                assertThat(JSON.readTree(officer.get("/v1/observations")).propertyNames())
+                        .containsExactly("oldest");
                 if (!release.equals("0.1.0")) {
                     assertThat(found.required("callsign").asString()).isEqualTo("SVAB");
                     findTheRevocation(folder);

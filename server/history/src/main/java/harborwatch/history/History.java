@@ -1,5 +1,7 @@
 package harborwatch.history;
 
+import harborwatch.history.observations.ObservationPage;
+import harborwatch.history.observations.ObservationQuery;
 import harborwatch.model.Bbox;
 import harborwatch.stream.cluster.Directory;
 import harborwatch.stream.cluster.Peers;
@@ -30,6 +32,9 @@ public final class History implements AutoCloseable {
     private static final int POINTS_PER_PLAYBACK = 500_000;
     private static final int READER_THREADS = 2;
     private static final int WAITING_READS = 4_096;
+
+    /** Observations give way to trails, down to this share of the budget. Else old trails would leave them no room. */
+    private static final double OBSERVATIONS_LEAST_SHARE = 0.25;
 
     private final Peers peers;
     private final Directory directory;
@@ -75,7 +80,7 @@ public final class History implements AutoCloseable {
     }
 
     public ShardHistory open(int shard, KeyValueStore store) {
-        var history = new ShardHistory(shard, store, this::oldestEraToKeep);
+        var history = new ShardHistory(shard, store, this::oldestEraToKeep, this::observationsFitFrom);
         hosted.put(shard, history);
         return history;
     }
@@ -84,11 +89,15 @@ public final class History implements AutoCloseable {
         hosted.remove(shard);
     }
 
-    /** What the final minutes of this node's replicas take, before the store's compression. */
+    /** What the observations and final minutes of this node's replicas take, before the store's compression. */
     public long bytes() {
-        return hosted.values().stream()
-                .mapToLong(history -> history.archive.bytes())
-                .sum();
+        return trailBytes() + observationBytes();
+    }
+
+    /** A track's observations include those of the tracks merged into it. */
+    public CompletableFuture<ObservationPage> observations(ObservationQuery query) {
+        return CompletableFuture.supplyAsync(
+                () -> ObservationSearch.find(query, () -> new Shards(peers, directory, barrier)), searches);
     }
 
     /** Empty if the track was never live, or is past retention. The span is its last hour unless given. */
@@ -139,14 +148,13 @@ public final class History implements AutoCloseable {
     private CompletableFuture<ByteBuffer> answer(Shards.Request request) {
         try {
             return CompletableFuture.supplyAsync(
-                    () -> read(request).encode(),
-                    request.question() instanceof Question.Area ? areaReaders : trackReaders);
+                    () -> read(request), request.question().isLong() ? areaReaders : trackReaders);
         } catch (RejectedExecutionException e) {
             return CompletableFuture.failedFuture(e);
         }
     }
 
-    private Answer read(Shards.Request request) {
+    private ByteBuffer read(Shards.Request request) {
         ShardHistory history = hosted.get(request.shard());
         if (history == null) {
             throw new IllegalStateException("shard " + request.shard() + " is not on this node");
@@ -157,7 +165,7 @@ public final class History implements AutoCloseable {
     /** One horizon serves all of the node's shards, so that they reach equally far back. The current era stays. */
     private int oldestEraToKeep(long logTime) {
         int current = Keys.eraOfMinute(Minute.of(logTime) - 2);
-        if (bytes() > retention.maxBytes()) {
+        if (trailBytes() > roomForTrails()) {
             budgetHorizon.accumulateAndGet(Math.min(current, oldestEraInBudget()), Math::max);
         }
         int byAge = Keys.eraOfMinute(Minute.of(logTime - retention.maxAge().toMillis()));
@@ -167,7 +175,7 @@ public final class History implements AutoCloseable {
     private int oldestEraInBudget() {
         var bytesByEra = new TreeMap<Integer, Long>();
         hosted.values().forEach(history -> history.archive.addSizesTo(bytesByEra));
-        long room = retention.maxBytes();
+        long room = roomForTrails();
         for (Map.Entry<Integer, Long> era : bytesByEra.reversed().entrySet()) {
             room -= era.getValue();
             if (room < 0) {
@@ -175,6 +183,37 @@ public final class History implements AutoCloseable {
             }
         }
         return 0;
+    }
+
+    private long roomForTrails() {
+        return retention.maxBytes()
+                - Math.min(observationBytes(), (long) (OBSERVATIONS_LEAST_SHARE * retention.maxBytes()));
+    }
+
+    /** The segments of observations from this time on fit into what the trails leave. */
+    private long observationsFitFrom() {
+        var bytesByTime = new TreeMap<Long, Long>();
+        hosted.values().forEach(history -> history.observations.addSizesTo(bytesByTime));
+        long room = retention.maxBytes() - Math.min(trailBytes(), roomForTrails());
+        for (Map.Entry<Long, Long> segments : bytesByTime.reversed().entrySet()) {
+            room -= segments.getValue();
+            if (room < 0) {
+                return segments.getKey() + 1;
+            }
+        }
+        return 0;
+    }
+
+    private long trailBytes() {
+        return hosted.values().stream()
+                .mapToLong(history -> history.archive.bytes())
+                .sum();
+    }
+
+    private long observationBytes() {
+        return hosted.values().stream()
+                .mapToLong(history -> history.observations.bytes())
+                .sum();
     }
 
     private static ExecutorService readers(String name) {

@@ -1,5 +1,6 @@
 package harborwatch.history;
 
+import harborwatch.history.observations.ObservationQuery;
 import harborwatch.model.Bbox;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
@@ -26,12 +27,21 @@ sealed interface Question {
     /** A late update of each of the last tracks that had one of some identities. */
     record Identified(List<String> identities, int tracks) implements Question {}
 
+    /** The one question whose answer is an {@link harborwatch.history.observations.ObservationPage}. */
+    record Observations(ObservationQuery query) implements Question {}
+
+    /** True if it may read much, and so must not hold up the others. */
+    default boolean isLong() {
+        return this instanceof Area || (this instanceof Observations(ObservationQuery query) && !query.isIndexed());
+    }
+
     default void write(ByteWriter out) {
         switch (this) {
             case Tracks tracks -> {
                 out.putByte(0).putVarint(tracks.ids.length).putLongs(tracks.ids, tracks.ids.length);
                 out.putLong(tracks.from).putLong(tracks.to).putVarint(tracks.chunksEach);
             }
+            case Observations observations -> observations.query.write(out.putByte(3));
             case Area area -> {
                 area.box.write(out.putByte(1));
                 writeTexts(out, area.identities);
@@ -52,6 +62,7 @@ sealed interface Question {
                         in.getVarintAsInt());
             case 1 ->
                 new Area(Bbox.read(in), readTexts(in), in.getLong(), in.getLong(), in.getLong(), in.getVarintAsInt());
+            case 3 -> new Observations(ObservationQuery.read(in));
             default -> new Identified(readTexts(in), in.getVarintAsInt());
         };
     }

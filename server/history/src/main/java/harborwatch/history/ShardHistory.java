@@ -1,5 +1,6 @@
 package harborwatch.history;
 
+import harborwatch.history.observations.ObservationStore;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.stream.commit.Commit;
@@ -11,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -28,9 +30,11 @@ public final class ShardHistory implements CommitListener {
 
     final Object lock = new Object();
     final Archive archive;
+    final ObservationStore observations;
 
     private final int shard;
     private final LongToIntFunction oldestEraToKeep;
+    private final LongSupplier observationsFitFrom;
     private final CommitBatch unrecorded = new CommitBatch(this::record);
     private OpenMinutes open;
     private long lastMinute;
@@ -39,6 +43,12 @@ public final class ShardHistory implements CommitListener {
 
     /** {@link History#open} makes one that also answers questions. {@code oldestEraToKeep} takes the log time. */
     public ShardHistory(int shard, KeyValueStore store, LongToIntFunction oldestEraToKeep) {
+        this(shard, store, oldestEraToKeep, () -> 0);
+    }
+
+    ShardHistory(int shard, KeyValueStore store, LongToIntFunction oldestEraToKeep, LongSupplier observationsFitFrom) {
+        this.observationsFitFrom = observationsFitFrom;
+        observations = new ObservationStore(store.series());
         this.shard = shard;
         this.oldestEraToKeep = oldestEraToKeep;
         archive = new Archive(store);
@@ -56,6 +66,7 @@ public final class ShardHistory implements CommitListener {
             archive.load();
             archiveLoaded = true;
         }
+        observations.onCommit(commit);
         View recorded;
         synchronized (lock) {
             unrecorded.add(commit);
@@ -65,7 +76,9 @@ public final class ShardHistory implements CommitListener {
         writeFinalMinutes(recorded);
         if (Minute.of(commit.logTime()) != lastMinute) {
             lastMinute = Minute.of(commit.logTime());
-            archive.dropErasBefore(oldestEraToKeep.applyAsInt(commit.logTime()));
+            int era = oldestEraToKeep.applyAsInt(commit.logTime());
+            archive.dropErasBefore(era);
+            observations.expire((long) era * Keys.MINUTES_PER_ERA * Minute.LENGTH_MS, observationsFitFrom.getAsLong());
         }
     }
 
@@ -160,6 +173,7 @@ public final class ShardHistory implements CommitListener {
             flush();
             var out = new ByteWriter(checkpointBytes + checkpointBytes / 4);
             open.write(out.putByte(VERSION).putBlob(replica.checkpoint()));
+            observations.write(out);
             checkpointBytes = out.size();
             return out.toBytes();
         }
@@ -170,6 +184,7 @@ public final class ShardHistory implements CommitListener {
             int version = in.getVersion("a checkpoint with history", VERSION);
             byte[] ofReplica = in.getBlob();
             OpenMinutes restored = OpenMinutes.read(shard, in, version);
+            observations.restore(in);
             archive.load();
             archiveLoaded = true;
             writer = null;

@@ -1,5 +1,7 @@
 package harborwatch.history;
 
+import harborwatch.history.observations.ObservationQuery;
+import harborwatch.history.observations.ObservationScan;
 import harborwatch.model.Identity;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
@@ -9,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -42,11 +45,14 @@ final class ShardReader {
         this.view = view;
     }
 
-    Answer answer(Question question) {
+    ByteBuffer answer(Question question) {
         return switch (question) {
-            case Question.Tracks tracks -> tracks(tracks);
-            case Question.Area area -> area(area);
-            case Question.Identified identified -> identified(identified);
+            case Question.Tracks tracks -> tracks(tracks).encode();
+            case Question.Area area -> area(area).encode();
+            case Question.Identified identified -> identified(identified).encode();
+            case Question.Observations(ObservationQuery query) ->
+                ObservationScan.answer(history.observations, query, view.logTime())
+                        .encode();
         };
     }
 

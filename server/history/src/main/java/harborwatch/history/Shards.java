@@ -1,5 +1,7 @@
 package harborwatch.history;
 
+import harborwatch.history.observations.ObservationPage;
+import harborwatch.history.observations.ObservationQuery;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.FormatException;
@@ -55,17 +57,27 @@ final class Shards {
     }
 
     List<Answer> ask(Question question) {
-        List<ByteBuffer> answers = joinAll(
-                IntStream.range(0, count()).mapToObj(shard -> ask(new Request(shard, sequences.get(shard), question))));
+        List<ByteBuffer> answers = askEach(question);
         if (answers.stream().mapToLong(ByteBuffer::remaining).sum() > MAX_ANSWER_BYTES) {
             throw new FormatException("even one minute of that is too much; narrow bbox or raise step_ms");
         }
         return answers.stream().map(Answer::decode).toList();
     }
 
+    List<ObservationPage> ask(ObservationQuery query) {
+        return askEach(new Question.Observations(query)).stream()
+                .map(ObservationPage::decode)
+                .toList();
+    }
+
+    private List<ByteBuffer> askEach(Question question) {
+        return joinAll(
+                IntStream.range(0, count()).mapToObj(shard -> ask(new Request(shard, sequences.get(shard), question))));
+    }
+
     /** The worker is asked first, because it is the first to apply a commit. */
     private CompletableFuture<ByteBuffer> ask(Request request) {
-        long timeoutMs = request.question instanceof Question.Area ? AREA_TIMEOUT_MS : TRACKS_TIMEOUT_MS;
+        long timeoutMs = request.question.isLong() ? AREA_TIMEOUT_MS : TRACKS_TIMEOUT_MS;
         ByteBuffer bytes = request.encode();
         int worker = directory.leader(request.shard).node();
         CompletableFuture<ByteBuffer> answer = peers.request(worker, CHANNEL, bytes, timeoutMs);

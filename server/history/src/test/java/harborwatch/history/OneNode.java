@@ -6,12 +6,14 @@ import harborwatch.model.ByteWriter;
 import harborwatch.model.CellMap;
 import harborwatch.model.Lineage;
 import harborwatch.model.TrackRows;
+import harborwatch.model.TrackedObservations;
 import harborwatch.stream.cluster.Peers;
 import harborwatch.stream.cluster.SoleNodeDirectory;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.log.LogMachine;
+import harborwatch.stream.segment.SegmentEncoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +29,8 @@ final class OneNode implements Peers, AutoCloseable {
         final List<Commit> log = new ArrayList<>();
         final TrackRows updates = new TrackRows();
         final Lineage lineage = new Lineage();
+        final TrackedObservations observations = new TrackedObservations();
+        SegmentEncoder encoder = new SegmentEncoder();
         long[] released = {};
         long sequence;
         ShardHistory recorder;
@@ -67,11 +71,15 @@ final class OneNode implements Peers, AutoCloseable {
                     updates.copy(),
                     released,
                     encoded.view(),
+                    ByteBuffer.wrap(new ByteWriter()
+                            .putBytes(encoder.encode(observations, logTime))
+                            .toBytes()),
                     none,
                     none));
             replay();
             updates.clear();
             lineage.clear();
+            observations.clear();
             released = new long[0];
         }
 

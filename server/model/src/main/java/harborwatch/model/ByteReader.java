@@ -56,6 +56,20 @@ public final class ByteReader {
     }
 
     public long getVarint() {
+        int at = buffer.position();
+        long word = buffer.remaining() >= Long.BYTES ? buffer.getLong(at) : -1;
+        long ends = ~word & 0x8080808080808080L;
+        if (ends == 0) {
+            return getVarintByBytes();
+        }
+        buffer.position(at + Long.numberOfTrailingZeros(ends) / 8 + 1);
+        word &= ends ^ (ends - 1);
+        word = (word & 0x007f007f007f007fL) | (word & 0x7f007f007f007f00L) >>> 1;
+        word = (word & 0x00003fff00003fffL) | (word & 0x3fff00003fff0000L) >>> 2;
+        return (word & 0xfffffffL) | (word & 0x0fffffff00000000L) >>> 4;
+    }
+
+    private long getVarintByBytes() {
         long value = 0;
         for (int shift = 0; shift < Long.SIZE; shift += 7) {
             int part = getByte();
@@ -76,7 +90,10 @@ public final class ByteReader {
     }
 
     public long getSignedVarint() {
-        long zigzag = getVarint();
+        return unzigzag(getVarint());
+    }
+
+    public static long unzigzag(long zigzag) {
         return (zigzag >>> 1) ^ -(zigzag & 1);
     }
 

@@ -41,6 +41,17 @@ public final class ByteWriter {
     /** Unsigned LEB128: short for small values, ten bytes for negative ones. */
     public ByteWriter putVarint(long value) {
         ByteBuffer out = room(10);
+        if (value >>> 56 == 0) {
+            // Without a loop, whose end the processor could not predict: spread the groups of 7 bits, and mark them.
+            int lastByte = (63 - Long.numberOfLeadingZeros(value | 1)) / 7;
+            long word = (value & 0xfffffffL) | (value & 0xfffffff0000000L) << 4;
+            word = (word & 0x00003fff00003fffL) | (word & 0x0fffc0000fffc000L) << 2;
+            word = (word & 0x007f007f007f007fL) | (word & 0x3f803f803f803f80L) << 1;
+            int at = out.position();
+            out.putLong(at, word | (0x8080808080808080L & ((1L << (8 * lastByte)) - 1)));
+            out.position(at + lastByte + 1);
+            return this;
+        }
         while ((value & ~0x7fL) != 0) {
             out.put((byte) (value | 0x80));
             value >>>= 7;
@@ -51,7 +62,11 @@ public final class ByteWriter {
 
     /** Zigzag LEB128: short for values near zero. */
     public ByteWriter putSignedVarint(long value) {
-        return putVarint((value << 1) ^ (value >> 63));
+        return putVarint(zigzag(value));
+    }
+
+    public static long zigzag(long value) {
+        return (value << 1) ^ (value >> 63);
     }
 
     public ByteWriter putString(String value) {

@@ -5,6 +5,7 @@ import java.time.format.DateTimeParseException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.IntToLongFunction;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
@@ -100,9 +101,23 @@ public final class ObservationJson {
 
     /** Writes each row as a line. Neither flushes nor closes the stream. */
     public static void write(Observations batch, OutputStream stream) {
+        write(batch, _ -> TrackedObservations.NO_TRACK, stream);
+    }
+
+    /** The same, with {@code track} added to each that has one. */
+    public static void write(TrackedObservations batch, OutputStream stream) {
+        write(batch.rows(), batch::track, stream);
+    }
+
+    private static void write(Observations batch, IntToLongFunction tracks, OutputStream stream) {
         try (JsonGenerator out = JSON.createGenerator(ObjectWriteContext.empty(), stream)) {
             for (int row = 0; row < batch.size(); row++) {
-                writeObject(out, batch, row);
+                out.writeStartObject();
+                writeFields(out, batch, row);
+                if (tracks.applyAsLong(row) != TrackedObservations.NO_TRACK) {
+                    out.writeStringProperty("track", TrackRows.idText(tracks.applyAsLong(row)));
+                }
+                out.writeEndObject();
                 out.writeRaw('\n');
             }
         }
@@ -247,8 +262,7 @@ public final class ObservationJson {
         return new FormatException(field.label + " must be " + expected + ", not " + found);
     }
 
-    private static void writeObject(JsonGenerator out, Observations batch, int row) {
-        out.writeStartObject();
+    private static void writeFields(JsonGenerator out, Observations batch, int row) {
         out.writeName(Field.SENSOR.key).writeString(batch.sensor[row]);
         out.writeName(Field.SEQ.key).writeNumber(batch.seq[row]);
         out.writeName(Field.TIME.key).writeNumber(batch.time[row]);
@@ -272,7 +286,6 @@ public final class ObservationJson {
             out.writeName(Field.IDENTITY.key).writeString(identity);
         }
         writeCondition(out, batch.condition[row]);
-        out.writeEndObject();
     }
 
     private static void writeCondition(JsonGenerator out, char condition) {

@@ -7,6 +7,7 @@ import harborwatch.api.cluster.ClusterMetrics;
 import harborwatch.api.cluster.ClusterStatus;
 import harborwatch.api.cluster.MapEndpoints;
 import harborwatch.api.history.HistoryEndpoints;
+import harborwatch.api.history.ObservationEndpoints;
 import harborwatch.api.http.ApiConfig;
 import harborwatch.api.http.ApiServer;
 import harborwatch.api.http.Endpoints;
@@ -62,6 +63,7 @@ final class HttpFront implements AutoCloseable {
                 new IngestEndpoints(data.router()::submit, ledger, limits, metrics),
                 new PictureEndpoints(data.picture()),
                 new SearchEndpoint(data.picture(), data.history()::tracksOf, data.names()),
+                new ObservationEndpoints(data.history()),
                 new HistoryEndpoints(data.history(), data.names()),
                 new SensorEndpoints(
                         ledger,

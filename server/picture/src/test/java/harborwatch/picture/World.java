@@ -15,6 +15,7 @@ import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.log.LogReader;
 import harborwatch.stream.shard.ShardSnapshot;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -187,7 +188,15 @@ final class World {
             Shard shard, long sequence, long logTime, TrackRows changes, LongArrayList released, Lineage lineage) {
         var ledger = new Ledger(0, new IdSet(), List.of(), ShardCounters.ZERO, ShardCounters.ZERO, null, new byte[0]);
         return new Commit.Draft(
-                1, sequence, logTime, shard.dependencies, changes, released.toLongArray(), lineage, ledger);
+                1,
+                sequence,
+                logTime,
+                shard.dependencies,
+                changes,
+                released.toLongArray(),
+                lineage,
+                ByteBuffer.allocate(0),
+                ledger);
     }
 
     private static LogReader.Entry append(Shard shard, Commit.Draft draft) {

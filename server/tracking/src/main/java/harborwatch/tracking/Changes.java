@@ -3,10 +3,11 @@ package harborwatch.tracking;
 import harborwatch.model.Condition;
 import harborwatch.model.Kind;
 import harborwatch.model.Lineage;
-import harborwatch.model.Observations;
 import harborwatch.model.Revisions;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
+import harborwatch.model.TrackedObservations;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -23,16 +24,17 @@ final class Changes {
     final Revisions revisions = new Revisions();
 
     private final Tracks tracks;
-    private final Observations observations;
+    private final Inbox inbox;
+    private final LongArrayList appliedTo = new LongArrayList();
     private final LongSupplier newTrackIds;
 
     private final RowCodec codec;
     private final List<Track> changed = new ArrayList<>();
     private boolean sealed;
 
-    Changes(Tracks tracks, Observations observations, LongSupplier newTrackIds) {
+    Changes(Tracks tracks, Inbox inbox, LongSupplier newTrackIds) {
         this.tracks = tracks;
-        this.observations = observations;
+        this.inbox = inbox;
         this.newTrackIds = newTrackIds;
 
         codec = new RowCodec(tracks);
@@ -44,6 +46,8 @@ final class Changes {
             rows.clear();
             lineage.clear();
             revisions.clear();
+            inbox.clear();
+            appliedTo.clear();
             sealed = false;
         }
     }
@@ -61,7 +65,14 @@ final class Changes {
 
     void apply(Track track, Report report) {
         touch(track);
-        lineage.add(track.row, report.sensor.name, observations.seq[report.row]);
+        lineage.add(track.row, report.sensor.name, inbox.observations.seq[report.row]);
+        appliedTo.size(inbox.observations.size());
+        appliedTo.set(report.row, track.id);
+    }
+
+    TrackedObservations observations() {
+        appliedTo.size(inbox.observations.size());
+        return new TrackedObservations(inbox.observations, appliedTo);
     }
 
     /** Gives a track a history, and a row for points of its trail to belong to. */
@@ -83,7 +94,7 @@ final class Changes {
         if (report.hasIdentity()) {
             hear(track, report);
         }
-        char condition = observations.condition[report.row];
+        char condition = inbox.observations.condition[report.row];
         if (report.hasIdentity() || condition != Condition.NONE) {
             Conditions.hear(track, condition, report.identity, report.timeMs);
         }

@@ -15,7 +15,9 @@ final class Inbox {
     private static final int TIME_BITS = 23;
     private static final int MOST_PER_SORT = 1 << INDEX_BITS;
 
+    /** All of the step's, including those that have been drained. */
     final Observations observations = new Observations();
+
     private final IntArrayList hops = new IntArrayList();
     private final Sensors sensors;
     private final AwakeClock clock;
@@ -24,6 +26,8 @@ final class Inbox {
     private final LongArrayList lookKeys = new LongArrayList();
     private final IntArrayList lookStarts = new IntArrayList();
     private final List<Report> spareReports = new ArrayList<>();
+
+    private int drained;
 
     Inbox(Sensors sensors, AwakeClock clock) {
         this.sensors = sensors;
@@ -49,7 +53,7 @@ final class Inbox {
 
     /** The reports are valid during the call only. */
     void drain(Consumer<List<Report>> onLook) {
-        for (int base = 0; base < observations.size(); base += MOST_PER_SORT) {
+        for (int base = drained; base < observations.size(); base += MOST_PER_SORT) {
             sortBySensorAndTime(base, Math.min(observations.size() - base, MOST_PER_SORT));
             splitIntoLooks(base);
             for (int i = 0; i < lookKeys.size(); i++) {
@@ -59,8 +63,14 @@ final class Inbox {
             ranked.forEach(sensor -> sensor.rank = Track.NONE);
             ranked.clear();
         }
+        drained = observations.size();
+    }
+
+    /** Drops the last step's observations. */
+    void clear() {
         observations.clear();
         hops.clear();
+        drained = 0;
     }
 
     private void sortBySensorAndTime(int base, int count) {

@@ -3,16 +3,18 @@ package harborwatch.tracking;
 import harborwatch.model.Lineage;
 import harborwatch.model.Revisions;
 import harborwatch.model.TrackRows;
+import harborwatch.model.TrackedObservations;
 import java.util.SortedMap;
 
 /**
- * All that a tracker did since the step before. The rows and the lineage are valid until the next call to the
+ * All that a tracker did since the step before. The rows, lineage and observations are valid until the next call to the
  * tracker; the parcels and ghosts belong to the caller.
  *
  * @param changes one row for each track that changed, with a version above any that it had before, here or at
  *     another tracker. Every adopted track has a row. A track that is in a parcel may have one too.
  * @param lineage every observation that was applied, once. An observation is here or in a parcel, never both.
  * @param revisions the points of trails that late reports have added or corrected
+ * @param observations all that were given or forwarded to the tracker, each with its track if it was applied here
  * @param parcels by neighbour
  * @param ghosts by neighbour: soft state, which may be lost, delayed or repeated on the way
  * @param lessons what it has learnt about its sensors, every few seconds, for {@link Tracking#restore}; else empty
@@ -21,6 +23,7 @@ public record Step(
         TrackRows changes,
         Lineage lineage,
         Revisions revisions,
+        TrackedObservations observations,
         SortedMap<Integer, Parcel> parcels,
         SortedMap<Integer, byte[]> ghosts,
         byte[] lessons) {}

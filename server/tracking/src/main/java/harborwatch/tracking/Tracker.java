@@ -33,7 +33,7 @@ public final class Tracker implements Tracking {
 
     /** {@code newTrackIds} gives ids that no tracker has used, and never zero. */
     public Tracker(Territory territory, LongSupplier newTrackIds) {
-        changes = new Changes(tracks, inbox.observations, newTrackIds);
+        changes = new Changes(tracks, inbox, newTrackIds);
         edges = new Edges(territory, tracks, sensors, inbox, changes, clock);
         lifecycle = new Lifecycle(tracks, sensors, changes, edges, clock);
         lateReports = new LateReports(tracks, changes, clock);
@@ -104,6 +104,7 @@ public final class Tracker implements Tracking {
                 changes.rows,
                 changes.lineage,
                 changes.revisions,
+                changes.observations(),
                 edges.takeParcels(),
                 edges.takeGhosts(),
                 lessonsIfDue());

@@ -3,11 +3,16 @@ package harborwatch.feeds.text;
 import harborwatch.feeds.decode.Decoding;
 import harborwatch.feeds.decode.Skip;
 import harborwatch.model.FormatException;
+import harborwatch.model.JsonBytes;
 import harborwatch.model.ObservationJson;
+import java.util.Arrays;
 
 /** Our own observation lines. They keep their sensors and numbers. */
 public final class ObservationDecoder extends LineDecoder {
     private static final Skip INVALID = Skip.damaged("not a valid observation");
+    /** How the last line of a reply to {@code GET /v1/observations} starts. */
+    private static final byte[] END_OF_PAGE = JsonBytes.literal("{\"oldest\":");
+
     private static final long YEAR_2001_IN_SECONDS = 1_000_000_000L;
     private static final long YEAR_2286_IN_SECONDS = 10_000_000_000L;
 
@@ -17,6 +22,9 @@ public final class ObservationDecoder extends LineDecoder {
 
     @Override
     protected void onLine(byte[] bytes, int from, int to) {
+        if (Arrays.equals(bytes, from, Math.min(to, from + END_OF_PAGE.length), END_OF_PAGE, 0, END_OF_PAGE.length)) {
+            return;
+        }
         try {
             ObservationJson.read(bytes, from, to, out.batch());
         } catch (FormatException e) {

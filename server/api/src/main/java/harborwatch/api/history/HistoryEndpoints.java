@@ -12,15 +12,12 @@ import harborwatch.model.Bbox;
 import harborwatch.model.SearchText;
 import harborwatch.model.SearchText.Match;
 import harborwatch.model.TrackRows;
-import io.vertx.core.Future;
 import io.vertx.ext.web.RoutingContext;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.function.Supplier;
 
 /** One track's trail, and playback of an area. */
 public final class HistoryEndpoints implements Endpoints {
@@ -58,9 +55,10 @@ public final class HistoryEndpoints implements Endpoints {
         OptionalLong from = Params.time(request, "from");
         OptionalLong to = Params.time(request, "to");
         checkOrder(from.orElse(0), to.orElse(Long.MAX_VALUE));
-        reply(
+        Replies.bounded(
                 request,
                 trails,
+                "application/json",
                 () -> history.trail(TrackRows.parseId(id), from, to)
                         .thenApply(trail -> json.trail(trail.orElseThrow(() -> unknown))));
     }
@@ -72,9 +70,10 @@ public final class HistoryEndpoints implements Endpoints {
         long to = end(request, "to", identities, LAST_TIME);
         long stepMs = Params.number(request, "step_ms", 1, Duration.ofDays(1).toMillis(), 1_000);
         checkOrder(from, to);
-        reply(
+        Replies.bounded(
                 request,
                 playbacks,
+                "application/json",
                 () -> history.playback(box, identities, from, to, stepMs)
                         .thenApply(playback -> json.playback(playback, from, to, stepMs)));
     }
@@ -114,16 +113,5 @@ public final class HistoryEndpoints implements Endpoints {
         if (from > to) {
             throw new ApiException(400, "from is after to");
         }
-    }
-
-    /** Holds a permit until the reply has left this node's memory. */
-    private static void reply(RoutingContext request, Semaphore permits, Supplier<CompletableFuture<byte[]>> body) {
-        if (!permits.tryAcquire()) {
-            throw new ApiException(429, "this node is reading as much history as it can");
-        }
-        Future.fromCompletionStage(body.get(), request.vertx().getOrCreateContext())
-                .compose(bytes -> Replies.send(request, "application/json", bytes))
-                .andThen(sent -> permits.release())
-                .onFailure(request::fail);
     }
 }

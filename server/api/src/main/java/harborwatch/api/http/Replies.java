@@ -14,10 +14,13 @@ import io.vertx.ext.web.RoutingContext;
 import io.vertx.ext.web.handler.HttpException;
 import java.io.IOException;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,6 +64,18 @@ public final class Replies {
                     next.accept(value);
                     return true;
                 })
+                .onFailure(request::fail);
+    }
+
+    /** Makes a large reply if there is a permit, and holds that until the reply has left this node's memory. */
+    public static void bounded(
+            RoutingContext request, Semaphore permits, String contentType, Supplier<CompletableFuture<byte[]>> body) {
+        if (!permits.tryAcquire()) {
+            throw new ApiException(429, "this node is reading as much history as it can");
+        }
+        Future.fromCompletionStage(body.get(), request.vertx().getOrCreateContext())
+                .compose(bytes -> send(request, contentType, bytes))
+                .andThen(sent -> permits.release())
                 .onFailure(request::fail);
     }
 

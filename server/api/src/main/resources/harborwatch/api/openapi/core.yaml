@@ -8,6 +8,32 @@ info:
   license: {name: Apache-2.0, identifier: Apache-2.0}
 paths:
   /v1/observations:
+    get:
+      operationId: listObservations
+      summary: The saved observations, each once and oldest first, with the track that each was applied to
+      parameters:
+        - {name: from, in: query, description: 'Default: the oldest.', schema: {$ref: '#/components/schemas/Time'}}
+        - {name: to, in: query, description: 'Included. Default: the newest.', schema: {$ref: '#/components/schemas/Time'}}
+        - {name: track, in: query, description: Also gives those of tracks merged into it., schema: {type: string}}
+        - {name: identity, in: query, description: What the observation itself carries., schema: {type: string}}
+        - {name: sensor, in: query, schema: {type: string}}
+        - {name: bbox, in: query, description: 'west,south,east,north; else the world.', schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 50000, default: 50000}}
+        - {name: after, in: query, description: The `next` of the reply before., schema: {type: string}}
+      responses:
+        '200':
+          description: JSON Lines. The last line has `oldest`, and `next` if the reply was cut short.
+          content:
+            application/x-ndjson:
+              schema:
+                anyOf:
+                  - allOf:
+                      - $ref: '#/components/schemas/Observation'
+                      - {type: object, properties: {track: {type: string}}}
+                  - type: object
+                    required: [oldest]
+                    properties: {oldest: {type: integer, format: int64}, next: {type: string}}
+        default: {$ref: '#/components/responses/Error'}
     post:
       operationId: saveObservations
       summary: Saves up to 10,000 observations

@@ -42,7 +42,7 @@ class PromiseWatchTest {
         rows.setHead(rows.add(7), version, status, Kind.VESSEL, 0);
         ByteBuffer none = ByteBuffer.allocate(0);
         watch.onCommit(new Commit(
-                0, LogPosition.START, epoch, logTime, ShardCounters.ZERO, rows, new long[0], none, none, none));
+                0, LogPosition.START, epoch, logTime, ShardCounters.ZERO, rows, new long[0], none, none, none, none));
     }
 
     private List<String> raised() {

@@ -120,7 +120,16 @@ final class OneShard implements LocalShards, Peers, AutoCloseable {
             rows.setIdentity(row, Identity.mmsi(id), null);
         }
         var ledger = new Ledger(0, new IdSet(), List.of(), ShardCounters.ZERO, ShardCounters.ZERO, null, new byte[0]);
-        ByteBuffer entry = new Commit.Draft(1, sequence, now, ShardCounters.ZERO, rows, new long[0], lineage, ledger)
+        ByteBuffer entry = new Commit.Draft(
+                        1,
+                        sequence,
+                        now,
+                        ShardCounters.ZERO,
+                        rows,
+                        new long[0],
+                        lineage,
+                        ByteBuffer.allocate(0),
+                        ledger)
                 .toEntry(new ByteWriter());
         Commit commit = Objects.requireNonNull(Commit.accept(0, new LogPosition(0, sequence - 1), sequence, 1, entry));
         last = commit;

@@ -9,7 +9,9 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -17,7 +19,11 @@ import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
@@ -41,27 +47,46 @@ public final class RocksStore implements KeyValueStore, Closeable {
     private static final WriteOptions UNLOGGED = new WriteOptions().setDisableWAL(true);
     private static final FlushOptions WAIT = new FlushOptions().setWaitForFlush(true);
     private static final Duration RETRY_WHEN_FULL = Duration.ofMillis(200);
-    private static final Options OPTIONS = new Options()
-            .setWriteBufferSize(32 << 20)
-            .setMaxWriteBufferNumber(3)
-            .setCompressionType(CompressionType.LZ4_COMPRESSION)
+    private static final DBOptions OPTIONS = new DBOptions()
+            .setCreateMissingColumnFamilies(true)
             .setBytesPerSync(1 << 20)
             .setAllowFAllocate(false)
             .setAvoidFlushDuringShutdown(true)
-            // A slowed write would stall the machine's thread, which is worse than slow scans.
-            .setLevel0SlowdownWritesTrigger(200)
-            .setLevel0StopWritesTrigger(400)
-            // History adds a file every 15 minutes, and all would otherwise stay open.
+            // History keeps adding files, and all would otherwise stay open.
             .setMaxOpenFiles(256)
             .setMaxManifestFileSize(8 << 20)
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setKeepLogFileNum(2)
             .setMaxLogFileSize(1 << 20)
-            .setStatsDumpPeriodSec(0)
-            .setTableFormatConfig(
-                    new BlockBasedTableConfig().setBlockCache(BLOCKS).setBlockSize(32 << 10));
+            .setStatsDumpPeriodSec(0);
+    private static final DBOptions CREATING = new DBOptions(OPTIONS).setCreateIfMissing(true);
+    private static final int GENERAL = 0;
+    private static final int SERIES = 1;
+    private static final List<ColumnFamilyDescriptor> FAMILIES = List.of(
+            new ColumnFamilyDescriptor(
+                    RocksDB.DEFAULT_COLUMN_FAMILY,
+                    familyOptions()
+                            .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                            .setTableFormatConfig(new BlockBasedTableConfig()
+                                    .setBlockCache(BLOCKS)
+                                    .setBlockSize(32 << 10))),
+            // These files never overlap, so a compaction only moves them out of level 0, after which they can be
+            // dropped.
+            new ColumnFamilyDescriptor(
+                    "series".getBytes(StandardCharsets.UTF_8),
+                    familyOptions()
+                            .setCompressionType(CompressionType.NO_COMPRESSION)
+                            .setLevel0FileNumCompactionTrigger(1)
+                            .setTableFormatConfig(new BlockBasedTableConfig().setNoBlockCache(true))));
 
-    private static final Options CREATING = new Options(OPTIONS).setCreateIfMissing(true);
+    private static ColumnFamilyOptions familyOptions() {
+        return new ColumnFamilyOptions()
+                .setWriteBufferSize(32 << 20)
+                .setMaxWriteBufferNumber(3)
+                // A slowed write would stall the machine's thread, which is worse than slow scans.
+                .setLevel0SlowdownWritesTrigger(200)
+                .setLevel0StopWritesTrigger(400);
+    }
 
     private interface Use<T> {
         T apply(RocksDB db) throws RocksDBException;
@@ -69,6 +94,7 @@ public final class RocksStore implements KeyValueStore, Closeable {
 
     private final Path folder;
     private final ReadWriteLock lifetime = new ReentrantReadWriteLock();
+    private final List<ColumnFamilyHandle> families = new ArrayList<>();
     private @Nullable RocksDB db;
     private volatile @Nullable String damage;
     private volatile boolean waitsForRoom = true;
@@ -89,7 +115,8 @@ public final class RocksStore implements KeyValueStore, Closeable {
     void open(long writes) throws IOException {
         requireManifest();
         // A store that is opened for writing deletes the files that a damaged manifest no longer names.
-        try (RocksDB unchanged = RocksDB.openReadOnly(OPTIONS, folder.toString())) {
+        try (RocksDB unchanged =
+                RocksDB.openReadOnly(OPTIONS, folder.toString(), familiesPresent(), new ArrayList<>())) {
             if (unchanged.getLatestSequenceNumber() < writes) {
                 throw new DamageException("the store is older than the checkpoint");
             }
@@ -107,6 +134,15 @@ public final class RocksStore implements KeyValueStore, Closeable {
         openWith(OPTIONS);
     }
 
+    /** A store from before observations were kept has no series. */
+    private List<ColumnFamilyDescriptor> familiesPresent() throws RocksDBException {
+        try (var options = new Options()) {
+            return RocksDB.listColumnFamilies(options, folder.toString()).size() > 1
+                    ? FAMILIES
+                    : FAMILIES.subList(0, 1);
+        }
+    }
+
     /** RocksDB reports these two files' absence as it does any other failure. */
     private void requireManifest() throws IOException {
         try {
@@ -119,10 +155,10 @@ public final class RocksStore implements KeyValueStore, Closeable {
         }
     }
 
-    private void openWith(Options options) throws IOException {
+    private void openWith(DBOptions options) throws IOException {
         lifetime.writeLock().lock();
         try {
-            db = RocksDB.open(options, folder.toString());
+            db = RocksDB.open(options, folder.toString(), FAMILIES, families);
             damage = null;
         } catch (RocksDBException e) {
             throw translate(e);
@@ -155,8 +191,12 @@ public final class RocksStore implements KeyValueStore, Closeable {
 
     @Override
     public void put(byte[] key, byte[] value) {
+        put(GENERAL, key, value);
+    }
+
+    private void put(int family, byte[] key, byte[] value) {
         write(db -> {
-            db.put(UNLOGGED, key, value);
+            db.put(families.get(family), UNLOGGED, key, value);
             return db;
         });
     }
@@ -199,11 +239,15 @@ public final class RocksStore implements KeyValueStore, Closeable {
 
     @Override
     public void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
+        scan(GENERAL, from, to, visitor);
+    }
+
+    private void scan(int family, byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
         try {
             use(db -> {
                 try (Slice end = new Slice(to);
                         ReadOptions bounded = new ReadOptions().setIterateUpperBound(end);
-                        RocksIterator keys = db.newIterator(bounded)) {
+                        RocksIterator keys = db.newIterator(families.get(family), bounded)) {
                     keys.seek(from);
                     while (keys.isValid() && visitor.test(keys.key(), keys.value())) {
                         keys.next();
@@ -219,8 +263,17 @@ public final class RocksStore implements KeyValueStore, Closeable {
 
     @Override
     public long bytesOnDisk() {
+        return bytesOnDisk(GENERAL);
+    }
+
+    @Override
+    public KeyValueStore series() {
+        return new Series();
+    }
+
+    private long bytesOnDisk(int family) {
         try {
-            return use(db -> db.getLongProperty("rocksdb.live-sst-files-size"));
+            return use(db -> db.getLongProperty(families.get(family), "rocksdb.live-sst-files-size"));
         } catch (IOException e) {
             return 0;
         }
@@ -234,7 +287,7 @@ public final class RocksStore implements KeyValueStore, Closeable {
     /** Makes all writes so far durable. Writes carry on meanwhile. */
     void flush() throws IOException {
         use(db -> {
-            db.flush(WAIT);
+            db.flush(WAIT, families);
             return db;
         });
     }
@@ -243,7 +296,7 @@ public final class RocksStore implements KeyValueStore, Closeable {
     void linkInto(Path copy) throws IOException {
         use(db -> {
             try (var links = org.rocksdb.Checkpoint.create(db)) {
-                db.flush(WAIT);
+                db.flush(WAIT, families);
                 links.createCheckpoint(copy.toString());
                 return db;
             }
@@ -277,11 +330,38 @@ public final class RocksStore implements KeyValueStore, Closeable {
         lifetime.writeLock().lock();
         try {
             if (db != null) {
+                families.clear();
                 db.close();
                 db = null;
             }
         } finally {
             lifetime.writeLock().unlock();
+        }
+    }
+
+    private final class Series implements KeyValueStore {
+        @Override
+        public void put(byte[] key, byte[] value) {
+            RocksStore.this.put(SERIES, key, value);
+        }
+
+        /** Drops whole files. A tombstone would overlap all that is kept, and have it rewritten. */
+        @Override
+        public void deleteRange(byte[] from, byte[] to) {
+            write(db -> {
+                db.deleteFilesInRanges(families.get(SERIES), List.of(from, to), false);
+                return db;
+            });
+        }
+
+        @Override
+        public void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
+            RocksStore.this.scan(SERIES, from, to, visitor);
+        }
+
+        @Override
+        public long bytesOnDisk() {
+            return RocksStore.this.bytesOnDisk(SERIES);
         }
     }
 }

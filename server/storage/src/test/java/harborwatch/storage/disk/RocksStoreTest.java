@@ -15,9 +15,11 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** History's keys rise with time, so compaction never joins its files: there is one for each era. */
 @Timeout(120)
+@Isolated("it counts the open files of the whole process")
 final class RocksStoreTest {
     private static final int ERAS = 500;
 
@@ -56,6 +58,33 @@ final class RocksStoreTest {
             while (store.bytesOnDisk() > full / 10) {
                 Thread.sleep(100);
             }
+        }
+    }
+
+    @Test
+    void aSeriesIsNeverRewrittenSurvivesAReopeningAndGivesItsRoomBack(@TempDir Path folder) throws Exception {
+        var store = new RocksStore(folder);
+        store.create();
+        for (int era = 0; era < 20; era++) {
+            store.series().put(key(era), new byte[100_000]);
+            write(store, era);
+        }
+        List<Path> written = tables(folder).stream()
+                .filter(file -> file.toFile().length() > 100_000)
+                .toList();
+        store.close();
+
+        try (store) {
+            store.open(40);
+            assertThat(written).hasSize(20).allMatch(Files::exists);
+            while (store.series().bytesOnDisk() > 600_000) {
+                store.series().deleteRange(key(0), key(15));
+                Thread.sleep(20);
+            }
+            var keys = new ArrayList<byte[]>();
+            store.series().scan(key(0), key(ERAS), (key, _) -> keys.add(key));
+            assertThat(keys).hasSize(5).startsWith(key(15));
+            assertThat(written.getFirst()).doesNotExist();
         }
     }
 

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *     one. Complete and transitive.
  * @param tracks one row for each track that changed
  * @param released the tracks that leave for another shard, after any row above
+ * @param observations an encoded {@link harborwatch.stream.segment.SegmentPart}, or nothing
  */
 public record Commit(
         int shard,
@@ -26,9 +27,11 @@ public record Commit(
         TrackRows tracks,
         long[] released,
         ByteBuffer encodedLineage,
+        ByteBuffer observations,
         ByteBuffer encodedLedger,
         ByteBuffer entry) {
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
+    private static final int WITHOUT_OBSERVATIONS = 1;
 
     /** A record as the worker composes it, before the log has had its say. */
     public record Draft(
@@ -39,6 +42,7 @@ public record Commit(
             TrackRows tracks,
             long[] released,
             Lineage lineage,
+            ByteBuffer observations,
             Ledger ledger) {
 
         /** Composes the entry in {@code scratch}, whose earlier content is lost. */
@@ -51,7 +55,7 @@ public record Commit(
             int lengthAt = scratch.size();
             lineage.write(scratch.putInt(0));
             int lineageBytes = scratch.size() - lengthAt - Integer.BYTES;
-            ledger.write(scratch);
+            ledger.write(scratch.putVarint(observations.remaining()).putBytes(observations));
             ByteBuffer entry = ByteBuffer.wrap(scratch.toBytes());
             return entry.putInt(lengthAt, Integer.reverseBytes(lineageBytes));
         }
@@ -65,7 +69,8 @@ public record Commit(
      * @param previous the position of the last commit before this entry
      */
     public static @Nullable Commit accept(int shard, LogPosition previous, long index, long term, ByteBuffer entry) {
-        ByteReader in = new ByteReader(entry).expectVersion("a record of shard " + shard, VERSION);
+        var in = new ByteReader(entry);
+        int version = in.getVersion("a record of shard " + shard, VERSION);
         long epoch = in.getVarint();
         long sequence = in.getVarint();
         if (epoch != term || sequence != previous.sequence() + 1) {
@@ -77,9 +82,11 @@ public record Commit(
         long[] released = new long[in.getCount()];
         in.getLongs(released, released.length);
         ByteBuffer lineage = in.take(in.getInt());
+        ByteBuffer observations = in.take(version == WITHOUT_OBSERVATIONS ? 0 : in.getCount());
         ByteBuffer ledger = in.take(in.remaining());
         var position = new LogPosition(index, sequence);
-        return new Commit(shard, position, epoch, logTime, dependencies, tracks, released, lineage, ledger, entry);
+        return new Commit(
+                shard, position, epoch, logTime, dependencies, tracks, released, lineage, observations, ledger, entry);
     }
 
     /** Decodes the lineage, whose rows are those of {@link #tracks}. Most readers never need it. */

@@ -18,4 +18,12 @@ public interface KeyValueStore {
     void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor);
 
     long bytesOnDisk();
+
+    /**
+     * Where to keep bulky values whose keys only rise, and are deleted from the lowest on, so that the store need never
+     * rewrite them. A deletion there may leave the end of its range in place. Their keys must differ from all others.
+     */
+    default KeyValueStore series() {
+        return this;
+    }
 }

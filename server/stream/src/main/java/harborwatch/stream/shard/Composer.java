@@ -12,6 +12,7 @@ import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.message.Message.Delivery;
 import harborwatch.stream.message.Message.Ghosts;
 import harborwatch.stream.message.Message.Receipt;
+import harborwatch.stream.segment.SegmentEncoder;
 import harborwatch.stream.shard.Backlog.Waiting;
 import harborwatch.tracking.Parcel;
 import harborwatch.tracking.SensorEstimate;
@@ -36,6 +37,7 @@ final class Composer {
     private final ShardTerritory territory;
     private final Tracking tracker;
     private final Observations admitted = new Observations();
+    private final SegmentEncoder observations = new SegmentEncoder();
     private final ByteWriter scratch = new ByteWriter();
     private long logTime;
     private long tracksBorn;
@@ -97,7 +99,15 @@ final class Composer {
                 ownership,
                 step.lessons());
         return new Commit.Draft(
-                        epoch, record.sequence, logTime, dependencies, step.changes(), released, step.lineage(), ledger)
+                        epoch,
+                        record.sequence,
+                        logTime,
+                        dependencies,
+                        step.changes(),
+                        released,
+                        step.lineage(),
+                        observations.encode(step.observations(), logTime),
+                        ledger)
                 .toEntry(scratch);
     }
 

@@ -99,6 +99,7 @@ public final class FillHistory implements Callable<Integer> {
 
     private static Commit commit(long logTime, TrackRows updates) {
         ByteBuffer none = ByteBuffer.allocate(0);
-        return new Commit(0, LogPosition.START, 1, logTime, ShardCounters.ZERO, updates, new long[0], none, none, none);
+        return new Commit(
+                0, LogPosition.START, 1, logTime, ShardCounters.ZERO, updates, new long[0], none, none, none, none);
     }
 }

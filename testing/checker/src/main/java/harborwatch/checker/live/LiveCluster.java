@@ -1,6 +1,7 @@
 package harborwatch.checker.live;
 
 import harborwatch.checker.promise.Breach;
+import harborwatch.checker.promise.ReadBack;
 import harborwatch.checker.promise.Witness;
 import harborwatch.checker.run.Clerk;
 import harborwatch.checker.run.Inlet;
@@ -12,6 +13,7 @@ import harborwatch.client.UpdateQuery;
 import harborwatch.client.UpdateReader;
 import harborwatch.model.Bbox;
 import harborwatch.model.Observations;
+import harborwatch.model.TrackedObservations;
 import harborwatch.model.UpdateFrame.Updates;
 import harborwatch.model.Verdict;
 import java.io.IOException;
@@ -20,6 +22,7 @@ import java.io.OutputStream;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -83,6 +86,12 @@ public final class LiveCluster implements Subject {
             watchers.start("roving", clerk, new RovingStream(access, clerk));
         }
         seatOfficers(clerk);
+    }
+
+    @Override
+    public OptionalLong readBack(List<ReadBack.Span> spans, Consumer<TrackedObservations> pages)
+            throws IOException, InterruptedException {
+        return StoredObservations.read(access, spans, pages);
     }
 
     @Override

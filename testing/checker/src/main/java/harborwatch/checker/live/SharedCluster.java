@@ -1,9 +1,11 @@
 package harborwatch.checker.live;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import harborwatch.checker.promise.ReadBack;
 import harborwatch.checker.run.Clerk;
 import harborwatch.checker.run.Subject;
 import harborwatch.model.Observations;
+import harborwatch.model.TrackedObservations;
 import harborwatch.model.UpdateFrame;
 import harborwatch.model.UpdateFrame.Updates;
 import harborwatch.model.Verdict;
@@ -18,9 +20,11 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +87,12 @@ public final class SharedCluster implements Subject {
             });
         }
         cluster.seatOfficers(clerk);
+    }
+
+    @Override
+    public OptionalLong readBack(List<ReadBack.Span> spans, Consumer<TrackedObservations> pages)
+            throws IOException, InterruptedException {
+        return cluster.readBack(spans, pages);
     }
 
     @Override

@@ -6,6 +6,8 @@ public enum Breach {
     APPLIED_TWICE("an observation was listed twice"),
     INVENTED("an observation was listed that nobody had sent"),
     REFUSED_YET_APPLIED("a refused observation was published"),
+    NOT_STORED("a saved observation could not be read back"),
+    STORED_WRONG("what was read back is not what was saved"),
     FALSE_REFUSAL("a refusal gave a reason that was not true"),
     WRONGLY_SAVED("a report that was late or from the future was saved"),
     STREAMS_DIFFER("two clients were told different things"),

@@ -23,13 +23,15 @@ public final class Judge {
     private final long startMs;
     private final Findings findings = new Findings();
     private final List<Witness> witnesses = new ArrayList<>();
+    private final ReadBack readBack;
     private final Ledger ledger;
     private final Versions versions;
 
     /** {@code harbor} is the box of the views, and its observations have their latency counted apart as well. */
     public Judge(long startMs, Bbox harbor) {
         this.startMs = startMs;
-        ledger = new Ledger(witnesses, findings, harbor, startMs);
+        readBack = new ReadBack(findings, startMs);
+        ledger = new Ledger(witnesses, findings, readBack, harbor, startMs);
         versions = new Versions(findings, harbor, startMs);
     }
 
@@ -95,6 +97,10 @@ public final class Judge {
         versions.forgetOld(nowMs);
     }
 
+    public ReadBack readBack() {
+        return readBack;
+    }
+
     public boolean allSavedAreSeen() {
         return ledger.allSavedAreSeen();
     }
@@ -106,6 +112,7 @@ public final class Judge {
     /** Judges all that is still open. {@code healthy} picks the seconds in which a majority of nodes was healthy. */
     public Findings finish(IntPredicate healthy) {
         ledger.closeAllAccounts();
+        readBack.judge();
         versions.judgeAbsencesBefore(Long.MAX_VALUE);
         Histogram latency = witnesses.getFirst().latency().during(healthy);
         if (latency.getValueAtPercentile(99) > PROMISED_MS) {

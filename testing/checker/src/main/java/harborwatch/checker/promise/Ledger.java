@@ -49,18 +49,21 @@ final class Ledger {
     private final Map<String, Long> lowestSeq = new HashMap<>();
     private final List<Witness> witnesses;
     private final Findings findings;
+    private final ReadBack readBack;
     private final Bbox harbor;
     private final long startMs;
     private final long[] savedButUnseen = new long[Witness.MOST];
 
-    Ledger(List<Witness> witnesses, Findings findings, Bbox harbor, long startMs) {
+    Ledger(List<Witness> witnesses, Findings findings, ReadBack readBack, Bbox harbor, long startMs) {
         this.witnesses = witnesses;
         this.findings = findings;
+        this.readBack = readBack;
         this.harbor = harbor;
         this.startMs = startMs;
     }
 
     void sent(Observations rows, long nowMs) {
+        readBack.sent(rows);
         lowestSeq.merge(rows.sensor[0], rows.seq[0], Math::min);
         for (int row = 0; row < rows.size(); row++) {
             long word = words.get(rows.sensor[row], rows.seq[row]);
@@ -102,6 +105,9 @@ final class Ledger {
             long word = words.get(sensor, seq);
             Breach breach = breachOfListing(witness, word, track);
             if (breach == null) {
+                if ((word & SEEN) == 0) {
+                    readBack.listed(sensor, seq, track);
+                }
                 words.put(sensor, seq, word | seenBy(witness) | hashOf(track), nowMs);
                 savedButUnseen[witness.number] -= (word & SAVED) != 0 && isOwed(witness, word) ? 1 : 0;
                 witness.latency().record(word & SENT_MS, nowMs - startMs, (word & IN_HARBOR) != 0);
@@ -183,7 +189,9 @@ final class Ledger {
     }
 
     private void close(String sensor, long seq, long word) {
-        if ((word & SEEN) != 0 && (word & (SAVED | IN_DOUBT | UNANSWERED)) == 0) {
+        boolean refused = (word & (SAVED | IN_DOUBT | UNANSWERED)) == 0;
+        readBack.settled(sensor, seq, (word & SAVED) != 0, refused);
+        if ((word & SEEN) != 0 && refused) {
             findings.add(Breach.REFUSED_YET_APPLIED, () -> describe(sensor, seq, word));
         }
         if ((word & (SAVED | SEEN)) == 0) {

@@ -17,6 +17,7 @@ import org.HdrHistogram.Histogram;
  * The outcome of a trial.
  *
  * @param reads the snapshots and view frames that were checked
+ * @param readBack the stored observations that were compared with those sent
  * @param scores one for each coast, if the picture was scored
  * @param senderLagMs the longest that the checker itself was late in sending; it counts towards the latency
  */
@@ -26,6 +27,7 @@ public record Report(
         Tally tally,
         List<Witness> witnesses,
         long reads,
+        long readBack,
         List<Score> scores,
         long senderLagMs) {
 
@@ -46,8 +48,9 @@ public record Report(
     public String text(int fromSecond) {
         var text = new StringBuilder(tally + "\n");
         text.append(format(
-                "%,.0f saved a second for %d s; %,d reads checked; the sender ran %,d ms late at worst\n\n",
-                savedPerSecond(), lengthMs / 1000, reads, senderLagMs));
+                "%,.0f saved a second for %d s; %,d reads checked; %,d observations read back;"
+                        + " the sender ran %,d ms late at worst\n\n",
+                savedPerSecond(), lengthMs / 1000, reads, readBack, senderLagMs));
         text.append(format("First send to seen, in ms, from second %d on\n", fromSecond));
         text.append(format(
                 "%-16s %8s %8s %8s %8s %14s %14s\n",

@@ -27,6 +27,9 @@ public final class Trial implements AutoCloseable {
     private static final long CURSOR_HELD_MS = 55_000;
     private static final long ANSWERS_DUE_MS = 75_000;
     private static final long UPDATES_DUE_MS = 30_000;
+    /** A cluster is not believed if it says that younger observations have expired. */
+    private static final long STORED_AT_LEAST_MS = 300_000;
+
     private static final double HARBOR_HALF_SIDE_M = 3_500;
 
     private final Subject subject;
@@ -70,6 +73,11 @@ public final class Trial implements AutoCloseable {
         return play(scenario, clock.millis() + LiveSimulation.SET_UP_MS, inlet, itsTally, List.of());
     }
 
+    /** Before the start: about how many observations are read back at the end. */
+    public void readBackAtMost(long observations) {
+        judge.post(judged -> judged.readBack().limitTo(observations));
+    }
+
     public long elapsedMs() {
         return clock.millis() - startMs;
     }
@@ -101,14 +109,22 @@ public final class Trial implements AutoCloseable {
         clerk.excuseTiedStreamsSilentFor(UPDATES_DUE_MS / 2);
         subject.leave();
         subject.close();
+        readBack();
         List<Score> scores = scorings.stream().map(Scoring::score).toList();
         scores.forEach(this::reportLongDoubles);
         if (judge.ask(_ -> tally.count(Verdict.SAVED)) == 0) {
             clerk.breach(Breach.NO_SERVICE, "nothing was saved");
         }
         long lagMs = coasts.stream().mapToLong(LiveSimulation::worstLagMs).max().orElse(0);
-        return judge.ask(judged ->
-                new Report(lengthMs, judged.finish(healthy), tally, judged.witnesses(), clerk.reads(), scores, lagMs));
+        return judge.ask(judged -> new Report(
+                lengthMs,
+                judged.finish(healthy),
+                tally,
+                judged.witnesses(),
+                clerk.reads(),
+                judged.readBack().compared(),
+                scores,
+                lagMs));
     }
 
     @Override
@@ -143,6 +159,18 @@ public final class Trial implements AutoCloseable {
             judge.post(judged -> judged.answered(rows, failure == null ? verdicts : _ -> null, dueMs, nowMs, itsTally));
             unanswered.decrementAndGet();
         });
+    }
+
+    private void readBack() throws InterruptedException {
+        try {
+            subject.readBack(
+                            judge.ask(judged -> judged.readBack().spans()),
+                            page -> judge.post(judged -> judged.readBack().stored(page)))
+                    .ifPresent(oldestMs -> judge.post(judged -> judged.readBack()
+                            .finishedReading(Math.min(oldestMs, clock.millis() - STORED_AT_LEAST_MS))));
+        } catch (IOException e) {
+            clerk.breach(Breach.NO_SERVICE, "observations could not be read back: " + e.getMessage());
+        }
     }
 
     private void tidy(Scenario scenario) {

@@ -8,6 +8,7 @@ import harborwatch.model.Lineage;
 import harborwatch.model.Observations;
 import harborwatch.model.Revisions;
 import harborwatch.model.TrackRows;
+import harborwatch.model.TrackedObservations;
 import harborwatch.model.UpdateFrame;
 import harborwatch.model.UpdateFrame.Updates;
 import harborwatch.tracking.Step;
@@ -79,7 +80,14 @@ class TrackingAppTest {
     @Test
     void aStandbyKnowsWhatWasLearntAboutSensors() {
         byte[] lessons = {1, 2, 3};
-        var step = new Step(new TrackRows(), new Lineage(), new Revisions(), new TreeMap<>(), new TreeMap<>(), lessons);
+        var step = new Step(
+                new TrackRows(),
+                new Lineage(),
+                new Revisions(),
+                new TrackedObservations(),
+                new TreeMap<>(),
+                new TreeMap<>(),
+                lessons);
         new TrackStore(driver.getKeyValueStore(TrackingApp.TRACKS)).save(step, START_MS);
 
         assertThat(new TrackStore(driver.getKeyValueStore(TrackingApp.TRACKS)).lessons())

@@ -1,0 +1,71 @@
+package harborwatch.cli.feed;
+
+import harborwatch.cli.access.ClientOptions;
+import harborwatch.client.HarborClient;
+import harborwatch.client.ObservationPages;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "export",
+        description = "Print saved observations as lines, oldest first, each with its track.",
+        footer = {
+            "",
+            "Times are milliseconds since 1970, or RFC 3339. The output is valid input for `track`.",
+            "Example: harbor-watch export --data DIR --identity mmsi:240000123 --from 2027-01-04T22:00:00Z"
+        })
+final class ExportCommand implements Callable<Integer> {
+    private final Map<String, String> query = new LinkedHashMap<>();
+
+    @Mixin
+    private ClientOptions cluster = new ClientOptions();
+
+    @Option(names = "--from", paramLabel = "TIME", description = "Default: the oldest that is kept.")
+    void from(String time) {
+        query.put("from", time);
+    }
+
+    @Option(names = "--to", paramLabel = "TIME", description = "Default: now.")
+    void to(String time) {
+        query.put("to", time);
+    }
+
+    @Option(
+            names = "--track",
+            paramLabel = "ID",
+            description = "Only this track's, and those of tracks merged into it.")
+    void track(String id) {
+        query.put("track", id);
+    }
+
+    @Option(names = "--identity", paramLabel = "TEXT", description = "Only those that carry this identity.")
+    void identity(String identity) {
+        query.put("identity", identity);
+    }
+
+    @Option(names = "--sensor", paramLabel = "NAME", description = "Only this sensor's.")
+    void sensor(String name) {
+        query.put("sensor", name);
+    }
+
+    @Option(names = "--bbox", paramLabel = "W,S,E,N", description = "Only those in this box.")
+    void bbox(String box) {
+        query.put("bbox", box);
+    }
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        query.putIfAbsent("to", Long.toString(System.currentTimeMillis()));
+        try (HarborClient client = cluster.connect()) {
+            long oldest = ObservationPages.read(client, query, StandardOutput::write);
+            System.err.println("Observations are kept from " + Instant.ofEpochMilli(oldest) + ".");
+        }
+        return 0;
+    }
+}

@@ -1,0 +1,76 @@
+package harborwatch.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.ObjIntConsumer;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.json.JsonFactory;
+
+/** Reads saved observations back, page after page. */
+public final class ObservationPages {
+    private static final JsonFactory JSON = new JsonFactory();
+    private static final int ATTEMPTS = 6;
+    private static final long PAUSE_MS = 500;
+
+    private ObservationPages() {}
+
+    /**
+     * Returns the time from which observations are kept.
+     *
+     * @param query the parameters of {@code GET /v1/observations}
+     * @param lines takes each page's whole lines, as an array and the number of its bytes that they fill
+     */
+    public static long read(HarborClient client, Map<String, String> query, ObjIntConsumer<byte[]> lines)
+            throws IOException, InterruptedException {
+        var parameters = new LinkedHashMap<>(query);
+        long oldest = 0;
+        do {
+            byte[] page = get(client, parameters);
+            int lastLine = Math.max(0, page.length - 1);
+            while (lastLine > 0 && page[lastLine - 1] != '\n') {
+                lastLine--;
+            }
+            parameters.remove("after");
+            try (JsonParser in = JSON.createParser(ObjectReadContext.empty(), page, lastLine, page.length - lastLine)) {
+                in.nextToken();
+                for (String name = in.nextName(); name != null; name = in.nextName()) {
+                    in.nextToken();
+                    switch (name) {
+                        case "oldest" -> oldest = in.getLongValue();
+                        case "next" -> parameters.put("after", in.getString());
+                        default -> in.skipChildren();
+                    }
+                }
+            } catch (JacksonException e) {
+                throw new IOException("the reply is not a page of observations", e);
+            }
+            lines.accept(page, lastLine);
+        } while (parameters.containsKey("after"));
+        return oldest;
+    }
+
+    /** A long export should outlast a failover. */
+    private static byte[] get(HarborClient client, Map<String, String> parameters)
+            throws IOException, InterruptedException {
+        String path = parameters.entrySet().stream()
+                .map(each -> each.getKey() + "=" + URLEncoder.encode(each.getValue(), UTF_8))
+                .collect(joining("&", "/v1/observations?", ""));
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return client.get(path);
+            } catch (IOException e) {
+                if (e instanceof RefusedException || attempt == ATTEMPTS) {
+                    throw e;
+                }
+                Thread.sleep(attempt * PAUSE_MS);
+            }
+        }
+    }
+}

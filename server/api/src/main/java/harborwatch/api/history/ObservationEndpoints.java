@@ -1,0 +1,96 @@
+package harborwatch.api.history;
+
+import harborwatch.api.access.Access;
+import harborwatch.api.http.ApiException;
+import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.Params;
+import harborwatch.api.http.Replies;
+import harborwatch.api.http.Routes;
+import harborwatch.history.History;
+import harborwatch.history.observations.Cursor;
+import harborwatch.history.observations.ObservationPage;
+import harborwatch.history.observations.ObservationQuery;
+import harborwatch.model.Identity;
+import harborwatch.model.ObservationJson;
+import harborwatch.model.ObservationRules;
+import harborwatch.model.TrackRows;
+import io.vertx.ext.web.RoutingContext;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.io.ByteArrayOutputStream;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/** Reads saved observations back. */
+public final class ObservationEndpoints implements Endpoints {
+    /** About 10 MB. */
+    private static final int MAX_LINES = 50_000;
+
+    private static final int READS_AT_ONCE = 16;
+    private static final long END_OF_TIME = Long.MAX_VALUE / 2;
+
+    private final History history;
+    private final Semaphore reads = new Semaphore(READS_AT_ONCE);
+
+    private record LastLine(long oldest, @Nullable String next) {}
+
+    public ObservationEndpoints(History history) {
+        this.history = history;
+    }
+
+    @Override
+    public void addTo(Routes routes) {
+        routes.get("/v1/observations", Access.READ, this::read);
+    }
+
+    private void read(RoutingContext request) {
+        ObservationQuery query = queryOf(request);
+        Replies.bounded(
+                request,
+                reads,
+                "application/x-ndjson",
+                () -> history.observations(query).thenApply(page -> lines(page, query)));
+    }
+
+    private static ObservationQuery queryOf(RoutingContext request) {
+        long from = Math.max(0, Params.time(request, "from").orElse(0));
+        long to = Params.time(request, "to").orElse(END_OF_TIME);
+        if (from > to) {
+            throw new ApiException(400, "from is after to");
+        }
+        String after = request.queryParams().get("after");
+        Cursor start = after == null ? Cursor.before(from) : Cursor.parse(after);
+        String track = text(request, "track");
+        if (!track.matches("\\p{XDigit}{0,16}")) {
+            throw new ApiException(400, "track must be a track's id, as in 7f3a01c2");
+        }
+        String identity = text(request, "identity");
+        return new ObservationQuery(
+                start.time() < from ? Cursor.before(from) : start,
+                Cursor.before(to + 1),
+                track.isEmpty() ? LongSet.of() : LongSet.of(TrackRows.parseId(track)),
+                identity.isEmpty() ? Identity.NONE : Identity.keyOf(identity),
+                text(request, "sensor"),
+                Params.bbox(request),
+                (int) Params.number(request, "limit", 1, MAX_LINES, MAX_LINES));
+    }
+
+    /** Empty if absent. */
+    private static String text(RoutingContext request, String name) {
+        String text = request.queryParams().get(name);
+        if (text == null) {
+            return "";
+        }
+        ObservationRules.checkText(name, text);
+        return text;
+    }
+
+    private static byte[] lines(ObservationPage page, ObservationQuery query) {
+        var out = new ByteArrayOutputStream(200 * page.found().size() + 64);
+        ObservationJson.write(page.found(), out);
+        boolean cut = page.through().compareTo(query.through()) < 0;
+        out.writeBytes(Replies.JSON.writeValueAsBytes(
+                new LastLine(page.oldest(), cut ? page.through().text() : null)));
+        out.write('\n');
+        return out.toByteArray();
+    }
+}

@@ -1,0 +1,43 @@
+package harborwatch.history;
+
+import harborwatch.history.observations.ObservationPage;
+import harborwatch.history.observations.ObservationQuery;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.function.Supplier;
+
+/** Gathers a page of observations from all shards. It blocks, so use a virtual thread. */
+final class ObservationSearch {
+    private static final int MAX_TRACKS = 1_000;
+    private static final int LEAST_FROM_A_SHARD = 10_000;
+    /** A forwarded observation takes up to two hops to its track, and each round lasts a commit of every shard. */
+    private static final int ROUNDS_FOR_TRACKS = 5;
+
+    private ObservationSearch() {}
+
+    /** {@code newest} gives the shards as of each call. */
+    static ObservationPage find(ObservationQuery asked, Supplier<Shards> newest) {
+        Shards shards = newest.get();
+        ObservationQuery query = asked.with(
+                withMerged(shards, asked.tracks(), asked.after().time()),
+                Math.min(asked.limit(), Math.max(LEAST_FROM_A_SHARD, 2 * asked.limit() / shards.count())));
+        ObservationPage page = ObservationPage.join(shards.ask(query), asked.limit());
+        for (int round = 0; round < ROUNDS_FOR_TRACKS && page.lacksTracks(); round++) {
+            newest.get().ask(query).forEach(page::takeTracksFrom);
+        }
+        return page;
+    }
+
+    private static LongSet withMerged(Shards shards, LongSet survivors, long from) {
+        var all = new LongOpenHashSet(survivors);
+        // A merge is filed under its track's time, which can be before the track's last observation.
+        long since = Math.max(0, from - Minute.LENGTH_MS);
+        for (long[] ids = survivors.toLongArray(); ids.length > 0; ) {
+            ids = shards.ask(new Question.Tracks(ids, since, since, Integer.MAX_VALUE)).stream()
+                    .flatMapToLong(answer -> answer.merged().longStream())
+                    .filter(id -> all.size() < MAX_TRACKS && all.add(id))
+                    .toArray();
+        }
+        return all;
+    }
+}

@@ -1,0 +1,118 @@
+package harborwatch.history.observations;
+
+import static harborwatch.model.TrackedObservations.NO_TRACK;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.Observations;
+import harborwatch.model.TrackedObservations;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * An answer to an {@link ObservationQuery}, from one shard or from all.
+ *
+ * @param found in order, and each once
+ * @param through how far the answer is complete: less than was asked if it was cut short
+ * @param completeFrom no observation from this time on has expired
+ * @param earliest the time of the earliest that is kept, or the present if none is
+ */
+public record ObservationPage(TrackedObservations found, Cursor through, long completeFrom, long earliest) {
+    /** Nothing is given from a time that some shard no longer has whole. */
+    public static ObservationPage join(List<ObservationPage> pages, int limit) {
+        long completeFrom =
+                pages.stream().mapToLong(ObservationPage::completeFrom).max().orElseThrow();
+        long earliest =
+                pages.stream().mapToLong(ObservationPage::earliest).min().orElseThrow();
+        var all = new TrackedObservations();
+        for (ObservationPage page : pages) {
+            for (int row = 0; row < page.found.size(); row++) {
+                if (page.found.rows().time[row] >= completeFrom) {
+                    all.add(page.found, row);
+                }
+            }
+        }
+        Cursor through =
+                Collections.min(pages.stream().map(ObservationPage::through).toList());
+        return new ObservationPage(all, through, completeFrom, earliest).first(limit);
+    }
+
+    /** The time from which observations are kept. */
+    public long oldest() {
+        return Math.max(completeFrom, earliest);
+    }
+
+    /** True if an observation is still on its way to the shard that will apply it. */
+    public boolean lacksTracks() {
+        return found.tracks().contains(NO_TRACK);
+    }
+
+    /** Fills in the missing tracks from a later answer. */
+    public void takeTracksFrom(ObservationPage later) {
+        var missing = new HashMap<Cursor, Integer>();
+        for (int row = 0; row < found.size(); row++) {
+            if (found.track(row) == NO_TRACK) {
+                missing.put(Cursor.at(found.rows(), row), row);
+            }
+        }
+        for (int row = 0; row < later.found.size(); row++) {
+            Integer ours = missing.get(Cursor.at(later.found.rows(), row));
+            if (ours != null) {
+                found.tracks().set(ours.intValue(), later.found.track(row));
+            }
+        }
+    }
+
+    /**
+     * Sorts, and keeps the first. Each shard that forwarded an observation has a copy without a track, which gives way
+     * to any other copy.
+     */
+    ObservationPage first(int limit) {
+        Observations rows = found.rows();
+        int[] order = IntStream.range(0, found.size()).toArray();
+        IntArrays.mergeSort(order, (one, other) -> {
+            int byReport = compare(rows, one, other);
+            return byReport != 0 ? byReport : Long.compare(found.track(other), found.track(one));
+        });
+        var kept = new TrackedObservations();
+        Cursor end = through;
+        for (int i = 0; i < order.length; i++) {
+            int row = order[i];
+            if (end.compareTo(rows.time[row], rows.sensor[row], rows.seq[row]) < 0) {
+                break;
+            }
+            if (kept.size() == limit - 1 && i + 1 < order.length) {
+                end = Cursor.at(rows, row);
+            }
+            if (i == 0 || compare(rows, order[i - 1], row) != 0) {
+                kept.add(found, row);
+            }
+        }
+        return new ObservationPage(kept, end, completeFrom, earliest);
+    }
+
+    public ByteBuffer encode() {
+        var out = new ByteWriter();
+        found.write(out);
+        through.write(out);
+        return out.putLong(completeFrom).putLong(earliest).view();
+    }
+
+    public static ObservationPage decode(ByteBuffer bytes) {
+        var in = new ByteReader(bytes);
+        return new ObservationPage(TrackedObservations.read(in), Cursor.read(in), in.getLong(), in.getLong());
+    }
+
+    /** A sensor that wrongly uses one number in two places has both saved, so the place counts too. */
+    private static int compare(Observations rows, int one, int other) {
+        int order = Long.compare(rows.time[one], rows.time[other]);
+        order = order != 0 ? order : rows.sensor[one].compareTo(rows.sensor[other]);
+        order = order != 0 ? order : Long.compare(rows.seq[one], rows.seq[other]);
+        order = order != 0 ? order : Integer.compare(rows.latE7[one], rows.latE7[other]);
+        return order != 0 ? order : Integer.compare(rows.lonE7[one], rows.lonE7[other]);
+    }
+}

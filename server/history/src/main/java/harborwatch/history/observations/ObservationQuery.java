@@ -1,0 +1,60 @@
+package harborwatch.history.observations;
+
+import harborwatch.model.Bbox;
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.Identity;
+import harborwatch.stream.segment.LaneReader;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+
+/**
+ * Asks for the first {@code limit} observations beyond {@code after}, up to and including {@code through}.
+ *
+ * @param tracks empty for any
+ * @param identity the key that the observation itself carries, or {@link Identity#NONE} for any
+ * @param sensor empty for any
+ */
+public record ObservationQuery(
+        Cursor after, Cursor through, LongSet tracks, long identity, String sensor, Bbox box, int limit) {
+    /** True if the index finds them, so that little is read. */
+    public boolean isIndexed() {
+        return !tracks.isEmpty() || identity != Identity.NONE;
+    }
+
+    public ObservationQuery with(LongSet otherTracks, int otherLimit) {
+        return new ObservationQuery(after, through, otherTracks, identity, sensor, box, otherLimit);
+    }
+
+    /** Apart from {@link #through}, which a scan lowers as it goes. */
+    boolean matches(LaneReader found) {
+        return after.compareTo(found.time(), found.sensor(), found.seq()) < 0
+                && (tracks.isEmpty() || tracks.contains(found.track()))
+                && (identity == Identity.NONE || identity == found.identity())
+                && (sensor.isEmpty() || sensor.equals(found.sensor()))
+                && box.contains(found.latE7(), found.lonE7());
+    }
+
+    public void write(ByteWriter out) {
+        after.write(out);
+        through.write(out);
+        out.putVarint(tracks.size()).putLongs(tracks.toLongArray(), tracks.size());
+        box.write(out.putLong(identity).putString(sensor));
+        out.putVarint(limit);
+    }
+
+    public static ObservationQuery read(ByteReader in) {
+        Cursor after = Cursor.read(in);
+        Cursor through = Cursor.read(in);
+        long[] tracks = new long[in.getCount()];
+        in.getLongs(tracks, tracks.length);
+        return new ObservationQuery(
+                after,
+                through,
+                new LongOpenHashSet(tracks),
+                in.getLong(),
+                in.getString(),
+                Bbox.read(in),
+                in.getVarintAsInt());
+    }
+}

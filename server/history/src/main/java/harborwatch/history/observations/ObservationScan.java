@@ -1,0 +1,95 @@
+package harborwatch.history.observations;
+
+import harborwatch.model.Identity;
+import harborwatch.model.TrackedObservations;
+import harborwatch.stream.segment.LaneReader;
+import harborwatch.stream.segment.Lanes;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.nio.ByteBuffer;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+
+/** Answers one query from one replica's observations, with bounded work and memory. It blocks on the disk. */
+public final class ObservationScan {
+    /** About a quarter of a second's decoding. */
+    private static final long MAX_BYTES = 96 << 20;
+    /** Late reports make segments overlap in time. A page covers this much anyway, or paging would hardly advance. */
+    private static final long LEAST_SPAN_MS = 10_000;
+
+    private final ObservationStore.View view;
+    private final ObservationQuery query;
+    private ObservationPage page;
+    private long bytesRead;
+
+    private ObservationScan(ObservationStore.View view, ObservationQuery query, long logTime) {
+        this.view = view;
+        this.query = query;
+        List<Segment> all = view.segments();
+        long earliest =
+                all.stream().mapToLong(segment -> segment.span().earliest()).reduce(logTime, Math::min);
+        page = new ObservationPage(
+                new TrackedObservations(), query.through(), all.getFirst().completeFrom(), earliest);
+    }
+
+    public static ObservationPage answer(ObservationStore store, ObservationQuery query, long logTime) {
+        return new ObservationScan(store.view(), query, logTime).run();
+    }
+
+    private ObservationPage run() {
+        long from = query.after().time();
+        List<Segment> touched = view.segments().stream()
+                .filter(segment -> segment.span().touches(from, query.through().time()))
+                .sorted(Comparator.comparingLong(segment -> segment.span().earliest()))
+                .toList();
+        for (Segment segment : touched) {
+            Cursor start = Cursor.before(segment.span().earliest());
+            if (start.compareTo(page.through()) >= 0) {
+                break;
+            }
+            if (bytesRead >= MAX_BYTES && start.time() > from + LEAST_SPAN_MS) {
+                page = new ObservationPage(page.found(), start, page.completeFrom(), page.earliest());
+                break;
+            }
+            long lanes = lanesWith(query.tracks(), segment)
+                    & lanesWith(
+                            query.identity() == Identity.NONE ? LongSet.of() : LongSet.of(query.identity()), segment);
+            for (; lanes != 0; lanes &= lanes - 1) {
+                collect(new LaneReader(read(segment, Long.numberOfTrailingZeros(lanes))));
+            }
+        }
+        return page.first(query.limit());
+    }
+
+    /** A bit for each data lane that may hold one of the keys: all, if there are none. */
+    private long lanesWith(LongSet keys, Segment segment) {
+        var indexLanes = new HashMap<Integer, ByteBuffer>();
+        return keys.longStream()
+                .map(key -> Lanes.lookUp(
+                        key, indexLanes.computeIfAbsent(Lanes.indexLane(key), lane -> read(segment, lane))))
+                .reduce((some, more) -> some | more)
+                .orElse(-1L);
+    }
+
+    private void collect(LaneReader lane) {
+        while (lane.next()) {
+            if (page.through().compareTo(lane.time(), lane.sensor(), lane.seq()) >= 0 && query.matches(lane)) {
+                lane.addTo(page.found());
+            }
+        }
+        if (page.found().size() > 2 * query.limit()) {
+            page = page.first(query.limit());
+        }
+    }
+
+    private ByteBuffer read(Segment segment, int lane) {
+        ByteBuffer bytes = view.lane(segment, lane);
+        if (bytes == null) {
+            long completeFrom = Math.max(page.completeFrom(), segment.span().latest() + 1);
+            page = new ObservationPage(page.found(), page.through(), completeFrom, page.earliest());
+            return ByteBuffer.allocate(0);
+        }
+        bytesRead += bytes.remaining();
+        return bytes;
+    }
+}

@@ -1,0 +1,203 @@
+package harborwatch.history.observations;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.Verdict;
+import harborwatch.stream.commit.Commit;
+import harborwatch.stream.log.KeyValueStore;
+import harborwatch.stream.segment.Lanes;
+import harborwatch.stream.segment.SegmentPart;
+import harborwatch.stream.segment.Span;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's observations, which it copies from the records without decoding them. The open segment is in memory and
+ * in the checkpoint. A finished one is in the store, where its header comes before its lanes. The replica's thread
+ * changes this, and any thread reads.
+ */
+public final class ObservationStore {
+    private static final int VERSION = 1;
+    private static final int HEADER = -1;
+
+    private final KeyValueStore store;
+    // Oldest first. The list is replaced and the lanes only grow, so a reader needs no copy of either.
+    private List<Segment> stored = List.of();
+    private long storedBytes;
+    private Segment open = new Segment(0, 0, Span.EMPTY, 0);
+    private ByteWriter[] openLanes = newLanes();
+
+    /** What is kept at one moment. */
+    record View(KeyValueStore store, List<Segment> stored, Segment open, ByteBuffer[] openLanes) {
+        List<Segment> segments() {
+            return Stream.concat(stored.stream(), Stream.of(open)).toList();
+        }
+
+        /** Null if the segment has expired meanwhile. */
+        @Nullable
+        ByteBuffer lane(Segment segment, int lane) {
+            if (segment.number() == open.number()) {
+                return openLanes[lane];
+            }
+            @Nullable ByteBuffer[] found = {null};
+            store.scan(key(segment.number(), lane), key(segment.number(), lane + 1), (_, value) -> {
+                found[0] = ByteBuffer.wrap(value);
+                return false;
+            });
+            return found[0];
+        }
+    }
+
+    /** {@code store} is {@link KeyValueStore#series}. */
+    public ObservationStore(KeyValueStore store) {
+        this.store = store;
+    }
+
+    public void onCommit(Commit commit) {
+        if (commit.observations().hasRemaining()) {
+            add(SegmentPart.read(commit.observations()), commit.position().sequence(), commit.logTime());
+        }
+    }
+
+    public synchronized long bytes() {
+        return storedBytes + open.bytes();
+    }
+
+    /** Adds the size of each segment, under a time that never falls from one to the next. */
+    public void addSizesTo(Map<Long, Long> bytesByTime) {
+        long time = Long.MAX_VALUE - 1;
+        for (Segment segment : view().segments().reversed()) {
+            time = segment.span().isEmpty()
+                    ? time
+                    : Math.min(time, segment.span().latest());
+            bytesByTime.merge(time, segment.bytes(), Long::sum);
+        }
+    }
+
+    /**
+     * Drops the oldest segments. One that was dated ahead by a wrong clock holds the later ones back from expiring by
+     * age, but not from making room.
+     *
+     * @param forRoomBefore a time as in {@link #addSizesTo}
+     */
+    public void expire(long byAgeBefore, long forRoomBefore) {
+        List<Segment> all = stored();
+        int dropped = 0;
+        for (int i = 0; i < all.size(); i++) {
+            long latest = all.get(i).span().latest();
+            dropped = latest < forRoomBefore || (latest < byAgeBefore && i == dropped) ? i + 1 : dropped;
+        }
+        if (dropped > 0) {
+            setStored(all.subList(dropped, all.size()));
+            store.deleteRange(key(0, HEADER), key(all.get(dropped - 1).number() + 1, HEADER));
+        }
+    }
+
+    public synchronized void write(ByteWriter out) {
+        open.write(out.putVarint((stored.isEmpty() ? open : stored.getFirst()).number()));
+        for (ByteWriter lane : openLanes) {
+            out.putVarint(lane.size()).putBytes(lane.view());
+        }
+    }
+
+    /** A checkpoint from before observations were kept has ended by now. A replay writes any later segments again. */
+    public synchronized void restore(ByteReader in) {
+        boolean present = in.remaining() > 0;
+        long first = present ? in.getVarint() : 0;
+        open = present ? Segment.read(in) : new Segment(0, 0, Span.EMPTY, 0);
+        openLanes = newLanes();
+        for (int lane = 0; present && lane < Lanes.COUNT; lane++) {
+            openLanes[lane].putBytes(in.take(in.getCount()));
+        }
+        setStored(readHeaders(first, open.number()));
+    }
+
+    synchronized View view() {
+        return new View(
+                store,
+                stored,
+                open,
+                Arrays.stream(openLanes).map(ByteWriter::view).toArray(ByteBuffer[]::new));
+    }
+
+    private void add(SegmentPart part, long sequence, long logTime) {
+        if (part.begins()) {
+            finishSegment(sequence, logTime);
+        }
+        synchronized (this) {
+            long bytes = open.bytes();
+            for (int lane = 0; lane < Lanes.COUNT; lane++) {
+                openLanes[lane].putBytes(part.lanes()[lane]);
+                bytes += part.lanes()[lane].remaining();
+            }
+            open = new Segment(open.number(), open.completeFrom(), open.span().union(part.span()), bytes);
+        }
+    }
+
+    private void finishSegment(long nextNumber, long logTime) {
+        var all = new ArrayList<>(stored);
+        long completeFrom = open.completeFrom();
+        if (!open.span().isEmpty()) {
+            var header = new ByteWriter().putByte(VERSION);
+            open.write(header);
+            store.put(key(open.number(), HEADER), header.toBytes());
+            for (int lane = 0; lane < Lanes.COUNT; lane++) {
+                store.put(key(open.number(), lane), openLanes[lane].toBytes());
+            }
+            all.add(open);
+            completeFrom = Math.max(completeFrom, open.span().latest() + 1);
+        }
+        ByteWriter[] lanes = new ByteWriter[Lanes.COUNT];
+        Arrays.setAll(lanes, lane -> new ByteWriter(openLanes[lane].size() * 9 / 8));
+        synchronized (this) {
+            setStored(all);
+            // Times that a wrong clock let in must not hide all that follows.
+            open = new Segment(
+                    nextNumber, Math.min(completeFrom, logTime + Verdict.FUTURE_AFTER_MS + 1), Span.EMPTY, 0);
+            openLanes = lanes;
+        }
+    }
+
+    private List<Segment> readHeaders(long first, long end) {
+        var headers = new ArrayList<Segment>();
+        for (long[] next = {first}; next[0] < end; ) {
+            byte[] from = key(next[0], HEADER);
+            next[0] = end;
+            store.scan(from, key(end, HEADER), (key, value) -> {
+                next[0] = ByteBuffer.wrap(key).getLong() + 1;
+                // Expiry can leave the end of a segment behind.
+                if (Arrays.equals(key, key(next[0] - 1, HEADER))) {
+                    headers.add(
+                            Segment.read(new ByteReader(value).expectVersion("a segment of observations", VERSION)));
+                }
+                return false;
+            });
+        }
+        return headers;
+    }
+
+    private synchronized List<Segment> stored() {
+        return stored;
+    }
+
+    private synchronized void setStored(List<Segment> segments) {
+        stored = List.copyOf(segments);
+        storedBytes = stored.stream().mapToLong(Segment::bytes).sum();
+    }
+
+    private static byte[] key(long segment, int lane) {
+        return ByteBuffer.allocate(Long.BYTES + 1)
+                .putLong(segment)
+                .put((byte) (lane + 1))
+                .array();
+    }
+
+    private static ByteWriter[] newLanes() {
+        return Stream.generate(ByteWriter::new).limit(Lanes.COUNT).toArray(ByteWriter[]::new);
+    }
+}

@@ -1,0 +1,242 @@
+package harborwatch.history;
+
+import static harborwatch.model.TrackedObservations.NO_TRACK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.history.observations.Cursor;
+import harborwatch.history.observations.ObservationPage;
+import harborwatch.history.observations.ObservationQuery;
+import harborwatch.model.Bbox;
+import harborwatch.model.Identity;
+import harborwatch.model.Kind;
+import harborwatch.model.ObservationJson;
+import harborwatch.model.Observations;
+import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
+import harborwatch.model.TrackedObservations;
+import harborwatch.stream.segment.SegmentEncoder;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class ObservationsTest {
+    private static final long START = 1_799_100_000_000L;
+    private static final long HOUR = 3_600_000;
+
+    private final Random random = new Random(16);
+    private final TrackedObservations saved = new TrackedObservations();
+    private OneNode node = new OneNode(Retention.DEFAULT);
+    private long now = START;
+
+    @AfterEach
+    void stop() {
+        node.close();
+    }
+
+    @Test
+    void everyFieldComesBackOnceThroughTakeoversAndRestartsInPagesOfAnySize() {
+        OneNode.Shard shard = node.shards.getFirst();
+        traffic(400);
+        shard.encoder = new SegmentEncoder();
+        traffic(100);
+        byte[] checkpoint = shard.machine.checkpoint();
+        traffic(400);
+        shard.restartFrom(checkpoint);
+        shard.replay();
+        traffic(10);
+
+        for (int limit : new int[] {50_000, 997}) {
+            assertThat(read(query(0, now + HOUR, limit))).isEqualTo(lines(_ -> true));
+        }
+    }
+
+    @Test
+    void eachFilterNarrowsIt() {
+        traffic(700);
+        Observations rows = saved.rows();
+        long from = START + 100_000;
+        long to = rows.time[saved.size() / 2];
+        ObservationQuery all = query(from, to, 500);
+        IntPredicate inSpan = row -> rows.time[row] >= from && rows.time[row] <= to;
+        Bbox box = Bbox.ofDegrees(170, -40, -100, 60);
+        long drone = Identity.keyOf("uas:Δ-3");
+
+        assertThat(read(all)).isEqualTo(lines(inSpan));
+        assertThat(read(all.with(LongSet.of(7), 20))).isEqualTo(lines(inSpan.and(row -> saved.track(row) == 7)));
+        assertThat(read(new ObservationQuery(all.after(), all.through(), LongSet.of(), drone, "", Bbox.WORLD, 50)))
+                .isEqualTo(lines(inSpan.and(row -> rows.identity[row] == drone)));
+        assertThat(read(new ObservationQuery(all.after(), all.through(), LongSet.of(), 0, "sensor 2", box, 50)))
+                .isEqualTo(lines(inSpan.and(
+                        row -> rows.sensor[row].equals("sensor 2") && box.contains(rows.latE7[row], rows.lonE7[row]))));
+    }
+
+    @Test
+    void aForwardedObservationIsThereAtOnceAndGetsItsTrackWhenItArrives() {
+        observe(0, NO_TRACK);
+        node.commit(now);
+        assertThat(read(query(0, now, 1))).isEqualTo(lines(_ -> true));
+
+        saved.tracks().set(0, 9L);
+        node.shards.get(1).observations.add(saved, 0);
+        node.commit(now);
+        assertThat(read(query(0, now, 1))).isEqualTo(lines(_ -> true));
+    }
+
+    @Test
+    void aTrackHasTheObservationsOfThoseMergedIntoIt() {
+        for (int track = 1; track <= 4; track++) {
+            observe(track % 2, track);
+        }
+        update(0, 2, Status.MERGED, 3);
+        node.commit(now);
+        now += 200_000;
+        update(1, 3, Status.MERGED, 1);
+        node.commit(now);
+
+        assertThat(read(query(START - 30_000, START, 10).with(LongSet.of(1), 10)))
+                .isEqualTo(lines(row -> saved.track(row) != 4));
+    }
+
+    @Test
+    void whenTheBudgetBindsObservationsGoBeforeTrailsAndTheReplySaysFromWhen() {
+        node.close();
+        node = new OneNode(new Retention(Duration.ofDays(7), 300_000));
+        while (now < START + HOUR) {
+            update(0, 5, Status.LIVE, 0);
+            traffic(1);
+        }
+        long oldest = node.history.observations(query(0, now, 1)).join().oldest();
+
+        assertThat(oldest).isBetween(START + HOUR / 2, now - 60_000);
+        assertThat(read(query(0, now, 50_000))).isEqualTo(lines(row -> saved.rows().time[row] >= oldest));
+        assertThat(node.history.bytes()).isLessThan(330_000);
+        assertThat(node.history
+                        .trail(5, OptionalLong.of(START), OptionalLong.empty())
+                        .join()
+                        .orElseThrow()
+                        .track()
+                        .points()
+                        .getFirst()
+                        .time())
+                .isEqualTo(START);
+    }
+
+    @Test
+    void observationsExpireByAgeAlsoWhenNoMoreCome() {
+        node.close();
+        node = new OneNode(new Retention(Duration.ofHours(1), 1L << 30));
+        traffic(10);
+        while (now < START + 2 * HOUR) {
+            now += 2_000;
+            node.commit(now);
+        }
+
+        assertThat(read(query(0, now, 10))).isEmpty();
+        assertThat(node.history.bytes()).isZero();
+    }
+
+    private void traffic(int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            for (int i = 0; i < 5; i++) {
+                observe(random.nextInt(2), 1 + random.nextInt(90));
+            }
+            node.commit(now);
+            now += 1_000;
+        }
+    }
+
+    /** Any values that are allowed, in any mix, up to 30 s late and often at the same time. */
+    private void observe(int shard, long track) {
+        Observations rows = saved.rows();
+        int row = rows.add(
+                "sensor " + random.nextInt(4),
+                random.nextBoolean() ? saved.size() : (1L << 53) - saved.size(),
+                now - 1_000L * random.nextInt(30),
+                random.nextInt(-900_000_000, 900_000_001),
+                random.nextInt(-1_800_000_000, 1_800_000_001));
+        for (float[] column : List.of(
+                rows.errM, rows.errMinorM, rows.errAxisDeg, rows.altM, rows.errAltM, rows.speedMps, rows.courseDeg)) {
+            float[] choice = {
+                Float.NaN,
+                0,
+                -0f,
+                5,
+                1e6f,
+                1e-30f,
+                random.nextInt(-3600, 3600) / 10f,
+                random.nextInt(999) / 100f,
+                random.nextFloat()
+            };
+            column[row] = choice[random.nextInt(choice.length)];
+        }
+        rows.scan[row] = random.nextBoolean() ? random.nextLong(-1, 2) : 1L << 53;
+        rows.kind[row] = (byte) random.nextInt(Kind.values().length);
+        rows.condition[row] = (char) (random.nextInt(3) * 0x2211);
+        if (random.nextBoolean()) {
+            rows.setIdentity(row, random.nextBoolean() ? "uas:Δ-" + random.nextInt(5) : "mmsi:24000012" + track % 10);
+        }
+        saved.tracks().add(track);
+        node.shards.get(shard).observations.add(saved, row);
+    }
+
+    private void update(int shard, long id, Status status, long survivor) {
+        TrackRows updates = node.shards.get(shard).updates;
+        int row = updates.add(id);
+        updates.setHead(row, 1 + (now - START) / 1_000, status, Kind.VESSEL, 0);
+        updates.setPosition(row, now, 390_000_000, 230_000_000, 5, Float.NaN);
+        updates.setMergedInto(row, survivor);
+    }
+
+    private static ObservationQuery query(long from, long to, int limit) {
+        return new ObservationQuery(
+                Cursor.before(from), Cursor.before(to + 1), LongSet.of(), Identity.NONE, "", Bbox.WORLD, limit);
+    }
+
+    private List<String> read(ObservationQuery query) {
+        var lines = new ArrayList<String>();
+        for (Cursor after = query.after(); after.compareTo(query.through()) < 0; ) {
+            var rest = new ObservationQuery(
+                    after,
+                    query.through(),
+                    query.tracks(),
+                    query.identity(),
+                    query.sensor(),
+                    query.box(),
+                    query.limit());
+            ObservationPage page = node.history.observations(rest).join();
+            assertThat(page.found().size()).isLessThanOrEqualTo(query.limit());
+            lines.addAll(linesOf(page.found()));
+            after = Cursor.parse(page.through().text());
+        }
+        return lines;
+    }
+
+    /** What was saved, in the order of a reply. */
+    private List<String> lines(IntPredicate wanted) {
+        Observations rows = saved.rows();
+        var chosen = new TrackedObservations();
+        IntStream.range(0, saved.size())
+                .filter(wanted)
+                .boxed()
+                .sorted(Comparator.comparing(row -> new Cursor(rows.time[row], rows.sensor[row], rows.seq[row])))
+                .forEach(row -> chosen.add(saved, row));
+        assertThat(chosen.size()).isPositive();
+        return linesOf(chosen);
+    }
+
+    private static List<String> linesOf(TrackedObservations batch) {
+        var out = new ByteArrayOutputStream();
+        ObservationJson.write(batch, out);
+        return out.toString(StandardCharsets.UTF_8).lines().toList();
+    }
+}

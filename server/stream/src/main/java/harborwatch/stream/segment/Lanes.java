@@ -1,0 +1,50 @@
+package harborwatch.stream.segment;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.nio.ByteBuffer;
+
+/**
+ * The layout of a segment: one worker's observations over some seconds or minutes, in lanes of bytes. A lane only grows
+ * at its end, so each record carries what it adds to each, and a replica stores that without reading it.
+ *
+ * <p>A track's observations are all in one data lane. The index lanes say which data lanes hold a track or an identity,
+ * so that a search for one ship reads a small part of the few segments that it is in.
+ */
+public final class Lanes {
+    public static final int DATA_LANES = 64;
+    private static final int INDEX_LANES = 16;
+    public static final int COUNT = DATA_LANES + INDEX_LANES;
+
+    private Lanes() {}
+
+    /** The index lane for a track's id or an identity's key. */
+    public static int indexLane(long key) {
+        return DATA_LANES + (int) ((HashCommon.murmurHash3(key) >>> 32) & (INDEX_LANES - 1));
+    }
+
+    /** A bit for each data lane that may hold the key, given its index lane. */
+    public static long lookUp(long key, ByteBuffer indexLane) {
+        int wanted = fingerprint(key);
+        long lanes = 0;
+        for (var in = new ByteReader(indexLane); in.remaining() > 0; ) {
+            int fingerprint = in.getByte() << 8 | in.getByte();
+            int lane = in.getByte();
+            lanes |= fingerprint == wanted ? 1L << lane : 0;
+        }
+        return lanes;
+    }
+
+    static int dataLane(long key) {
+        return (int) HashCommon.murmurHash3(key) & (DATA_LANES - 1);
+    }
+
+    static void addToIndex(ByteWriter indexLane, long key, int dataLane) {
+        indexLane.putByte(fingerprint(key) >> 8).putByte(fingerprint(key)).putByte(dataLane);
+    }
+
+    private static int fingerprint(long key) {
+        return (int) (HashCommon.murmurHash3(key) >>> 48);
+    }
+}

@@ -1,0 +1,30 @@
+package harborwatch.stream.segment;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+
+/** The times of the earliest and the latest of some observations. */
+public record Span(long earliest, long latest) {
+    public static final Span EMPTY = new Span(Long.MAX_VALUE, Long.MIN_VALUE);
+
+    public boolean isEmpty() {
+        return earliest > latest;
+    }
+
+    public Span union(Span other) {
+        return new Span(Math.min(earliest, other.earliest), Math.max(latest, other.latest));
+    }
+
+    /** Both times are included. */
+    public boolean touches(long from, long to) {
+        return earliest <= to && latest >= from && !isEmpty();
+    }
+
+    public void write(ByteWriter out) {
+        out.putLong(earliest).putLong(latest);
+    }
+
+    public static Span read(ByteReader in) {
+        return new Span(in.getLong(), in.getLong());
+    }
+}
