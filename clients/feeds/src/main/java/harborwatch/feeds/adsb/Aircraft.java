@@ -3,68 +3,83 @@ package harborwatch.feeds.adsb;
 import harborwatch.feeds.decode.Decoding;
 import harborwatch.feeds.decode.Decoding.Sensor;
 import harborwatch.feeds.decode.Skip;
+import harborwatch.feeds.decode.Transponders;
 import harborwatch.feeds.decode.Units;
-import harborwatch.model.Identity;
+import harborwatch.model.Condition;
+import harborwatch.model.Emergency;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
-import java.util.HexFormat;
 import java.util.function.Supplier;
 
-/** One transponder. ADS-B sends position, velocity and callsign apart, and they are joined by address alone. */
+/** One transponder. ADS-B sends position, velocity, squawk and callsign apart, and they are joined by address alone. */
 final class Aircraft {
     static final int MAX_REMEMBERED = 50_000;
-    /** Set in an address that was not assigned by ICAO, and so may be anyone's. */
-    static final int NON_ICAO = 1 << 24;
+    /** For a position that ground stations worked out, and that states no error. */
+    static final float MULTILATERATION_ERROR_M = 300;
 
     static final Skip NO_POSITION = Skip.noPosition("a message without a position");
 
     private static final long VELOCITY_LIFE_MS = 5_000;
-    private static final float ERROR_M = 30;
+    /** A receiver hears a squawk only when a radar asks for it. */
+    private static final long EMERGENCY_LIFE_MS = 60_000;
+
+    /** {@code feet} may be NaN. */
+    record Fix(long timeMs, double lat, double lon, double feet, float errM) {}
+
+    Kind kind = Kind.AIRCRAFT;
 
     private final int address;
     private long velocityMs;
     private float speedMps = Float.NaN;
     private float courseDeg = Float.NaN;
+    private Emergency emergency = Emergency.NONE;
+    private long emergencyMs;
 
     Aircraft(int address) {
         this.address = address;
     }
 
+    /** The course may be NaN. */
     void setVelocity(long timeMs, double knots, double degrees) {
-        if (knots >= 0 && knots < 5000 && degrees >= 0 && degrees <= 360) {
+        if (knots >= 0 && knots < 5000 && !(degrees < 0 || degrees > 360)) {
             velocityMs = timeMs;
             speedMps = (float) (knots * Units.KNOT);
             courseDeg = (float) degrees;
         }
     }
 
-    void reportCallsign(Decoding out, String callsign) {
-        out.name(identity(), "", callsign);
+    void setEmergency(long timeMs, Emergency stated) {
+        emergency = stated;
+        emergencyMs = timeMs;
     }
 
-    /** {@code feet} may be NaN. */
-    void reportPosition(
-            Decoding out, Sensor sensor, long timeMs, double lat, double lon, double feet, Supplier<String> place) {
-        int row = out.begin(sensor, timeMs, lat, lon, Kind.AIRCRAFT, place);
+    /** A flag that says that there is an emergency, but not which. */
+    void raiseAlert(long timeMs) {
+        setEmergency(timeMs, Transponders.either(emergencyAt(timeMs), Emergency.DISTRESS));
+    }
+
+    void reportCallsign(Decoding out, String callsign) {
+        out.name(Transponders.identity(address), "", callsign);
+    }
+
+    void reportPosition(Decoding out, Sensor sensor, Fix fix, Supplier<String> place) {
+        int row = out.begin(sensor, fix.timeMs, fix.lat, fix.lon, kind, place);
         if (row < 0) {
             return;
         }
         Observations batch = out.batch();
-        batch.errM[row] = ERROR_M;
-        batch.altM[row] = (float) (feet * Units.FOOT);
-        if (Math.abs(timeMs - velocityMs) <= VELOCITY_LIFE_MS) {
+        batch.errM[row] = fix.errM;
+        batch.altM[row] = (float) (fix.feet * Units.FOOT);
+        if (Math.abs(fix.timeMs - velocityMs) <= VELOCITY_LIFE_MS) {
             batch.speedMps[row] = speedMps;
             batch.courseDeg[row] = courseDeg;
         }
-        if (address >= NON_ICAO) {
-            batch.setIdentity(row, identity());
-        } else if (address != 0) {
-            batch.identity[row] = Identity.icao(address);
-        }
+        batch.condition[row] = Condition.with(Condition.NONE, emergencyAt(fix.timeMs));
+        Transponders.setIdentity(batch, row, address);
         out.commit(place);
     }
 
-    private String identity() {
-        return (address >= NON_ICAO ? "icao:~" : "icao:") + HexFormat.of().toHexDigits(address, 6);
+    private Emergency emergencyAt(long timeMs) {
+        return Math.abs(timeMs - emergencyMs) <= EMERGENCY_LIFE_MS ? emergency : Emergency.NONE;
     }
 }

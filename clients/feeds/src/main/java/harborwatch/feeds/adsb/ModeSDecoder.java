@@ -1,5 +1,11 @@
 package harborwatch.feeds.adsb;
 
+import harborwatch.feeds.decode.DecodeOptions;
+import harborwatch.feeds.decode.Site;
+import harborwatch.feeds.decode.Transponders;
+import org.jspecify.annotations.Nullable;
+import harborwatch.model.Kind;
+import harborwatch.model.Emergency;
 import static harborwatch.feeds.decode.Decoding.NO_TIME;
 
 import harborwatch.feeds.decode.Bits;
@@ -10,16 +16,24 @@ import harborwatch.feeds.decode.Skip;
 import harborwatch.feeds.decode.Units;
 import harborwatch.feeds.text.Ascii;
 import harborwatch.feeds.text.LineDecoder;
-import harborwatch.feeds.text.Timestamps;
+import harborwatch.feeds.text.LoggedTime;
 import java.util.HexFormat;
 import java.util.Map;
 
 /** Raw ADS-B frames in hex, one a line: {@code *8D...;} as receivers serve them on port 30002, or after a time. */
 public final class ModeSDecoder extends LineDecoder {
     private static final int FRAME_DIGITS = 28;
+    /** A receiver's own tick count, which it can put after an @ and before the frame. */
+    private static final int COUNTER_DIGITS = 12;
+    // Type codes with their subtypes.
+    private static final int UNMANNED = 3 << 3 | 6;
+    private static final int EMERGENCY_STATUS = 28 << 3 | 1;
+    private static final int PERMANENT_ALERT = 1;
     private static final int PAYLOAD_BITS = 88;
     private static final int[] CRC_TABLE = new int[256];
     private static final Skip OTHER_LINE = Skip.noPosition("not an extended squitter");
+    private static final Skip OTHER_REBROADCAST = Skip.noPosition("a coarse TIS-B position, or a ground station's notice");
+    private static final Skip NO_REFERENCE = Skip.needsOption("a position on the ground fits several places; give the receiver's --site LAT,LON");
     private static final Skip BAD_PARITY = Skip.damaged("the frame's parity is wrong");
     private static final Skip UNPAIRED = Skip.noPosition("an aircraft's first position, which needs a second frame");
     private static final Skip UNTIMED = Skip.needsOption("a frame has no time before it; only a live feed can date it");
@@ -34,12 +48,17 @@ public final class ModeSDecoder extends LineDecoder {
         }
     }
 
-    private record Sender(Aircraft aircraft, CompactPosition position) {}
+    private record Sender(Aircraft aircraft, CompactPosition own, CompactPosition fromGround) {}
 
-    private final Timestamps timestamps = new Timestamps(out, place);
+    private final LoggedTime loggedTime = new LoggedTime(out, place);
     private final Sensor sensor = out.sensor("adsb", "");
     private final Map<Integer, Sender> senders = new Recent<>(Aircraft.MAX_REMEMBERED);
+    private final Sensor groundStations = out.sensor("adsb", "mlat");
     private final Bits frame = new Bits();
+    private final @Nullable Site site = out.options().sites().get(DecodeOptions.ANY_RADAR);
+    // Somewhere near the receiver: its site, or else the last aircraft that was heard in the air.
+    private double nearLat = site == null ? Double.NaN : site.lat();
+    private double nearLon = site == null ? Double.NaN : site.lon();
 
     public ModeSDecoder(Decoding out) {
         super(out);
@@ -61,9 +80,10 @@ public final class ModeSDecoder extends LineDecoder {
         for (int at = start; at < start + FRAME_DIGITS && start < to; at += 7) {
             frame.append(Ascii.hex(bytes, at, at + 7), 28);
         }
-        // Format 17 is a transponder's. Format 18 with control field 0 is the same from other equipment.
-        if (start == to || (frame.unsigned(0, 5) != 17 && frame.unsigned(0, 8) != 18 << 3)) {
+        if (start == to || (frame.unsigned(0, 5) != 17 && frame.unsigned(0, 5) != 18)) {
             skip(OTHER_LINE);
+        } else if (control() == 3 || control() == 4 || control() == 7) {
+            skip(OTHER_REBROADCAST);
         } else if (parity(frame) != frame.unsigned(PAYLOAD_BITS, 24)) {
             skip(BAD_PARITY);
         } else {
@@ -81,8 +101,8 @@ public final class ModeSDecoder extends LineDecoder {
         for (int at = from; at <= to; at++) {
             if (at < to && HexFormat.isHexDigit(bytes[at])) {
                 run++;
-            } else if (run == FRAME_DIGITS) {
-                return at - run;
+            } else if (run == FRAME_DIGITS || run == COUNTER_DIGITS + FRAME_DIGITS) {
+                return at - FRAME_DIGITS;
             } else {
                 run = 0;
             }
@@ -91,50 +111,83 @@ public final class ModeSDecoder extends LineDecoder {
     }
 
     private long time(byte[] bytes, int from, int frameStart) {
-        long loggedMs = timestamps.parseLeading(bytes, from, frameStart);
+        long loggedMs = loggedTime.find(bytes, from, Ascii.find(bytes, from, frameStart, '@'));
         return loggedMs == NO_TIME ? out.arrivalMs() : loggedMs;
     }
 
     private void onSquitter(long timeMs) {
-        Sender sender = senders.computeIfAbsent(
-                frame.unsigned(8, 24), address -> new Sender(new Aircraft(address), new CompactPosition()));
         int type = frame.unsigned(32, 5);
-        if (type >= 9 && type <= 22 && type != 19) {
-            onAirbornePosition(sender, timeMs, type < 19);
+        Sender sender = senders.computeIfAbsent(address(type), address -> new Sender(new Aircraft(address), new CompactPosition(), new CompactPosition()));
+        if (type >= 5 && type <= 22 && type != 19) {
+            onPosition(sender, timeMs, type);
             return;
         }
         if (type >= 1 && type <= 4) {
             sender.aircraft.reportCallsign(out, frame.text(40, 8));
-        } else if (type == 19) {
+            sender.aircraft.kind = type == 2 ? Kind.UNKNOWN : frame.unsigned(32, 8) == UNMANNED ? Kind.DRONE : Kind.AIRCRAFT;
+        } else if (type == 19 && !isFromGroundStations()) {
             onVelocity(sender.aircraft, timeMs);
+        } else if (frame.unsigned(32, 8) == EMERGENCY_STATUS) {
+            Emergency bySquawk = Emergency.ofSquawk(SquitterFields.squawk(frame));
+            sender.aircraft.setEmergency(timeMs, Transponders.either(bySquawk, Transponders.emergencyOfStatus(frame.unsigned(40, 3))));
         }
         skip(Aircraft.NO_POSITION);
     }
 
-    private void onAirbornePosition(Sender sender, long timeMs, boolean barometric) {
-        CompactPosition position = sender.position;
-        if (!position.add(timeMs, frame.unsigned(53, 1), frame.unsigned(54, 17), frame.unsigned(71, 17))) {
-            skip(UNPAIRED);
+    /** Format 18's control field. Format 17, a transponder's own, reads like its 0. */
+    private int control() {
+        return frame.unsigned(0, 5) == 18 ? frame.unsigned(5, 3) : 0;
+    }
+
+    /** TIS-B, which is made of radar plots, and the results of multilateration. */
+    private boolean isFromGroundStations() {
+        return control() == 2 || control() == 5;
+    }
+
+    /** In a rebroadcast, one bit says that the address is made up. Its place depends on the type. */
+    private int address(int type) {
+        int flagAt = type == 19 ? 40 : type >= 5 && type <= 8 ? 52 : type >= 9 && type <= 22 ? 39 : type >= 28 ? 87 : -1;
+        boolean flagged = (control() == 2 || control() == 6) && flagAt > 0 && frame.unsigned(flagAt, 1) == 1;
+        return frame.unsigned(8, 24) | (flagged || control() == 1 || control() == 5 ? Transponders.NON_ICAO : 0);
+    }
+
+    private void onPosition(Sender sender, long timeMs, int type) {
+        boolean onSurface = type <= 8;
+        CompactPosition position = isFromGroundStations() ? sender.fromGround : sender.own;
+        int parity = frame.unsigned(53, 1);
+        boolean placed = onSurface
+                ? position.addOnSurface(timeMs, parity, frame.unsigned(54, 17), frame.unsigned(71, 17), nearLat, nearLon)
+                : position.add(timeMs, parity, frame.unsigned(54, 17), frame.unsigned(71, 17));
+        if (!placed) {
+            skip(onSurface && Double.isNaN(nearLat) ? NO_REFERENCE : UNPAIRED);
             return;
         }
-        boolean in25Feet = barometric && frame.unsigned(47, 1) == 1;
-        double feet = in25Feet ? (frame.unsigned(40, 7) << 4 | frame.unsigned(48, 4)) * 25 - 1000 : Double.NaN;
-        sender.aircraft.reportPosition(out, sensor, timeMs, position.lat(), position.lon(), feet, place);
+        if (onSurface) {
+            sender.aircraft.setVelocity(timeMs, SquitterFields.surfaceKnots(frame), SquitterFields.surfaceCourse(frame));
+        } else if (site == null) {
+            nearLat = position.lat();
+            nearLon = position.lon();
+        }
+        if (!onSurface && frame.unsigned(37, 2) == PERMANENT_ALERT) {
+            sender.aircraft.raiseAlert(timeMs);
+        }
+        float error = onSurface ? Transponders.ADSB_ERROR_M : SquitterFields.airborneErrorM(type);
+        if (isFromGroundStations()) {
+            error = type == 18 ? Aircraft.MULTILATERATION_ERROR_M : Math.max(error, Aircraft.MULTILATERATION_ERROR_M);
+        }
+        double feet = onSurface ? Double.NaN : SquitterFields.altitudeFeet(frame);
+        var fix = new Aircraft.Fix(timeMs, position.lat(), position.lon(), feet, error);
+        sender.aircraft.reportPosition(out, isFromGroundStations() ? groundStations : sensor, fix, place);
     }
 
     /** Subtypes 1 and 2 give the velocity over ground; the others give airspeed. */
     private void onVelocity(Aircraft aircraft, long timeMs) {
         int subtype = frame.unsigned(37, 3);
         if (subtype == 1 || subtype == 2) {
-            double east = knots(45);
-            double north = knots(56);
+            double east = SquitterFields.knots(frame, 45);
+            double north = SquitterFields.knots(frame, 56);
             double speed = Math.sqrt(east * east + north * north) * (subtype == 2 ? 4 : 1);
             aircraft.setVelocity(timeMs, speed, Units.bearing(east, north));
         }
-    }
-
-    private double knots(int offset) {
-        int magnitude = frame.unsigned(offset + 1, 10) - 1;
-        return magnitude < 0 ? Double.NaN : frame.unsigned(offset, 1) == 0 ? magnitude : -magnitude;
     }
 }

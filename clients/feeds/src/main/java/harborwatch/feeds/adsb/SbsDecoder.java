@@ -1,5 +1,8 @@
 package harborwatch.feeds.adsb;
 
+import harborwatch.feeds.decode.Transponders;
+import harborwatch.feeds.text.LoggedTime;
+import harborwatch.model.Emergency;
 import static harborwatch.feeds.decode.Decoding.NO_TIME;
 
 import harborwatch.feeds.decode.Decoding;
@@ -25,6 +28,9 @@ public final class SbsDecoder extends LineDecoder {
     private static final int COURSE = 13;
     private static final int LAT = 14;
     private static final int LON = 15;
+    private static final int SQUAWK = 17;
+    private static final int EMERGENCY = 19;
+    private static final int MULTILATERATION_ERROR = 24;
 
     private static final long ZONE_STEP_MS = 15 * Units.MINUTE;
     private static final long MAX_ZONE_OFFSET_MS = 15 * Units.HOUR;
@@ -35,7 +41,9 @@ public final class SbsDecoder extends LineDecoder {
 
     private final Fields fields = new Fields();
     private final Timestamps timestamps = new Timestamps(out, place);
+    private final LoggedTime loggedTime = new LoggedTime(out, place);
     private final Sensor sensor = out.sensor("adsb", "");
+    private final Sensor multilateration = out.sensor("adsb", "mlat");
     private final Map<Integer, Aircraft> aircraft = new Recent<>(Aircraft.MAX_REMEMBERED);
 
     public SbsDecoder(Decoding out) {
@@ -50,7 +58,8 @@ public final class SbsDecoder extends LineDecoder {
                 && !Ascii.startsWith(bytes, start, to, "MLAT")) {
             start++;
         }
-        int afterType = start + (start < to && bytes[start + 1] == 'S' ? 3 : 4);
+        boolean isOwn = start < to && bytes[start + 1] == 'S';
+        int afterType = start + (isOwn ? 3 : 4);
         boolean quoted = afterType < to && bytes[afterType] == '"';
         int separator = quoted ? afterType + 1 : afterType;
         if (separator >= to) {
@@ -64,12 +73,16 @@ public final class SbsDecoder extends LineDecoder {
         if (timeMs == NO_TIME) {
             skip(address < 0 ? BAD_ADDRESS : BAD_TIME);
         } else {
-            onTransmission(aircraft.computeIfAbsent(address, Aircraft::new), timeMs);
+            onTransmission(aircraft.computeIfAbsent(address, Aircraft::new), bytes, timeMs, isOwn);
         }
     }
 
-    private void onTransmission(Aircraft sender, long timeMs) {
-        sender.setVelocity(timeMs, fields.number(SPEED), fields.number(COURSE));
+    private void onTransmission(Aircraft sender, byte[] bytes, long timeMs, boolean isOwn) {
+        // Multilateration's velocity is made of earlier positions, which we have too.
+        if (isOwn) {
+            sender.setVelocity(timeMs, value(bytes, SPEED, "speed"), value(bytes, COURSE, "course"));
+        }
+        readEmergency(sender, bytes, timeMs);
         if (!fields.isEmpty(CALLSIGN)) {
             sender.reportCallsign(out, fields.text(CALLSIGN));
         }
@@ -80,20 +93,47 @@ public final class SbsDecoder extends LineDecoder {
         } else if (Double.isNaN(lat + lon) || fields.count() == LON + 1) {
             skip(BAD_POSITION);
         } else {
-            sender.reportPosition(out, sensor, timeMs, lat, lon, fields.number(ALTITUDE), place);
+            double stated = fields.number(MULTILATERATION_ERROR);
+            float error = stated > 0 ? (float) Math.max(stated, Transponders.ADSB_ERROR_M) : Aircraft.MULTILATERATION_ERROR_M;
+            var fix = new Aircraft.Fix(timeMs, lat, lon, value(bytes, ALTITUDE, "altitude"), isOwn ? Transponders.ADSB_ERROR_M : error);
+            sender.reportPosition(out, isOwn ? sensor : multilateration, fix, place);
         }
+    }
+
+    private void readEmergency(Aircraft sender, byte[] bytes, long timeMs) {
+        double squawk = value(bytes, SQUAWK, "squawk");
+        if (squawk > 0) {
+            int digits = (int) squawk;
+            int code = digits / 1000 << 9 | digits / 100 % 10 << 6 | digits / 10 % 10 << 3 | digits % 10;
+            sender.setEmergency(timeMs, Emergency.ofSquawk(code));
+        }
+        if (Math.abs(fields.number(EMERGENCY)) == 1) {
+            sender.raiseAlert(timeMs);
+        }
+    }
+
+    /** An H after a value says that it is from satellites and not from the barometer. */
+    private double value(byte[] bytes, int field, String name) {
+        if (fields.isEmpty(field)) {
+            return Double.NaN;
+        }
+        double value = Ascii.decimal(bytes, fields.start(field), fields.end(field) - (bytes[fields.end(field) - 1] == 'H' ? 1 : 0));
+        if (Double.isNaN(value)) {
+            out.assume("where a BaseStation line's " + name + " is not a number, it is left out");
+        }
+        return value;
     }
 
     private int address(byte[] bytes) {
         boolean nonIcao = !fields.isEmpty(ADDRESS) && bytes[fields.start(ADDRESS)] == '~';
         int start = fields.start(ADDRESS) + (nonIcao ? 1 : 0);
         int address = fields.end(ADDRESS) - start > 6 ? -1 : Ascii.hex(bytes, start, fields.end(ADDRESS));
-        return nonIcao ? address | Aircraft.NON_ICAO : address;
+        return nonIcao ? address | Transponders.NON_ICAO : address;
     }
 
     /** The line's own time is the receiver's local time. Any UTC time beside it tells the zone. */
     private long time(byte[] bytes, int prefixStart, int prefixEnd) {
-        long loggedMs = timestamps.parseLeading(bytes, prefixStart, prefixEnd);
+        long loggedMs = loggedTime.find(bytes, prefixStart, prefixEnd);
         long referenceMs = loggedMs == NO_TIME ? out.arrivalMs() : loggedMs;
         if (fields.isEmpty(DATE) || fields.isEmpty(TIME)) {
             return referenceMs;

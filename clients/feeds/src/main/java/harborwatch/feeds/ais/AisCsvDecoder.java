@@ -1,5 +1,7 @@
 package harborwatch.feeds.ais;
 
+import java.util.function.ToIntFunction;
+import harborwatch.model.Hull;
 import static harborwatch.feeds.decode.Decoding.NO_TIME;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -22,6 +24,7 @@ public final class AisCsvDecoder extends LineDecoder {
     /** Some exports read the 12 bits of the course as signed, which takes this much off any course over 204.7. */
     private static final double SIGNED_COURSE_WRAP = 409.6;
 
+    private static final double MOVING_MPS = 1;
     private static final Skip TITLE = Skip.noPosition("a line above the header");
     private static final Skip NO_POSITION = Skip.noPosition("a row without a position");
     private static final Skip OPEN_QUOTE = Skip.damaged("a quote is not closed");
@@ -152,9 +155,11 @@ public final class AisCsvDecoder extends LineDecoder {
         String stationType = fields.text(header.field(Column.STATION_TYPE));
         double mmsi = fields.isEmpty(header.field(Column.MMSI)) ? 0 : fields.number(header.field(Column.MMSI));
         long timeMs = time(header, bytes);
-        if (stationType.equalsIgnoreCase("Base Station")) {
+        // Some ships are set up with a fixed station's number, and they give themselves away by moving.
+        boolean mayBeFixed = stationType.isEmpty() && !(speedMps(header) > MOVING_MPS);
+        if (stationType.equalsIgnoreCase("Base Station") || (mayBeFixed && AisValues.isBaseStation((int) mmsi))) {
             skip(AisValues.BASE_STATION);
-        } else if (stationType.equalsIgnoreCase("AtoN")) {
+        } else if (stationType.equalsIgnoreCase("AtoN") || (mayBeFixed && AisValues.isAidToNavigation((int) mmsi))) {
             skip(AisValues.AID_TO_NAVIGATION);
         } else if (AisValues.isNotAvailable(lat, lon)) {
             skip(AisValues.NOT_AVAILABLE);
@@ -166,7 +171,7 @@ public final class AisCsvDecoder extends LineDecoder {
                 && fields.text(header.field(Column.MMSI)).contains("E")) {
             skip(ROUNDED_MMSI);
         } else {
-            Kind kind = stationType.equalsIgnoreCase("SAR Airborne") ? Kind.AIRCRAFT : Kind.VESSEL;
+            Kind kind = stationType.equalsIgnoreCase("SAR Airborne") ? Kind.AIRCRAFT : AisValues.kindOf((int) mmsi);
             int row = out.begin(sensor, timeMs, lat, lon, kind, place);
             if (row >= 0) {
                 complete(header, row, (int) mmsi);
@@ -178,17 +183,39 @@ public final class AisCsvDecoder extends LineDecoder {
         Observations batch = out.batch();
         double course = optionalNumber(header, Column.COURSE);
         batch.errM[row] = AisValues.USUAL_ERROR_M;
-        batch.speedMps[row] = AisValues.speedMps(optionalNumber(header, Column.SPEED) * knotsPerUnit);
+        batch.speedMps[row] = speedMps(header);
         batch.courseDeg[row] = AisValues.courseDeg(course < 0 ? course + SIGNED_COURSE_WRAP : course);
         AisValues.setIdentity(batch, row, mmsi);
+        int status = code(header.field(Column.STATUS), CsvCodes::status);
+        batch.condition[row] = AisValues.condition(batch.identity[row], status, optionalNumber(header, Column.HEADING));
         out.commit(place);
         if (mmsi != 0) {
             String callsign = fields.text(header.field(Column.CALLSIGN));
             out.name(
                     AisValues.identity(mmsi),
                     fields.text(header.field(Column.NAME)),
-                    callsign.equals("Unknown") ? "" : callsign);
+                    callsign.equals("Unknown") ? "" : callsign,
+                    hull(header));
         }
+    }
+
+    private Hull hull(CsvColumns header) {
+        int type = code(header.field(Column.SHIP_TYPE), CsvCodes::shipType);
+        return new Hull(type >= 0 && type <= Hull.MAX_SHIP_TYPE ? type : 0, metres(header, Column.LENGTH), metres(header, Column.BEAM));
+    }
+
+    private int metres(CsvColumns header, Column column) {
+        double metres = optionalNumber(header, column);
+        return metres >= 0 && metres <= Hull.MAX_METRES ? (int) Math.round(metres) : 0;
+    }
+
+    private int code(int field, ToIntFunction<String> ofWords) {
+        double number = fields.number(field);
+        return Double.isNaN(number) ? ofWords.applyAsInt(fields.text(field)) : (int) number;
+    }
+
+    private float speedMps(CsvColumns header) {
+        return AisValues.speedMps(optionalNumber(header, Column.SPEED) * knotsPerUnit);
     }
 
     /** A cell with a digit, such as "12 kn", was meant as a value, so the user is told that it is left out. */

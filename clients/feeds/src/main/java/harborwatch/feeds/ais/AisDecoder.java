@@ -52,6 +52,7 @@ public final class AisDecoder extends LineDecoder {
     @Override
     public void finish() {
         fragments.finish();
+        messages.finish();
     }
 
     private static int sentenceStart(byte[] bytes, int from, int to) {
@@ -77,6 +78,11 @@ public final class AisDecoder extends LineDecoder {
         } else if (Ascii.startsWith(bytes, start, star, "$PGHP,")) {
             envelope.readPghp(bytes, start, star);
         } else {
+            boolean isRmc = Ascii.startsWith(bytes, start + TYPE_OFFSET, star, "RMC,");
+            boolean isUntimed = envelope.timeMs() == NO_TIME && out.arrivalMs() == NO_TIME;
+            if (isUntimed && (isRmc || Ascii.startsWith(bytes, start + TYPE_OFFSET, star, "ZDA,"))) {
+                messages.onStatedTime(AisClock.OWN_RECEIVER, envelope.satelliteTime(bytes, start, star, isRmc));
+            }
             skip(OTHER_SENTENCE);
         }
     }

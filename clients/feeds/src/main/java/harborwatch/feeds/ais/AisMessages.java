@@ -1,5 +1,13 @@
 package harborwatch.feeds.ais;
 
+import static harborwatch.feeds.ais.AisClock.NO_SECOND;
+import static harborwatch.feeds.decode.Decoding.NO_TIME;
+import java.time.DateTimeException;
+import java.time.ZoneOffset;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
+import harborwatch.model.Hull;
 import harborwatch.feeds.decode.Bits;
 import harborwatch.feeds.decode.Decoding;
 import harborwatch.feeds.decode.Decoding.Sensor;
@@ -23,10 +31,16 @@ final class AisMessages {
     private static final int LON = 11;
     private static final int LAT = 39;
     private static final int COURSE = 66;
+    private static final int HEADING = 78;
     private static final int SHIP_SECOND = 87;
     private static final int AIRCRAFT_SECOND = 78;
 
-    private static final int NO_SECOND = 60;
+    private static final int AIRCRAFT = 9;
+    private static final int LONG_RANGE = 27;
+    private static final int LONG_RANGE_BITS = 94;
+    private static final int FIRST_YEAR = 2000;
+    /** A base station states the time every 10 s, in which a busy channel carries 750 reports. */
+    private static final int MAX_UNDATED = 10_000;
     private static final float DIFFERENTIAL_ERROR_M = 5;
     /** Seconds over 60 mean a position that was typed in or dead-reckoned. */
     private static final float ESTIMATED_ERROR_M = 50;
@@ -37,115 +51,206 @@ final class AisMessages {
     private static final Skip STATIC_DATA = Skip.noPosition("static data (a name or callsign)");
     private static final Skip OTHER_TYPE = Skip.noPosition("another type of AIS message");
 
+    /** A position report that waits for the log's first date. */
+    private record Undated(Bits bits, String source, String place) {}
+
     private final Decoding out;
     private final Supplier<String> place;
-    private final AisClock clock;
+    private final AisClock clock = new AisClock();
     private final Map<String, Sensor> sensors = new Recent<>(1024);
+    private final List<Undated> undated = new ArrayList<>();
 
     AisMessages(Decoding out, Supplier<String> place) {
         this.out = out;
         this.place = place;
-        this.clock = new AisClock(out);
     }
 
     void decode(Bits bits, String source, long receivedMs) {
+        dateWaitingReports(receivedMs);
         clock.onReception(receivedMs);
         if (!hasBits(bits, HEADER_BITS)) {
             return;
         }
-        switch (bits.unsigned(0, 6)) {
-            case 1, 2, 3 -> position(bits, CLASS_A_SPEED, Kind.VESSEL, source, receivedMs);
-            case 9 -> position(bits, CLASS_A_SPEED, Kind.AIRCRAFT, source, receivedMs);
-            case 18 -> position(bits, CLASS_B_SPEED, Kind.VESSEL, source, receivedMs);
+        switch (type(bits)) {
+            case 1, 2, 3, 9, 18, LONG_RANGE -> onPosition(bits, source, receivedMs);
             case 19 -> {
-                position(bits, CLASS_B_SPEED, Kind.VESSEL, source, receivedMs);
-                name(bits, bits.text(143, 20), "");
+                onPosition(bits, source, receivedMs);
+                name(bits, bits.text(143, 20), "", hull(bits, 263, 271));
             }
-            case 27 -> longRangePosition(bits, source, receivedMs);
-            case 5 -> staticData(bits, 232, bits.text(112, 20), bits.text(70, 7));
+            case 5 -> staticData(bits, 232, bits.text(112, 20), bits.text(70, 7), hull(bits, 232, 240));
             case 24 -> classBStaticData(bits);
-            case 4, 11 -> out.skip(AisValues.BASE_STATION, place);
+            case 4, 11 -> {
+                if (receivedMs == NO_TIME) {
+                    onStatedTime(mmsi(bits), statedTime(bits));
+                }
+                out.skip(AisValues.BASE_STATION, place);
+            }
             case 21 -> out.skip(AisValues.AID_TO_NAVIGATION, place);
             default -> out.skip(OTHER_TYPE, place);
         }
     }
 
-    private void position(Bits bits, int speedAt, Kind kind, String source, long receivedMs) {
-        int secondAt = speedAt + (kind == Kind.AIRCRAFT ? AIRCRAFT_SECOND : SHIP_SECOND);
-        if (!hasBits(bits, secondAt + 6)) {
+    /** For a log without times of reception. */
+    void onStatedTime(int station, long timeMs) {
+        if (timeMs != NO_TIME) {
+            out.assume("the AIS log has no times of reception, so it is dated by the times that stations state in it");
+            dateWaitingReports(timeMs);
+            clock.onStatedTime(station, timeMs);
+        }
+    }
+
+    /** Stops waiting for a date. */
+    void finish() {
+        if (!undated.isEmpty()) {
+            long midnight = out.firstMidnightMs("the AIS log has no times but its reports' seconds");
+            clock.onReception(midnight + second(undated.getFirst().bits) % NO_SECOND * 1000L);
+            for (Undated report : undated) {
+                position(report.bits, report.source, clock.follow(mmsi(report.bits), second(report.bits), 1), report::place);
+            }
+            undated.clear();
+        }
+    }
+
+    private void dateWaitingReports(long nowMs) {
+        if (undated.isEmpty() || nowMs == NO_TIME) {
             return;
         }
-        int second = bits.unsigned(secondAt, 6);
-        double lat = bits.signed(speedAt + LAT, 27) / UNITS_PER_DEGREE;
-        double lon = bits.signed(speedAt + LON, 28) / UNITS_PER_DEGREE;
-        int row = begin(bits, lat, lon, kind, source, clock.timeOfFix(second, receivedMs));
-        if (row < 0) {
+        var backwards = new AisClock();
+        backwards.onReception(nowMs);
+        long[] times = new long[undated.size()];
+        for (int i = times.length - 1; i >= 0; i--) {
+            times[i] = backwards.follow(mmsi(undated.get(i).bits), second(undated.get(i).bits), -1);
+        }
+        for (int i = 0; i < times.length; i++) {
+            position(undated.get(i).bits, undated.get(i).source, times[i], undated.get(i)::place);
+        }
+        undated.clear();
+    }
+
+    private void onPosition(Bits bits, String source, long receivedMs) {
+        if (!hasBits(bits, type(bits) == LONG_RANGE ? LONG_RANGE_BITS : secondAt(bits) + 6)) {
             return;
         }
-        Observations batch = out.batch();
+        if (clock.isSet()) {
+            position(bits, source, clock.timeOfFix(mmsi(bits), second(bits), receivedMs), place);
+            return;
+        }
+        undated.add(new Undated(bits.copy(), source, place.get()));
+        if (undated.size() == MAX_UNDATED) {
+            finish();
+        }
+    }
+
+    private void position(Bits bits, String source, long timeMs, Supplier<String> where) {
+        boolean longRange = type(bits) == LONG_RANGE;
+        double lat = longRange ? bits.signed(62, 17) / 600.0 : bits.signed(speedAt(bits) + LAT, 27) / UNITS_PER_DEGREE;
+        double lon = longRange ? bits.signed(44, 18) / 600.0 : bits.signed(speedAt(bits) + LON, 28) / UNITS_PER_DEGREE;
+        if (AisValues.isNotAvailable(lat, lon)) {
+            out.skip(AisValues.NOT_AVAILABLE, where);
+            return;
+        }
+        Sensor sensor = sensors.computeIfAbsent(source, name -> out.sensor("ais", name));
+        Kind kind = type(bits) == AIRCRAFT ? Kind.AIRCRAFT : AisValues.kindOf(mmsi(bits));
+        int row = out.begin(sensor, timeMs, lat, lon, kind, where);
+        if (row >= 0) {
+            AisValues.setIdentity(out.batch(), row, mmsi(bits));
+            if (longRange) {
+                longRangeMotion(bits, out.batch(), row);
+            } else {
+                motion(bits, out.batch(), row);
+            }
+            out.commit(where);
+        }
+    }
+
+    private static void motion(Bits bits, Observations batch, int row) {
+        int speedAt = speedAt(bits);
         int speed = bits.unsigned(speedAt, 10);
-        if (kind == Kind.AIRCRAFT) {
+        if (type(bits) == AIRCRAFT) {
             int altitude = bits.unsigned(HEADER_BITS, 12);
             batch.altM[row] = altitude < 4095 ? altitude : Float.NaN;
             batch.speedMps[row] = speed < 1023 ? (float) (speed * Units.KNOT) : Float.NaN;
         } else {
+            int status = type(bits) <= 3 ? bits.unsigned(HEADER_BITS, 4) : AisValues.NO_STATUS;
             batch.speedMps[row] = AisValues.speedMps(speed / 10.0);
+            batch.condition[row] = AisValues.condition(batch.identity[row], status, bits.unsigned(speedAt + HEADING, 9));
         }
         batch.courseDeg[row] = AisValues.courseDeg(bits.unsigned(speedAt + COURSE, 12) / 10.0);
         float fixError = bits.unsigned(speedAt + ACCURACY, 1) == 1 ? DIFFERENTIAL_ERROR_M : AisValues.USUAL_ERROR_M;
-        batch.errM[row] = second > NO_SECOND ? ESTIMATED_ERROR_M : fixError;
-        out.commit(place);
+        batch.errM[row] = second(bits) > NO_SECOND ? ESTIMATED_ERROR_M : fixError;
     }
 
-    private void longRangePosition(Bits bits, String source, long receivedMs) {
-        if (!hasBits(bits, 94)) {
-            return;
-        }
-        double lat = bits.signed(62, 17) / 600.0;
-        double lon = bits.signed(44, 18) / 600.0;
-        int row = begin(bits, lat, lon, Kind.VESSEL, source, clock.timeOfFix(NO_SECOND, receivedMs));
-        if (row >= 0) {
-            Observations batch = out.batch();
-            int knots = bits.unsigned(79, 6);
-            batch.speedMps[row] = knots < 63 ? AisValues.speedMps(knots) : Float.NaN;
-            batch.courseDeg[row] = AisValues.courseDeg(bits.unsigned(85, 9));
-            batch.errM[row] = LONG_RANGE_ERROR_M;
-            out.commit(place);
-        }
+    private static void longRangeMotion(Bits bits, Observations batch, int row) {
+        int knots = bits.unsigned(79, 6);
+        batch.speedMps[row] = knots < 63 ? AisValues.speedMps(knots) : Float.NaN;
+        batch.courseDeg[row] = AisValues.courseDeg(bits.unsigned(85, 9));
+        batch.errM[row] = LONG_RANGE_ERROR_M;
+        batch.condition[row] = AisValues.condition(batch.identity[row], bits.unsigned(40, 4), Double.NaN);
     }
 
-    private int begin(Bits bits, double lat, double lon, Kind kind, String source, long timeMs) {
-        if (AisValues.isNotAvailable(lat, lon)) {
-            out.skip(AisValues.NOT_AVAILABLE, place);
-            return -1;
+    /** Year 0, hour 24 and the like mean that the station does not know. */
+    private static long statedTime(Bits bits) {
+        if (bits.length() < 78 || bits.unsigned(HEADER_BITS, 14) < FIRST_YEAR) {
+            return NO_TIME;
         }
-        Sensor sensor = sensors.computeIfAbsent(source, name -> out.sensor("ais", name));
-        int row = out.begin(sensor, timeMs, lat, lon, kind, place);
-        if (row >= 0) {
-            AisValues.setIdentity(out.batch(), row, mmsi(bits));
+        try {
+            return LocalDate.of(bits.unsigned(HEADER_BITS, 14), bits.unsigned(52, 4), bits.unsigned(56, 5))
+                    .atTime(bits.unsigned(61, 5), bits.unsigned(66, 6), bits.unsigned(72, 6))
+                    .toInstant(ZoneOffset.UTC)
+                    .toEpochMilli();
+        } catch (DateTimeException e) {
+            return NO_TIME;
         }
-        return row;
     }
 
     private void classBStaticData(Bits bits) {
         if (bits.length() >= 40 && bits.unsigned(HEADER_BITS, 2) == 0) {
-            staticData(bits, 160, bits.text(40, 20), "");
+            staticData(bits, 160, bits.text(40, 20), "", Hull.UNKNOWN);
         } else {
-            staticData(bits, 132, "", bits.text(90, 7));
+            Hull hull = hull(bits, 40, 132);
+            // A ship's boat sends its mother ship's MMSI in place of its dimensions.
+            boolean isBoat = mmsi(bits) / 10_000_000 == 98;
+            staticData(bits, 132, "", bits.text(90, 7), isBoat ? new Hull(hull.shipType(), 0, 0) : hull);
         }
     }
 
-    private void staticData(Bits bits, int neededBits, String name, String callsign) {
+    /** Dimensions are the distances from the antenna to the bow, the stern, port and starboard. */
+    private static Hull hull(Bits bits, int typeAt, int dimensionsAt) {
+        return bits.length() < dimensionsAt + 30
+                ? Hull.UNKNOWN
+                : new Hull(
+                        bits.unsigned(typeAt, 8),
+                        bits.unsigned(dimensionsAt, 9) + bits.unsigned(dimensionsAt + 9, 9),
+                        bits.unsigned(dimensionsAt + 18, 6) + bits.unsigned(dimensionsAt + 24, 6));
+    }
+
+    private void staticData(Bits bits, int neededBits, String name, String callsign, Hull hull) {
         if (hasBits(bits, neededBits)) {
-            name(bits, name, callsign);
+            name(bits, name, callsign, hull);
             out.skip(STATIC_DATA, place);
         }
     }
 
-    private void name(Bits bits, String name, String callsign) {
+    private void name(Bits bits, String name, String callsign, Hull hull) {
         if (mmsi(bits) != 0) {
-            out.name(AisValues.identity(mmsi(bits)), name, callsign);
+            out.name(AisValues.identity(mmsi(bits)), name, callsign, hull);
         }
+    }
+
+    private static int type(Bits bits) {
+        return bits.unsigned(0, 6);
+    }
+
+    private static int speedAt(Bits bits) {
+        return type(bits) <= AIRCRAFT ? CLASS_A_SPEED : CLASS_B_SPEED;
+    }
+
+    private static int secondAt(Bits bits) {
+        return speedAt(bits) + (type(bits) == AIRCRAFT ? AIRCRAFT_SECOND : SHIP_SECOND);
+    }
+
+    private static int second(Bits bits) {
+        return type(bits) == LONG_RANGE ? NO_SECOND : bits.unsigned(secondAt(bits), 6);
     }
 
     private boolean hasBits(Bits bits, int needed) {

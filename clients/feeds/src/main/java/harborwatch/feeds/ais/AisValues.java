@@ -1,5 +1,9 @@
 package harborwatch.feeds.ais;
 
+import harborwatch.model.Kind;
+import harborwatch.model.NavStatus;
+import harborwatch.model.Emergency;
+import harborwatch.model.Condition;
 import harborwatch.feeds.decode.Skip;
 import harborwatch.feeds.decode.Units;
 import harborwatch.model.Identity;
@@ -15,6 +19,11 @@ final class AisValues {
 
     static final int MAX_MMSI = 999_999_999;
 
+    /** For a message or a table that has no navigational status. */
+    static final int NO_STATUS = -1;
+    /** The default, which a distress beacon sends only while it is tested. */
+    static final int UNDEFINED_STATUS = 15;
+
     private static final double UNKNOWN_KNOTS = 102.25;
 
     private AisValues() {}
@@ -29,6 +38,43 @@ final class AisValues {
 
     static float courseDeg(double degrees) {
         return degrees >= 0 && degrees < 359.95 ? (float) degrees : Float.NaN;
+    }
+
+    static char condition(long identity, int status, double headingDeg) {
+        NavStatus named = switch (status) {
+            case 0 -> NavStatus.UNDER_WAY;
+            case 1 -> NavStatus.AT_ANCHOR;
+            case 2 -> NavStatus.NOT_UNDER_COMMAND;
+            case 3 -> NavStatus.RESTRICTED_MANOEUVRABILITY;
+            case 4 -> NavStatus.CONSTRAINED_BY_DRAUGHT;
+            case 5 -> NavStatus.MOORED;
+            case 6 -> NavStatus.AGROUND;
+            case 7 -> NavStatus.FISHING;
+            case 8 -> NavStatus.SAILING;
+            case 11 -> NavStatus.TOWING;
+            case 12 -> NavStatus.PUSHING;
+            case UNDEFINED_STATUS -> Emergency.ofBeacon(identity) == Emergency.NONE ? NavStatus.UNKNOWN : NavStatus.BEACON_TEST;
+            default -> NavStatus.UNKNOWN;
+        };
+        double heading = headingDeg >= 0 && headingDeg < 360 ? headingDeg : Double.NaN;
+        return Condition.withBeacon(Condition.of(Emergency.NONE, named, heading), identity);
+    }
+
+    /** ITU-R M.585 gives rescue aircraft 111, then a country's code, which begins with 2 to 7. */
+    static Kind kindOf(int mmsi) {
+        return hasCountry(mmsi - 111_000_000, 1_000) ? Kind.AIRCRAFT : Kind.VESSEL;
+    }
+
+    static boolean isBaseStation(int mmsi) {
+        return hasCountry(mmsi, 10_000);
+    }
+
+    static boolean isAidToNavigation(int mmsi) {
+        return hasCountry(mmsi - 990_000_000, 10_000);
+    }
+
+    private static boolean hasCountry(int afterPrefix, int serialNumbers) {
+        return afterPrefix / serialNumbers >= 200 && afterPrefix / serialNumbers < 800;
     }
 
     /** Unconfigured transponders all send 0, so that is no identity. */

@@ -22,6 +22,11 @@ final class CsvColumns {
         COURSE("cog courseoverground course coursedeg cogdeg"),
         NAME("vesselname shipname name"),
         CALLSIGN("callsign"),
+        HEADING("heading trueheading hdg"),
+        STATUS("navigationalstatus navigationstatus navstatus navstat status"),
+        SHIP_TYPE("vesseltype shiptype"),
+        LENGTH("length"),
+        BEAM("width beam"),
         STATION_TYPE("typeofmobile");
 
         private final String headings;

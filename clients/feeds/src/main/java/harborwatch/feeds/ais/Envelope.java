@@ -1,5 +1,6 @@
 package harborwatch.feeds.ais;
 
+import harborwatch.feeds.text.LoggedTime;
 import static harborwatch.feeds.decode.Decoding.NO_TIME;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -16,10 +17,13 @@ import java.util.function.Supplier;
  */
 final class Envelope {
     private static final int PGHP_FIRST_TIME_FIELD = 2;
+    private static final int RMC_DATE = 9;
     private static final int PGHP_COUNTRY = 9;
     private static final int PGHP_STATION = 11;
 
     private final Timestamps timestamps;
+    private final LoggedTime prefixTime;
+    private final LoggedTime suffixTime;
     private final Fields fields = new Fields();
     private long timeMs = NO_TIME;
     private long lastSoundTagMs = NO_TIME;
@@ -29,6 +33,8 @@ final class Envelope {
 
     Envelope(Decoding context, Supplier<String> place) {
         timestamps = new Timestamps(context, place);
+        prefixTime = new LoggedTime(context, place);
+        suffixTime = new LoggedTime(context, place);
     }
 
     long timeMs() {
@@ -56,7 +62,7 @@ final class Envelope {
     void readPrefix(byte[] bytes, int from, int to) {
         int open = Ascii.find(bytes, from, to, '\\');
         if (open > from) {
-            setTime(timestamps.parseLeading(bytes, from, open));
+            setTime(prefixTime.find(bytes, from, open));
         }
         while (open < to) {
             int close = Ascii.find(bytes, open + 1, to, '\\');
@@ -76,6 +82,9 @@ final class Envelope {
                 setTime(timestamps.parse(bytes, fields.start(field), fields.end(field)));
             }
         }
+        if (timeMs == NO_TIME) {
+            setTime(suffixTime.find(bytes, from, to));
+        }
     }
 
     /** Reads the body of a {@code $PGHP,1,year,month,day,hour,minute,second,ms,country,region,station} sentence. */
@@ -87,6 +96,18 @@ final class Envelope {
         long second = timestamps.parseAsUtc(bytes, fields.start(PGHP_FIRST_TIME_FIELD), fields.end(7));
         setTime(second == NO_TIME ? NO_TIME : second + Math.clamp((long) fields.number(8), 0, 999));
         source = fields.text(fields.isEmpty(PGHP_STATION) ? PGHP_COUNTRY : PGHP_STATION);
+    }
+
+    /** The time in the body of a satellite receiver's RMC or ZDA sentence, or {@link Decoding#NO_TIME}. */
+    long satelliteTime(byte[] bytes, int from, int to, boolean isRmc) {
+        fields.split(bytes, from, to, ',');
+        String day = isRmc ? fields.text(RMC_DATE) : fields.text(2) + fields.text(3) + fields.text(4);
+        if (!day.matches(isRmc ? "\\d{6}" : "\\d{8}") || (isRmc && !fields.text(2).equals("A"))) {
+            return NO_TIME;
+        }
+        String year = (isRmc ? "20" : "") + day.substring(4);
+        byte[] text = (year + day.substring(2, 4) + day.substring(0, 2) + "T" + fields.text(1)).getBytes(UTF_8);
+        return timestamps.parseAsUtc(text, 0, text.length);
     }
 
     private void readTagBlock(byte[] bytes, int from, int to) {

@@ -52,17 +52,33 @@ final class DataRecord {
         return unsigned(item, offset, bytes) << unused >> unused;
     }
 
-    /** True if an extended item is present, reaches its byte {@code index}, and has any of the bits there. */
-    boolean hasFlag(int item, int index, int mask) {
+    /** Byte {@code index} of an extended item; 0 if the item is absent or shorter. */
+    int octet(int item, int index) {
         if (!has(item)) {
-            return false;
+            return 0;
         }
         for (int earlier = 0; earlier < index; earlier++) {
             if ((unsigned(item, earlier, 1) & 1) == 0) {
-                return false;
+                return 0;
             }
         }
-        return (unsigned(item, index, 1) & mask) != 0;
+        return unsigned(item, index, 1);
+    }
+
+    boolean hasFlag(int item, int index, int mask) {
+        return (octet(item, index) & mask) != 0;
+    }
+
+    /** For an extended item that is a list of codes: bit N is set if it has code N. Codes from 64 are left out. */
+    long codes(int item) {
+        long codes = 0;
+        boolean more = has(item);
+        for (int index = 0; more; index++) {
+            int octet = unsigned(item, index, 1);
+            codes |= octet >> 1 < Long.SIZE ? 1L << (octet >> 1) : 0;
+            more = (octet & 1) != 0;
+        }
+        return codes;
     }
 
     /** The offset of a part within a compound item, or a negative number if either is absent. */

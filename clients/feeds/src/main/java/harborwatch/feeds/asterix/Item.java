@@ -11,6 +11,8 @@ record Item(Shape shape, int bytes, List<Item> parts) {
         FIXED,
         /** Groups of bytes, for as long as the last bit of each is set. */
         EXTENDED,
+        /** One byte, and a second if its last bit is set. Editions differ on what the second's last bit means. */
+        ONE_OR_TWO,
         /** A count, then that many groups. */
         REPETITIVE,
         /** Starts with its own length. */
@@ -22,13 +24,14 @@ record Item(Shape shape, int bytes, List<Item> parts) {
     static final int DAMAGED = -1;
 
     /**
-     * Reads the notation of {@link Category}: "3" is three bytes, "x1" extended, "r8" repetitive, "e" explicit, "-"
+     * Reads the notation of {@link Category}: "3" is three bytes, "x1" extended, "y" one or two, "r8" repetitive, "e" explicit, "-"
      * spare, and "(1,r6)" compound.
      */
     static Item parse(String notation) {
         return switch (notation.charAt(0)) {
             case '-' -> new Item(Shape.SPARE, 0, List.of());
             case 'e' -> new Item(Shape.EXPLICIT, 0, List.of());
+            case 'y' -> new Item(Shape.ONE_OR_TWO, 0, List.of());
             case 'x' -> new Item(Shape.EXTENDED, Integer.parseInt(notation.substring(1)), List.of());
             case 'r' -> new Item(Shape.REPETITIVE, Integer.parseInt(notation.substring(1)), List.of());
             case '(' ->
@@ -53,6 +56,7 @@ record Item(Shape shape, int bytes, List<Item> parts) {
             case SPARE -> DAMAGED;
             case FIXED -> from + bytes;
             case EXTENDED -> extendedEnd(data, from, limit, bytes);
+            case ONE_OR_TWO -> from + 1 + (data[from] & 1);
             case REPETITIVE -> from + 1 + (data[from] & 0xff) * bytes;
             case EXPLICIT -> data[from] == 0 ? DAMAGED : from + (data[from] & 0xff);
             case COMPOUND -> locateParts(data, from, limit, new int[parts.size()]);

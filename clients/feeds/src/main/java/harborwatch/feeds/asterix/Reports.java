@@ -46,6 +46,11 @@ final class Reports {
             out.skip(record.category() == Category.CAT034 ? SERVICE_MESSAGE : BAD_TIME, place);
             return;
         }
+        Skip objection = Flags.objection(record);
+        if (objection != null) {
+            out.skip(objection, place);
+            return;
+        }
         switch (record.category()) {
             case CAT010 -> targets.surfaceReport(record, source("radar", sourceCode), timeMs, place);
             case CAT021 -> targets.adsbReport(record, source("adsb", sourceCode), timeMs, place);

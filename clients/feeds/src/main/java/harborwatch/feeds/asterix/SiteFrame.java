@@ -57,6 +57,13 @@ public final class SiteFrame {
         return new Position(Math.toDegrees(lat), wrap(site.lon() + Math.toDegrees(Math.atan2(y, x))));
     }
 
+    /** The point with these coordinates on the stereographic plane that touches the Earth at the site. */
+    Position unproject(double eastM, double northM) {
+        double planeM = Math.hypot(eastM, northM);
+        double chordM = planeM / Math.hypot(1, planeM / (eastRadius + northRadius));
+        return locate(chordM, Units.bearing(eastM, northM), site.heightM());
+    }
+
     public Polar measure(double lat, double lon, double heightM) {
         double sin = Math.sin(Math.toRadians(lat));
         double normal = normalRadius(sin);

@@ -4,10 +4,10 @@ import harborwatch.feeds.asterix.SiteFrame.Position;
 import harborwatch.feeds.decode.Decoding;
 import harborwatch.feeds.decode.Skip;
 import harborwatch.feeds.decode.Units;
-import harborwatch.model.Identity;
+import harborwatch.model.Condition;
+import harborwatch.feeds.decode.Transponders;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
-import java.util.HexFormat;
 import java.util.function.Supplier;
 
 /** Turns the target records of each ASTERIX category into observations. */
@@ -24,11 +24,12 @@ final class Targets {
     private static final double MAX_RANGE_ERROR_M = 60;
     private static final double AZIMUTH_ERROR_RAD = Math.toRadians(0.12);
     private static final float SURFACE_ERROR_M = 15;
-    private static final float ADSB_ERROR_M = 30;
+    private static final double METRES_PER_DEGREE = 111_200;
+    private static final double DEGREES_26 = 180.0 / (1 << 25);
+    private static final int ANONYMOUS_ADDRESS = 3;
     private static final float SYSTEM_TRACK_ERROR_M = 100;
 
     private static final Skip NO_POSITION = Skip.noPosition("a record without a measured position");
-    private static final Skip NOT_REAL = Skip.noPosition("a simulated, test or field monitor target");
 
     private final Decoding out;
     private final Observations batch;
@@ -41,9 +42,7 @@ final class Targets {
     /** CAT048. The radar's own velocity estimate is left out: it is made of earlier plots, which we have too. */
     void plot(DataRecord record, Source radar, long timeMs, Supplier<String> place) {
         SiteFrame frame = radar.frame();
-        if (record.hasFlag(20, 0, 0x12) || record.hasFlag(20, 1, 0x80)) {
-            out.skip(NOT_REAL, place);
-        } else if (!record.has(40) || (record.has(20) && !record.hasFlag(20, 0, 0xe0))) {
+        if ((!record.has(40) && !record.has(42)) || (record.has(20) && !record.hasFlag(20, 0, 0xe0))) {
             out.skip(NO_POSITION, place);
         } else if (frame == null) {
             out.skip(radar.siteUnknown, place);
@@ -53,11 +52,15 @@ final class Targets {
     }
 
     private void placePlot(DataRecord record, Source radar, SiteFrame frame, long timeMs, Supplier<String> place) {
-        double range = record.unsigned(40, 0, 2) * RANGE_UNIT_M;
-        double azimuth = record.unsigned(40, 2, 2) * DEGREES_16;
-        float level = flightLevel(record);
+        boolean polar = record.has(40);
+        double east = polar ? 0 : record.signed(42, 0, 2) * 2 * RANGE_UNIT_M;
+        double north = polar ? 0 : record.signed(42, 2, 2) * 2 * RANGE_UNIT_M;
+        double range = polar ? record.unsigned(40, 0, 2) * RANGE_UNIT_M : Math.hypot(east, north);
+        double azimuth = polar ? record.unsigned(40, 2, 2) * DEGREES_16 : Units.bearing(east, north);
+        float level = Flags.doubtsAltitude(record) ? Float.NaN : flightLevel(record);
         float height = Float.isNaN(level) && record.has(110) ? low14Bits(record, 110) : level;
-        Position position = frame.locate(range, azimuth, Float.isNaN(height) ? 0 : height);
+        // TCC says that the radar has corrected its x and y for the slant itself.
+        Position position = !polar && record.hasFlag(170, 1, 0x10) ? frame.unproject(east, north) : frame.locate(range, azimuth, Float.isNaN(height) ? 0 : height);
         boolean transponder = record.has(70) || record.has(90) || record.has(220);
         Kind kind = transponder ? Kind.AIRCRAFT : Kind.UNKNOWN;
         int row = out.begin(radar.sensor, timeMs, position.lat(), position.lon(), kind, place);
@@ -71,23 +74,20 @@ final class Targets {
         batch.errAxisDeg[row] = Math.floorMod(Math.round(axis), 180);
         batch.altM[row] = height;
         // A scan reports an object at most once, so a repeated reception cannot be part of it.
-        if (!radar.isRepeat(timeMs, record.unsigned(40, 0, 4))) {
+        if (!radar.isRepeat(timeMs, record.unsigned(polar ? 40 : 42, 0, 4))) {
             batch.scan[row] = radar.antenna.scanOf(timeMs, azimuth);
         }
         if (record.has(220)) {
             identify(row, record.unsigned(220, 0, 3), record.has(240) ? record.callsign(240, 0) : "");
         }
-        out.commit(place);
+        commit(record, row, place);
     }
 
     /** CAT010. */
     void surfaceReport(DataRecord record, Source radar, long timeMs, Supplier<String> place) {
         SiteFrame frame = radar.frame();
         Position position;
-        if (record.hasFlag(20, 1, 0xe0)) {
-            out.skip(NOT_REAL, place);
-            return;
-        } else if (record.has(41)) {
+        if (record.has(41)) {
             position = position(record, 41, 4, 180.0 / (1L << 31));
         } else if (!record.has(40) && !record.has(42)) {
             out.skip(NO_POSITION, place);
@@ -101,59 +101,62 @@ final class Targets {
                     record.unsigned(40, 2, 2) * DEGREES_16,
                     frame.site().heightM());
         } else {
-            int east = record.signed(42, 0, 2);
-            int north = record.signed(42, 2, 2);
-            position = frame.locate(
-                    Math.hypot(east, north),
-                    Units.bearing(east, north),
-                    frame.site().heightM());
+            position = frame.unproject(record.signed(42, 0, 2), record.signed(42, 2, 2));
         }
         int row = out.begin(radar.sensor, timeMs, position.lat(), position.lon(), Kind.UNKNOWN, place);
         if (row >= 0) {
-            batch.errM[row] = SURFACE_ERROR_M;
+            int quarterMetres = record.has(500) ? Math.max(record.unsigned(500, 0, 1), record.unsigned(500, 1, 1)) : 0;
+            batch.errM[row] = quarterMetres > 0 ? quarterMetres / 4f : SURFACE_ERROR_M;
             batch.altM[row] = flightLevel(record);
             if (record.has(220)) {
                 identify(row, record.unsigned(220, 0, 3), record.has(245) ? record.callsign(245, 1) : "");
             }
-            out.commit(place);
+            commit(record, row, place);
         }
     }
 
     /** CAT021. */
     void adsbReport(DataRecord record, Source station, long timeMs, Supplier<String> place) {
-        if (record.hasFlag(40, 0, 0x02) || record.hasFlag(40, 1, 0x30)) {
-            out.skip(NOT_REAL, place);
-            return;
-        }
         if (!record.has(130) && !record.has(131)) {
             out.skip(NO_POSITION, place);
             return;
         }
         Position position =
                 record.has(131) ? position(record, 131, 4, 180.0 / (1 << 30)) : position(record, 130, 3, DEGREES_24);
-        int row = out.begin(station.sensor, timeMs, position.lat(), position.lon(), Kind.AIRCRAFT, place);
+        Kind kind = switch (record.octet(20, 0)) {
+            case 13 -> Kind.DRONE;
+            case 20, 21 -> Kind.UNKNOWN; // Vehicles.
+            default -> Kind.AIRCRAFT;
+        };
+        int row = out.begin(station.sensor, timeMs, position.lat(), position.lon(), kind, place);
         if (row < 0) {
             return;
         }
-        batch.errM[row] = ADSB_ERROR_M;
+        batch.errM[row] = adsbErrorM(record);
         batch.altM[row] = altitude(record, 145, 140);
         if (record.has(160) && record.signed(160, 0, 2) >= 0) {
             batch.speedMps[row] = (float) (record.unsigned(160, 0, 2) * SPEED_UNIT_MPS);
             batch.courseDeg[row] = (float) (record.unsigned(160, 2, 2) * DEGREES_16);
         }
         if (record.has(80)) {
-            identify(row, record.unsigned(80, 0, 3), record.has(170) ? record.callsign(170, 0) : "");
+            int mark = record.octet(40, 0) >> 5 == ANONYMOUS_ADDRESS ? Transponders.NON_ICAO : 0;
+            identify(row, record.unsigned(80, 0, 3) | mark, record.has(170) ? record.callsign(170, 0) : "");
         }
-        out.commit(place);
+        commit(record, row, place);
     }
 
     /** CAT062. */
     void systemTrack(DataRecord record, Source tracker, long timeMs, Supplier<String> place) {
-        if (record.hasFlag(80, 1, 0x80) || !record.has(105)) {
-            out.skip(record.has(105) ? NOT_REAL : NO_POSITION, place);
+        SiteFrame frame = tracker.frame();
+        Position position;
+        if (record.has(105)) {
+            position = position(record, 105, 4, DEGREES_26);
+        } else if (record.has(100) && frame != null) {
+            position = frame.unproject(record.signed(100, 0, 3) / 2.0, record.signed(100, 3, 3) / 2.0);
+        } else {
+            out.skip(record.has(100) ? tracker.siteUnknown : NO_POSITION, place);
             return;
         }
-        Position position = position(record, 105, 4, 180.0 / (1 << 25));
         float altitude = altitude(record, 136, 130);
         int address = record.offsetOfPart(380, 0);
         Kind kind = address >= 0 || record.has(60) || !Float.isNaN(altitude) ? Kind.AIRCRAFT : Kind.UNKNOWN;
@@ -161,21 +164,47 @@ final class Targets {
         if (row < 0) {
             return;
         }
-        int accuracy = record.offsetOfPart(500, 0);
-        batch.errM[row] = accuracy < 0
-                ? SYSTEM_TRACK_ERROR_M
-                : Math.max(1, Math.max(record.unsigned(500, accuracy, 2), record.unsigned(500, accuracy + 2, 2)) / 2f);
+        batch.errM[row] = systemErrorM(record, position);
         batch.altM[row] = altitude;
         if (record.has(185)) {
             double east = record.signed(185, 0, 2) / 4.0;
             double north = record.signed(185, 2, 2) / 4.0;
             batch.speedMps[row] = (float) Math.sqrt(east * east + north * north);
-            batch.courseDeg[row] = (float) Units.bearing(east, north);
+            double turn = record.has(105) || frame == null ? 0 : frame.convergenceDeg(position.lon());
+            batch.courseDeg[row] = (float) ((Units.bearing(east, north) + turn + 360) % 360);
         }
         if (address >= 0) {
             identify(row, record.unsigned(380, address, 3), systemCallsign(record));
         }
+        commit(record, row, place);
+    }
+
+    private void commit(DataRecord record, int row, Supplier<String> place) {
+        batch.condition[row] = Condition.with(Condition.NONE, Flags.emergency(record));
         out.commit(place);
+    }
+
+    /** By NACp, or by NUCp for an old transponder, whose categories count about one lower. */
+    private static float adsbErrorM(DataRecord record) {
+        if (!record.has(90)) {
+            return Transponders.ADSB_ERROR_M;
+        }
+        int nacP = record.octet(90, 1) >> 1 & 0xf;
+        int nucP = record.octet(90, 0) >> 1 & 0xf;
+        return Transponders.errorOfAccuracy(nacP > 0 || nucP == 0 ? nacP : nucP + 1);
+    }
+
+    private static float systemErrorM(DataRecord record, Position position) {
+        int inMetres = record.offsetOfPart(500, 0);
+        if (inMetres >= 0) {
+            return Math.max(1, Math.max(record.unsigned(500, inMetres, 2), record.unsigned(500, inMetres + 2, 2)) / 2f);
+        }
+        int inDegrees = record.offsetOfPart(500, 2);
+        if (inDegrees < 0) {
+            return SYSTEM_TRACK_ERROR_M;
+        }
+        double east = record.unsigned(500, inDegrees + 2, 2) * Math.cos(Math.toRadians(position.lat()));
+        return Math.max(1, Math.round(Math.max(record.unsigned(500, inDegrees, 2), east) * DEGREES_26 * METRES_PER_DEGREE));
     }
 
     private static String systemCallsign(DataRecord record) {
@@ -192,9 +221,9 @@ final class Targets {
 
     private void identify(int row, int address, String callsign) {
         if (address != 0) {
-            batch.identity[row] = Identity.icao(address);
+            Transponders.setIdentity(batch, row, address);
             if (!callsign.isEmpty()) {
-                out.name("icao:" + HexFormat.of().toHexDigits(address, 6), "", callsign);
+                out.name(Transponders.identity(address), "", callsign);
             }
         }
     }

@@ -12,6 +12,13 @@ public final class Bits {
         words[0] = 0;
     }
 
+    public Bits copy() {
+        var copy = new Bits();
+        System.arraycopy(words, 0, copy.words, 0, words.length);
+        copy.length = length;
+        return copy;
+    }
+
     public int length() {
         return length;
     }

@@ -1,5 +1,6 @@
 package harborwatch.feeds.decode;
 
+import harborwatch.model.Hull;
 import harborwatch.model.Degrees;
 import harborwatch.model.FormatException;
 import harborwatch.model.Kind;
@@ -130,8 +131,12 @@ public final class Decoding {
 
     /** Either part may be empty. */
     public void name(String identity, String name, String callsign) {
-        var heard = new Name(identity, printable(name, Name.MAX_LENGTH), printable(callsign, Name.MAX_LENGTH));
-        if (heard.name() != null || heard.callsign() != null) {
+        name(identity, name, callsign, Hull.UNKNOWN);
+    }
+
+    public void name(String identity, String name, String callsign, Hull hull) {
+        var heard = new Name(identity, printable(name, Name.MAX_LENGTH), printable(callsign, Name.MAX_LENGTH), hull);
+        if (heard.saysAnything()) {
             sink.onName(heard);
         }
     }

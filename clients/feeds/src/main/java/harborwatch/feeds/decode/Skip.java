@@ -10,6 +10,9 @@ public record Skip(Cause cause, String reason) {
         NEEDS_OPTION
     }
 
+    /** The source itself says that the object does not exist. */
+    public static final Skip NOT_REAL = noPosition("a simulated, test or field monitor target");
+
     public static Skip noPosition(String reason) {
         return new Skip(Cause.NO_POSITION, reason);
     }

@@ -1,5 +1,9 @@
 package harborwatch.feeds.drone;
 
+import harborwatch.feeds.decode.Recent;
+import java.util.Map;
+import harborwatch.model.Identity;
+import harborwatch.model.Verdict;
 import static harborwatch.feeds.decode.Decoding.NO_TIME;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -31,11 +35,16 @@ final class CotEvents {
     private static final Skip NOT_AN_OBJECT = Skip.noPosition("a shape, message, task or removal");
     private static final Skip OUR_OWN = Skip.noPosition("one of our own tracks, relayed back");
 
+    private static final Skip NOT_CURRENT = Skip.noPosition("an event that is stale already, or starts in the future");
+
     private static final class Event {
         String uid = "";
         String type = "";
         String callsign = "";
+        boolean simulated;
         long timeMs = NO_TIME;
+        long startMs = NO_TIME;
+        long staleMs = NO_TIME;
         double lat = Double.NaN;
         double lon = Double.NaN;
         double height = Double.NaN;
@@ -45,10 +54,13 @@ final class CotEvents {
         double course = Double.NaN;
     }
 
+    private record Start(long startMs, double lat, double lon) {}
+
     private final Decoding out;
     private final Supplier<String> place;
     private final Sensor sensor;
     private final Timestamps timestamps;
+    private final Map<Long, Start> previous = new Recent<>(50_000);
     private final XMLInputFactory2 xml = new InputFactoryImpl();
 
     CotEvents(Decoding out, Supplier<String> place) {
@@ -76,6 +88,10 @@ final class CotEvents {
             out.skip(OUR_OWN, place);
         } else if (event.uid.isEmpty() || event.timeMs == NO_TIME || Double.isNaN(event.lat + event.lon)) {
             out.skip(INCOMPLETE, place);
+        } else if (event.simulated) {
+            out.skip(Skip.NOT_REAL, place);
+        } else if (event.startMs > event.timeMs + Verdict.FUTURE_AFTER_MS || (event.staleMs != NO_TIME && event.staleMs < event.timeMs)) {
+            out.skip(NOT_CURRENT, place);
         } else {
             report(event);
         }
@@ -100,8 +116,10 @@ final class CotEvents {
             case "event" -> {
                 event.uid = text(element, "uid");
                 event.type = text(element, "type");
-                byte[] time = text(element, "time").getBytes(UTF_8);
-                event.timeMs = timestamps.parse(time, 0, time.length);
+                event.simulated = text(element, "opex").startsWith("s") || text(element, "how").startsWith("m-s");
+                event.timeMs = time(element, "time");
+                event.startMs = time(element, "start");
+                event.staleMs = time(element, "stale");
             }
             case "point" -> {
                 event.lat = number(element, "lat");
@@ -121,7 +139,7 @@ final class CotEvents {
 
     private void report(Event event) {
         Kind kind = CotIds.kindOf(event.type);
-        int row = out.begin(sensor, event.timeMs, event.lat, event.lon, kind, place);
+        int row = out.begin(sensor, timeOfPosition(event), event.lat, event.lon, kind, place);
         if (row < 0) {
             return;
         }
@@ -137,6 +155,23 @@ final class CotEvents {
         if (out.commit(place)) {
             out.name(identity, "", event.callsign);
         }
+    }
+
+    /**
+     * An event's time is when it was made, and its start is when its position held. But some senders keep one start for
+     * an object's whole life, which shows when it comes again with a new position, or for something that stands still.
+     */
+    private long timeOfPosition(Event event) {
+        Start before = previous.put(Identity.keyOf(event.uid), new Start(event.startMs, event.lat, event.lon));
+        boolean keepsStart = before != null
+                && before.startMs == event.startMs
+                && (before.lat != event.lat || before.lon != event.lon || !(event.speed > 0));
+        return event.startMs == NO_TIME || keepsStart ? event.timeMs : Math.min(event.startMs, event.timeMs);
+    }
+
+    private long time(XMLStreamReader element, String attribute) {
+        byte[] time = text(element, attribute).getBytes(UTF_8);
+        return timestamps.parse(time, 0, time.length);
     }
 
     private static String text(XMLStreamReader element, String attribute) {

@@ -18,7 +18,7 @@ final class NameForwarder {
     private static final Logger log = LoggerFactory.getLogger(NameForwarder.class);
     private static final int MAX_NAMES = 200_000;
     /** Even the longest names keep a request under the server's 64 KB. */
-    private static final int NAMES_PER_REQUEST = 75;
+    private static final int NAMES_PER_REQUEST = 70;
     /** Sending again now and then lets a cluster that has dropped a name learn it anew. */
     private static final long RESEND_AFTER_MS = 30 * 60_000;
 
@@ -47,7 +47,7 @@ final class NameForwarder {
     void flush() {
         for (List<Name> names = peek(); !names.isEmpty(); names = peek()) {
             try {
-                byte[] reply = client.post("/v1/names", JsonMapper.shared().writeValueAsBytes(Map.of("names", names)));
+                byte[] reply = client.post("/v1/names", JsonMapper.shared().writeValueAsBytes(Map.of("names", names.stream().map(NameForwarder::toJson).toList())));
                 JsonNode refused = JsonMapper.shared().readTree(reply).path("refused");
                 if (!refused.isEmpty()) {
                     log.warn("names refused count={} first={}", refused.size(), refused.path(0));
@@ -60,6 +60,17 @@ final class NameForwarder {
             }
             forget(names);
         }
+    }
+
+    private static JsonNode toJson(Name name) {
+        return JsonMapper.shared()
+                .createObjectNode()
+                .put("identity", name.identity())
+                .put("name", name.name())
+                .put("callsign", name.callsign())
+                .put("ship_type", name.hull().shipType())
+                .put("length_m", name.hull().lengthM())
+                .put("beam_m", name.hull().beamM());
     }
 
     private synchronized List<Name> peek() {

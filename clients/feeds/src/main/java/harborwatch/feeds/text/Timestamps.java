@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a date and time as loggers and spreadsheets spell them: numeric in any common order or with a month's name,
- * with AM or PM, with or without a zone; as seconds or milliseconds since 1970; or as a spreadsheet's day number.
+ * with AM or PM, with or without a zone; as seconds, or thousandths to billionths of them, since 1970; or as a spreadsheet's day number.
  */
 public final class Timestamps {
     private static final int MAX_LENGTH = 64;
@@ -58,25 +58,17 @@ public final class Timestamps {
      */
     public long parse(byte[] bytes, int from, int to) {
         long time = parseAsUtc(bytes, from, to);
+        return time == NO_TIME || zoned ? time : fromUsersZone(time);
+    }
+
+    /** Corrects a time that was read as UTC. */
+    long fromUsersZone(long time) {
         ZoneId zone = context.options().zone();
-        if (time == NO_TIME || zoned || zone == null) {
+        if (zone == null) {
             return time;
         }
         var local = LocalDateTime.ofEpochSecond(Math.floorDiv(time, 1000), 0, ZoneOffset.UTC);
         return time - zone.getRules().getOffset(local).getTotalSeconds() * 1000L;
-    }
-
-    /** Like {@link #parse}, for what a logger put before a message, with any brackets and separators. */
-    public long parseLeading(byte[] bytes, int from, int to) {
-        int start = from;
-        int end = to;
-        while (start < end && !Ascii.isDigit(bytes[start]) && !isLetter(bytes[start])) {
-            start++;
-        }
-        while (start < end && !Ascii.isDigit(bytes[end - 1]) && !isLetter(bytes[end - 1])) {
-            end--;
-        }
-        return parse(bytes, start, end);
     }
 
     /** Like {@link #parse}, but a time with no zone is always taken as UTC. */
@@ -102,6 +94,12 @@ public final class Timestamps {
         }
         if (value >= 1e11 && value < 4e12) {
             return Math.round(value);
+        }
+        if (value >= 1e14 && value < 4e15) {
+            return Math.round(value / 1e3);
+        }
+        if (value >= 1e17 && value < 4e18) {
+            return Math.round(value / 1e6);
         }
         // Spreadsheets round their day numbers, so only the nearest second means anything.
         return value >= 30_000 && value < 80_000

@@ -82,7 +82,7 @@ final class DroneTest {
                 .putInt(5)
                 .putInt(latE7)
                 .putInt(lonE7);
-        return entry.putShort((short) MavlinkDecoder.checksum(entry.array(), 9, 30))
+        return entry.putShort((short) MavlinkDecoder.checksum(33, entry.array(), 9, 30))
                 .array();
     }
 }

@@ -113,7 +113,7 @@ final class Encodings {
         entry.putInt(0).putInt((int) (fix.lat() * 1e7)).putInt((int) (fix.lon() * 1e7));
         entry.putInt((int) (fix.altM() * 1000)).putInt(0).putShort((short) (fix.speedMps() * 100));
         entry.putInt(0).putShort((short) -1);
-        return entry.putShort((short) MavlinkDecoder.checksum(entry.array(), 9, 46))
+        return entry.putShort((short) MavlinkDecoder.checksum(33, entry.array(), 9, 46))
                 .array();
     }
 

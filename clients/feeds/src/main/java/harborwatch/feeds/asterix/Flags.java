@@ -1,0 +1,116 @@
+package harborwatch.feeds.asterix;
+
+import harborwatch.feeds.decode.Skip;
+import harborwatch.feeds.decode.Transponders;
+import harborwatch.model.Emergency;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** What a source says of its own target reports: which are not to be believed, and which signal distress. */
+final class Flags {
+    private static final Skip FALSE_TARGET = Skip.noPosition("a target that its source marks as a reflection or otherwise false");
+    private static final Skip NO_CRAFT = Skip.noPosition("a target that its source marks as birds, road traffic or an obstacle");
+    private static final Skip FAILED_CHECK = Skip.noPosition("a position that failed its ground station's checks");
+    private static final Skip EXTRAPOLATED = Skip.noPosition("a position that its source only extrapolated");
+    private static final Skip BEYOND_RANGE = Skip.noPosition("a plot beyond 256 nautical miles, whose range is cut off");
+
+    /** In I048/030: reflection, sidelobe, split plot, second time around and phantom. */
+    private static final long FALSE_PLOTS = codes(1, 2, 3, 4, 10);
+    /** Angel, road vehicle, birds, a flock and wind turbine. A fixed or slow plot may be a ship, and stays. */
+    private static final long PLOTS_OF_NO_CRAFT = codes(5, 6, 19, 20, 23);
+
+    private static final long WRONG_ALTITUDES = codes(12, 18);
+    private static final int FIRST_OBSTACLE = 22;
+
+    private Flags() {}
+
+    /** Why the record must give no observation, or null. */
+    static @Nullable Skip objection(DataRecord record) {
+        return switch (record.category()) {
+            case CAT010 -> ofSurfaceReport(record);
+            case CAT021 -> ofAdsbReport(record);
+            case CAT034 -> null;
+            case CAT048 -> ofPlot(record);
+            case CAT062 -> ofSystemTrack(record);
+        };
+    }
+
+    static boolean doubtsAltitude(DataRecord plot) {
+        return (plot.codes(30) & WRONG_ALTITUDES) != 0;
+    }
+
+    static Emergency emergency(DataRecord record) {
+        return switch (record.category()) {
+            case CAT010 -> ofSquawk(record, 60);
+            case CAT021 -> {
+                int status = record.octet(200, 0);
+                boolean alert = (status & 0x20) != 0 || (status & 3) == 1;
+                yield worst(ofSquawk(record, 70), status >> 2 & 7, alert);
+            }
+            case CAT034 -> Emergency.NONE;
+            case CAT048 -> worst(ofSquawk(record, 70), 0, record.hasFlag(20, 1, 0x10));
+            case CAT062 -> worst(ofSquawk(record, 60), record.octet(80, 4) >> 3 & 7, record.hasFlag(80, 2, 0x10));
+        };
+    }
+
+    private static @Nullable Skip ofSurfaceReport(DataRecord record) {
+        if (record.hasFlag(20, 1, 0xe0)) { // SIM, TST, RAB
+            return Skip.NOT_REAL;
+        }
+        if (record.hasFlag(170, 2, 0x80)) { // GHO
+            return FALSE_TARGET;
+        }
+        return record.hasFlag(170, 0, 0x20) ? EXTRAPOLATED : null; // CST, for a target that was not seen
+    }
+
+    private static @Nullable Skip ofAdsbReport(DataRecord record) {
+        if (record.hasFlag(40, 0, 0x02) || record.hasFlag(40, 1, 0x30)) { // RAB; SIM, TST
+            return Skip.NOT_REAL;
+        }
+        if ((record.octet(40, 1) & 0x06) == 0x02 || record.hasFlag(40, 2, 0x7e)) { // CL; LLC, IPC, NOGO, CPR, LDPJ, RCF
+            return FAILED_CHECK;
+        }
+        return record.octet(20, 0) >= FIRST_OBSTACLE ? NO_CRAFT : null;
+    }
+
+    private static @Nullable Skip ofPlot(DataRecord record) {
+        if (record.hasFlag(20, 0, 0x12) || record.hasFlag(20, 1, 0x80)) { // SIM, RAB; TST
+            return Skip.NOT_REAL;
+        }
+        long warnings = record.codes(30);
+        if ((warnings & FALSE_PLOTS) != 0 || record.hasFlag(170, 1, 0x40)) { // GHO
+            return FALSE_TARGET;
+        }
+        // What answers the radar's questions is a craft, whatever its echo looks like.
+        if ((warnings & PLOTS_OF_NO_CRAFT) != 0 && !record.hasFlag(20, 0, 0xc0)) {
+            return NO_CRAFT;
+        }
+        return record.hasFlag(20, 1, 0x40) ? BEYOND_RANGE : null; // ERR
+    }
+
+    private static @Nullable Skip ofSystemTrack(DataRecord record) {
+        if (record.hasFlag(80, 1, 0x80)) { // SIM
+            return Skip.NOT_REAL;
+        }
+        if (record.hasFlag(80, 4, 0x04)) { // PFT
+            return FALSE_TARGET;
+        }
+        return record.hasFlag(80, 3, 0x80) || record.hasFlag(80, 4, 0x02) ? EXTRAPOLATED : null; // CST; FPLT
+    }
+
+    /** A code that is garbled or not validated raises no alarm. */
+    private static Emergency ofSquawk(DataRecord record, int item) {
+        return record.has(item) && !record.hasFlag(item, 0, 0xc0)
+                ? Emergency.ofSquawk(record.unsigned(item, 0, 2) & 0xfff)
+                : Emergency.NONE;
+    }
+
+    private static Emergency worst(Emergency bySquawk, int status, boolean alert) {
+        Emergency stated = Transponders.either(bySquawk, Transponders.emergencyOfStatus(status));
+        return Transponders.either(stated, alert ? Emergency.DISTRESS : Emergency.NONE);
+    }
+
+    private static long codes(int... codes) {
+        return IntStream.of(codes).mapToLong(code -> 1L << code).sum();
+    }
+}
