@@ -107,8 +107,8 @@ class IngestTest {
                     (byte) random.nextInt();
             assertThat(postBinary(damaged).statusCode()).isIn(200, 400);
         }
-        whole[0] = 2;
-        assertThat(postBinary(whole).body()).contains("format version 2");
+        whole[0] = 3;
+        assertThat(postBinary(whole).body()).contains("format version 3");
     }
 
     @Test

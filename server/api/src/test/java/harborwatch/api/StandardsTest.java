@@ -91,6 +91,26 @@ final class StandardsTest {
     }
 
     @Test
+    void aHullIsKeptBesideTheNameAndExported() {
+        postNames("{\"identity\":\"mmsi:000000003\",\"ship_type\":70,\"length_m\":183,\"beam_m\":32}");
+        postNames("{\"identity\":\"mmsi:000000003\",\"name\":\"SEA LARK\"}");
+
+        assertThat(get(origin + ITEMS + "/3").path("properties").toString()).contains("SEA LARK", "\"ship_type\":70,\"length_m\":183,\"beam_m\":32");
+    }
+
+    @Test
+    void featuresAnswerHeadAndCheckTheirParameters() {
+        HttpRequest.Builder head = request(origin + ITEMS).method("HEAD", HttpRequest.BodyPublishers.noBody());
+
+        assertThat(server.send(head).statusCode()).isEqualTo(200);
+        assertThat(ids(get(origin + ITEMS + "?bbox=0,38,-10,4,40,10"))).containsExactly("1", "3");
+        assertThat(ids(get(origin + ITEMS + "?bbox=0,38,100,4,40,200"))).isEmpty();
+        assertThat(ids(get(origin + ITEMS + "?unconfirmed=true"))).isEmpty();
+        assertThat(List.of("/v1/ogc?x=1", ITEMS + "/3?limit=1", ITEMS + "?bbox=0,38,a,4,40,b", ITEMS + "?bbox=0,38,9,4,40,1", ITEMS + "?f=html"))
+                .allMatch(path -> server.send(request(origin + path)).statusCode() == 400);
+    }
+
+    @Test
     void aBadNameIsRefusedWithItsPlaceAndNothingIsSaved() {
         HttpResponse<String> reply =
                 postNames("{\"identity\":\"a\",\"name\":\"A\"},{\"identity\":\"b\",\"name\":\"B\\n\"}");

@@ -27,6 +27,9 @@ public final class UpdateJson {
     private static final byte[] IDENTITY = key("identity");
     private static final byte[] NAME = key("name");
     private static final byte[] CALLSIGN = key("callsign");
+    private static final byte[] SHIP_TYPE = key("ship_type");
+    private static final byte[] LENGTH = key("length_m");
+    private static final byte[] BEAM = key("beam_m");
     private static final byte[] HEADING = key("heading_deg");
     private static final byte[] NAV_STATUS = key("nav_status");
     private static final byte[] EMERGENCY = key("emergency");
@@ -74,6 +77,9 @@ public final class UpdateJson {
         if (name != null) {
             writeIfPresent(out, NAME, name.name());
             writeIfPresent(out, CALLSIGN, name.callsign());
+            writeIfKnown(out, SHIP_TYPE, name.hull().shipType());
+            writeIfKnown(out, LENGTH, name.hull().lengthM());
+            writeIfKnown(out, BEAM, name.hull().beamM());
         }
         if ((rows.flags(row) & TrackRows.FLAG_COASTING) != 0) {
             out.put(COASTING);
@@ -116,6 +122,12 @@ public final class UpdateJson {
     private static void writeTenths(JsonBytes out, byte[] key, float value) {
         if (Float.isFinite(value)) {
             out.put(key).putFixed(Math.round(value * 10), 1);
+        }
+    }
+
+    private static void writeIfKnown(JsonBytes out, byte[] key, int value) {
+        if (value != 0) {
+            out.put(key).putNumber(value);
         }
     }
 

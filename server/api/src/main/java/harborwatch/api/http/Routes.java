@@ -44,6 +44,11 @@ public final class Routes {
         add(HttpMethod.GET, path, access, handler);
     }
 
+    /** A GET with a finite reply, which can also be asked for its headers alone. */
+    public void getOrHead(String path, Access access, Handler<RoutingContext> handler) {
+        add(HttpMethod.GET, path, access, handler).method(HttpMethod.HEAD);
+    }
+
     public void delete(String path, Access access, Handler<RoutingContext> handler) {
         add(HttpMethod.DELETE, path, access, handler);
     }
@@ -91,7 +96,7 @@ public final class Routes {
                         json -> Replies.bytes(request, "application/json", json)));
     }
 
-    private void add(HttpMethod method, String path, Access access, Handler<RoutingContext> handler) {
+    private Route add(HttpMethod method, String path, Access access, Handler<RoutingContext> handler) {
         added.add(new OpenApi.Route(method, path, access));
         Route route = router.route(method, path);
         if (access != Access.PUBLIC) {
@@ -99,7 +104,7 @@ public final class Routes {
                     .handler(request -> request.put(CALLER, check.authorise(request, access))
                             .next());
         }
-        route.handler(handler);
+        return route.handler(handler);
     }
 
     // Vert.x's BodyHandler would take a body that curl -d sends for a form, and would read it before the token.

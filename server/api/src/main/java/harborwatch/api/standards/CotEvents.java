@@ -1,5 +1,6 @@
 package harborwatch.api.standards;
 
+import java.util.Locale;
 import com.google.common.xml.XmlEscapers;
 import harborwatch.model.CotIds;
 import harborwatch.model.Kind;
@@ -25,10 +26,16 @@ final class CotEvents {
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElseThrow();
-        String remarks = Stream.of(track.identity(), track.callsign(), track.coasting() ? "coasting" : null)
+        if (track.emergency() != null) {
+            label = track.emergency().toUpperCase(Locale.ROOT) + " " + label;
+        }
+        // TAK draws a pending object with a broken outline. Not every client does, so the label says it too.
+        String type = track.unconfirmed() ? CotIds.typeOf(kind).replace("a-u-", "a-p-") : CotIds.typeOf(kind);
+        label = track.unconfirmed() ? "? " + label : label;
+        String remarks = Stream.of(track.unconfirmed() ? "unconfirmed" : null, track.identity(), track.callsign(), track.coasting() ? "coasting" : null)
                 .filter(Objects::nonNull)
                 .collect(Collectors.joining(" "));
-        return open(track.track(), CotIds.typeOf(kind), track.time(), nowMs)
+        return open(track.track(), type, track.time(), nowMs)
                 + point(number(track.lat()), number(track.lon()), number(track.altM()), number(track.errM()))
                 + "<detail><contact callsign=\"" + escape(label) + "\"/><track speed=\"" + number(track.speedMps())
                 + "\" course=\"" + number(track.courseDeg()) + "\"/><remarks>" + escape(remarks)

@@ -1,5 +1,6 @@
 package harborwatch.api.standards;
 
+import harborwatch.model.Hull;
 import harborwatch.api.access.Grant;
 import harborwatch.control.registry.Registry;
 import harborwatch.model.Identity;
@@ -19,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Names and callsigns by identity, replicated to every node. Each of the two is a key of its own, so that parts heard
+ * Names, callsigns and hulls by identity, replicated to every node. Each of the three is a key of its own, so that parts heard
  * by different nodes at once do not overwrite each other. Thread-safe.
  */
 public final class NameDirectory implements Names {
@@ -29,6 +30,7 @@ public final class NameDirectory implements Names {
     static final String CALLSIGN = "c";
 
     private static final String NAME = "n";
+    private static final String HULL = "h";
     private static final String TABLE = "names";
 
     private final Registry registry;
@@ -68,7 +70,9 @@ public final class NameDirectory implements Names {
         for (Name name : names) {
             boolean named = change.set(NAME + name.identity(), name.name());
             boolean called = change.set(CALLSIGN + name.identity(), name.callsign());
-            if (!named || !called) {
+            Hull hull = name.hull();
+            boolean described = !hull.isKnown() || change.set(HULL + name.identity(), hull.shipType() + " " + hull.lengthM() + " " + hull.beamM());
+            if (!named || !called || !described) {
                 refused.add(name);
             }
         }
@@ -77,6 +81,11 @@ public final class NameDirectory implements Names {
         }
         return registry.update(TABLE, change.puts, chars > MAX_CHARS ? change.keysToForget() : Set.of())
                 .thenApply(_ -> refused);
+    }
+
+    private static Hull hullOf(String text) {
+        String[] parts = text.split(" ", -1);
+        return new Hull(Integer.parseInt(parts[0]), Integer.parseInt(parts[1]), Integer.parseInt(parts[2]));
     }
 
     private synchronized void reload() {
@@ -89,9 +98,11 @@ public final class NameDirectory implements Names {
             if (stored != null) {
                 String identity = entry.getKey().substring(1);
                 String text = stored.text();
-                Name part = entry.getKey().startsWith(NAME)
-                        ? new Name(identity, text, null)
-                        : new Name(identity, null, text);
+                Name part = switch (entry.getKey().substring(0, 1)) {
+                    case NAME -> new Name(identity, text, null);
+                    case HULL -> new Name(identity, null, null, hullOf(text));
+                    default -> new Name(identity, null, text);
+                };
                 long key = Identity.keyOf(identity);
                 names.put(key, part.over(names.get(key)));
             }

@@ -1,5 +1,6 @@
 package harborwatch.api.standards;
 
+import harborwatch.model.Hull;
 import harborwatch.api.access.Access;
 import harborwatch.api.access.Tokens;
 import harborwatch.api.http.ApiException;
@@ -18,7 +19,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Takes names and callsigns, which have no position and so belong to no cell. */
 public final class NameEndpoints implements Endpoints {
-    private static final String HELD = "another token has set a different name or callsign, and still holds it";
+    private static final String HELD = "another token has set a different name, callsign or hull, and still holds it";
 
     private final NameDirectory directory;
     private final Tokens tokens;
@@ -44,10 +45,11 @@ public final class NameEndpoints implements Endpoints {
             String identity = text(entry, where, "identity", ObservationRules.MAX_TEXT_LENGTH);
             String name = text(entry, where, "name", Name.MAX_LENGTH);
             String callsign = text(entry, where, "callsign", Name.MAX_LENGTH);
-            if (identity == null || (name == null && callsign == null)) {
-                throw new ApiException(400, where + " needs an identity, and a name or a callsign");
+            var hull = new Hull(number(entry, where, "ship_type", Hull.MAX_SHIP_TYPE), number(entry, where, "length_m", Hull.MAX_METRES), number(entry, where, "beam_m", Hull.MAX_METRES));
+            if (identity == null || (name == null && callsign == null && !hull.isKnown())) {
+                throw new ApiException(400, where + " needs an identity, and a name, a callsign, a ship type or a size");
             }
-            names.add(new Name(identity, name, callsign));
+            names.add(new Name(identity, name, callsign, hull));
         }
         Replies.when(request, directory.put(names, Routes.caller(request), tokens.all()), refused -> {
             var reasons = refused.stream()
@@ -55,6 +57,17 @@ public final class NameEndpoints implements Endpoints {
                     .toList();
             Replies.json(request, Map.of("saved", names.size() - refused.size(), "refused", reasons));
         });
+    }
+
+    private static int number(JsonNode entry, String where, String field, int max) {
+        JsonNode value = entry.path(field);
+        if (value.isNull() || value.isMissingNode()) {
+            return 0;
+        }
+        if (!value.isNumber() || value.asDouble() < 0 || value.asDouble() > max) {
+            throw new ApiException(400, where + "." + field + " must be a number from 0 to " + max);
+        }
+        return (int) Math.round(value.asDouble());
     }
 
     private static @Nullable String text(JsonNode entry, String where, String field, int maxLength) {

@@ -74,7 +74,7 @@ record OgcDocuments(String origin) {
     Map<String, Object> collection(TrackRows tracks) {
         return Map.of(
                 "id", "tracks",
-                "title", "Live tracks",
+                "title", "Live and unconfirmed tracks",
                 "itemType", "feature",
                 "extent", Map.of("spatial", Map.of("bbox", List.of(extent(tracks)))),
                 "links",

@@ -1,5 +1,8 @@
 package harborwatch.api.standards;
 
+import io.vertx.core.Handler;
+import java.util.stream.Stream;
+import java.util.List;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import harborwatch.api.access.Access;
@@ -45,19 +48,29 @@ public final class OgcEndpoints implements Endpoints {
 
     @Override
     public void addTo(Routes routes) {
-        routes.get(
-                ROOT,
-                Access.READ,
-                request -> Replies.json(request, documents(request).landingPage()));
-        routes.get(ROOT + "/conformance", Access.READ, request -> Replies.json(request, OgcDocuments.CONFORMANCE));
-        routes.get(ROOT + "/collections", Access.READ, request -> describe(request, true));
-        routes.get(COLLECTION, Access.READ, request -> describe(request, false));
-        routes.get(
-                COLLECTION + "/schema.xsd",
-                Access.READ,
-                request -> Replies.bytes(request, "application/xml", OgcDocuments.xmlSchema()));
-        routes.get(COLLECTION + "/items", Access.READ, this::items);
-        routes.get(COLLECTION + "/items/:id", Access.READ, this::item);
+        add(routes, ROOT, request -> Replies.json(request, documents(request).landingPage()));
+        add(routes, ROOT + "/conformance", request -> Replies.json(request, OgcDocuments.CONFORMANCE));
+        add(routes, ROOT + "/collections", request -> describe(request, true));
+        add(routes, COLLECTION, request -> describe(request, false));
+        add(routes, COLLECTION + "/schema.xsd", request -> Replies.bytes(request, "application/xml", OgcDocuments.xmlSchema()));
+        add(routes, COLLECTION + "/items", this::items, "bbox", "datetime", "unconfirmed", "limit", "after", "snapshot");
+        add(routes, COLLECTION + "/items/:id", this::item);
+    }
+
+    /** The standard asks for status 400 on any parameter that the description does not list. */
+    private static void add(Routes routes, String path, Handler<RoutingContext> handler, String... parameters) {
+        List<String> known = Stream.concat(Stream.of(parameters), Stream.of("f")).toList();
+        routes.getOrHead(path, Access.READ, request -> {
+            request.queryParams().forEach((name, value) -> {
+                if (!known.contains(name)) {
+                    throw new ApiException(400, name + " is not a parameter here; these are: " + String.join(", ", known));
+                }
+                if (name.equals("f") && !value.matches("(?i)(application/)?(geo\\+?)?json")) {
+                    throw new ApiException(400, "f must be json");
+                }
+            });
+            handler.handle(request);
+        });
     }
 
     private void describe(RoutingContext request, boolean asList) {
@@ -103,7 +116,7 @@ public final class OgcEndpoints implements Endpoints {
             int row = IntStream.range(0, tracks.size())
                     .filter(candidate -> tracks.rows().id(candidate) == id)
                     .findFirst()
-                    .orElseThrow(() -> new ApiException(404, "there is no live track " + TrackRows.idText(id)));
+                    .orElseThrow(() -> new ApiException(404, "the picture has no track " + TrackRows.idText(id)));
             Replies.bytes(request, OgcDocuments.GEOJSON, documents.item(TrackProperties.of(tracks, row)));
         });
     }

@@ -11,7 +11,7 @@ record Selection(FeatureQuery query, TrackList tracks, long[] ids, long[] rows) 
     static Selection of(FeatureQuery query, TrackList tracks) {
         TrackRows all = tracks.rows();
         long[] rows = IntStream.range(0, all.size())
-                .filter(row -> all.time(row) >= query.fromMs() && all.time(row) <= query.toMs())
+                .filter(row -> query.selects(all, row))
                 .asLongStream()
                 .toArray();
         long[] ids = Arrays.stream(rows).map(row -> all.id((int) row)).toArray();

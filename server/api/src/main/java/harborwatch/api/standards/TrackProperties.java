@@ -1,5 +1,9 @@
 package harborwatch.api.standards;
 
+import harborwatch.model.NavStatus;
+import harborwatch.model.Emergency;
+import harborwatch.model.Condition;
+import harborwatch.model.Hull;
 import harborwatch.model.Degrees;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
@@ -28,7 +32,14 @@ record TrackProperties(
         @Nullable String name,
         @Nullable String callsign,
         boolean coasting,
-        boolean identityConflict) {
+        boolean identityConflict,
+        boolean unconfirmed,
+        @Nullable String emergency,
+        @Nullable Integer headingDeg,
+        @Nullable String navStatus,
+        @Nullable Integer shipType,
+        @Nullable Integer lengthM,
+        @Nullable Integer beamM) {
     private static final DateTimeFormatter MILLISECONDS =
             new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
 
@@ -37,6 +48,8 @@ record TrackProperties(
         Name name = tracks.names()[row];
         double east = rows.eastMps(row);
         double north = rows.northMps(row);
+        char condition = rows.condition(row);
+        Hull hull = name == null ? Hull.UNKNOWN : name.hull();
         return new TrackProperties(
                 TrackRows.idText(rows.id(row)),
                 rows.version(row),
@@ -52,11 +65,22 @@ record TrackProperties(
                 name == null ? null : name.name(),
                 name == null ? null : name.callsign(),
                 (rows.flags(row) & TrackRows.FLAG_COASTING) != 0,
-                (rows.flags(row) & TrackRows.FLAG_IDENTITY_CONFLICT) != 0);
+                (rows.flags(row) & TrackRows.FLAG_IDENTITY_CONFLICT) != 0,
+                rows.isUnconfirmed(row),
+                Condition.emergency(condition) == Emergency.NONE ? null : Condition.emergency(condition).label(),
+                unless(-1, Condition.headingDeg(condition)),
+                Condition.navStatus(condition) == NavStatus.UNKNOWN ? null : Condition.navStatus(condition).label(),
+                unless(0, hull.shipType()),
+                unless(0, hull.lengthM()),
+                unless(0, hull.beamM()));
     }
 
     static String timeText(long timeMs) {
         return MILLISECONDS.format(Instant.ofEpochMilli(timeMs));
+    }
+
+    private static @Nullable Integer unless(int unknown, int value) {
+        return value == unknown ? null : value;
     }
 
     private static @Nullable Double tenths(double value) {

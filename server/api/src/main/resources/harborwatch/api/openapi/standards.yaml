@@ -23,6 +23,9 @@ paths:
                       identity: {type: string, maxLength: 128}
                       name: {type: [string, 'null'], maxLength: 64}
                       callsign: {type: [string, 'null'], maxLength: 64}
+                      ship_type: {type: integer, minimum: 0, maximum: 255, description: The AIS code. It is kept or replaced together with the next two.}
+                      length_m: {type: number, minimum: 0, maximum: 1022}
+                      beam_m: {type: number, minimum: 0, maximum: 1022}
       responses:
         '200':
           description: All that are not listed as refused are durable.
@@ -46,7 +49,7 @@ paths:
   /v1/cot:
     get:
       operationId: streamCursorOnTarget
-      summary: The live tracks as Cursor-on-Target events, endlessly
+      summary: The live and unconfirmed tracks as Cursor-on-Target events, endlessly
       description: Each round has the tracks that changed or would soon go stale, removals, and a ping.
       parameters:
         - {name: bbox, in: query, description: 'west,south,east,north; else the world.', schema: {type: string}}
@@ -63,6 +66,8 @@ paths:
     get:
       operationId: getOgcLandingPage
       summary: The landing page of OGC API Features
+      parameters:
+        - {name: f, in: query, description: The reply is always JSON., schema: {type: string, enum: [json, geojson]}}
       responses:
         '200':
           description: As the standard defines it.
@@ -72,6 +77,8 @@ paths:
     get:
       operationId: getOgcConformance
       summary: The conformance classes
+      parameters:
+        - {name: f, in: query, description: The reply is always JSON., schema: {type: string, enum: [json, geojson]}}
       responses:
         '200':
           description: As the standard defines it.
@@ -81,6 +88,8 @@ paths:
     get:
       operationId: getOgcCollections
       summary: The one collection, in a list
+      parameters:
+        - {name: f, in: query, description: The reply is always JSON., schema: {type: string, enum: [json, geojson]}}
       responses:
         '200':
           description: As the standard defines it.
@@ -89,7 +98,9 @@ paths:
   /v1/ogc/collections/tracks:
     get:
       operationId: getOgcCollection
-      summary: The collection of live tracks, with its extent
+      summary: The collection of live and unconfirmed tracks, with its extent
+      parameters:
+        - {name: f, in: query, description: The reply is always JSON., schema: {type: string, enum: [json, geojson]}}
       responses:
         '200':
           description: As the standard defines it.
@@ -99,6 +110,8 @@ paths:
     get:
       operationId: getOgcSchema
       summary: The types of a feature's properties
+      parameters:
+        - {name: f, in: query, description: The reply is always JSON., schema: {type: string, enum: [json, geojson]}}
       responses:
         '200':
           description: As the standard defines it.
@@ -107,14 +120,20 @@ paths:
   /v1/ogc/collections/tracks/items:
     get:
       operationId: getOgcFeatures
-      summary: A page of live tracks, in order of id
+      summary: A page of live and unconfirmed tracks, in order of id
       parameters:
-        - {name: bbox, in: query, description: 'west,south,east,north; else the world.', schema: {type: string}}
-        - {name: datetime, in: query, description: "A time or interval for a track's time.", schema: {type: string}}
-        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+        - name: bbox
+          in: query
+          description: West, south, east and north, with or without an altitude after the second and the fourth; else the world.
+          style: form
+          explode: false
+          schema: {type: array, items: {type: number}, oneOf: [{minItems: 4, maxItems: 4}, {minItems: 6, maxItems: 6}]}
+        - {name: datetime, in: query, style: form, explode: false, description: "A time or interval for a track's time.", schema: {type: string}}
+        - {name: limit, in: query, style: form, explode: false, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
         - {name: after, in: query, description: From the next link., schema: {type: string}}
         - {name: snapshot, in: query, description: From the next link., schema: {type: string}}
-        - {name: f, in: query, description: Ignored; the reply is GeoJSON., schema: {type: string}}
+        - {name: unconfirmed, in: query, description: Only those tracks or only live ones; else both., schema: {type: boolean}}
+        - {name: f, in: query, description: The reply is always JSON., schema: {type: string, enum: [json, geojson]}}
       responses:
         '200':
           description: As the standard defines it.
@@ -123,9 +142,10 @@ paths:
   /v1/ogc/collections/tracks/items/{id}:
     get:
       operationId: getOgcFeature
-      summary: One live track
+      summary: One track
       parameters:
         - {name: id, in: path, required: true, schema: {type: string}}
+        - {name: f, in: query, description: The reply is always JSON., schema: {type: string, enum: [json, geojson]}}
       responses:
         '200':
           description: As the standard defines it.
