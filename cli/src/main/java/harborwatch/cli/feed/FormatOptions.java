@@ -40,7 +40,8 @@ public final class FormatOptions {
     @Option(
             names = "--site",
             paramLabel = "[SAC/SIC=]LAT,LON[,HEIGHT_M]",
-            description = "Where a radar or an ADS-B receiver stands, or the origin of a tracker's x and y. Repeat for each.")
+            description =
+                    "Where a radar or an ADS-B receiver stands, or the origin of a tracker's x and y. Repeat for each.")
     private List<String> sites = new ArrayList<>();
 
     @Option(

@@ -33,20 +33,30 @@ final class SourceQualityTest {
     private static final DecodeOptions AT_SITE =
             new DecodeOptions(null, null, null, null, Map.of(DecodeOptions.ANY_RADAR, new Site(-34, 151, 0)));
     private static final String SBS = "%s,3,1,1,4CA001,1,2024/03/15,12:00:00,,,,%s,,,52.0,4.0,,%s,,,,0%s\n";
-    private static final String COT = "<event uid='b' type='a-u-S' time='2024-03-15T12:00:20Z' %s><point lat='%s' lon='1'/></event>";
+    private static final String COT =
+            "<event uid='b' type='a-u-S' time='2024-03-15T12:00:20Z' %s><point lat='%s' lon='1'/></event>";
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "1710504002123;N;%s", "1710504002123,NMEA0183,AIVDM,serial,\"%s\"", "rx7 240000123 2024-03-15 12:00:02 ch A: %s",
-        "1710504002123456 %s", "12:00:02 (serial) %s", "%s ( MSG: 1, MMSI: 240000123, ppm: 1.0, timestamp: 20240315120002)"})
+    @ValueSource(
+            strings = {
+                "1710504002123;N;%s", "1710504002123,NMEA0183,AIVDM,serial,\"%s\"",
+                        "rx7 240000123 2024-03-15 12:00:02 ch A: %s",
+                "1710504002123456 %s", "12:00:02 (serial) %s",
+                        "%s ( MSG: 1, MMSI: 240000123, ppm: 1.0, timestamp: 20240315120002)"
+            })
     void aLoggersTimeIsFoundAmongItsOtherFields(String wrapping) {
         assertThat(Heard.in(wrapping.formatted(fixAt(NOON).strip())).times()).containsExactly(NOON);
     }
 
     @Test
     void aBareLogIsDatedByOneBaseStationAlsoBeforeItsFirstReport() {
-        Heard heard = Heard.in(fixAt(NOON - 40_000) + fixAt(NOON - 10_000) + baseStation(2_190_001, 2024, 0)
-                + baseStation(2_190_002, 2004, 0) + fixAt(NOON + 5_000) + baseStation(2_190_001, 2024, 7) + fixAt(NOON + 425_000));
+        Heard heard = Heard.in(fixAt(NOON - 40_000)
+                + fixAt(NOON - 10_000)
+                + baseStation(2_190_001, 2024, 0)
+                + baseStation(2_190_002, 2004, 0)
+                + fixAt(NOON + 5_000)
+                + baseStation(2_190_001, 2024, 7)
+                + fixAt(NOON + 425_000));
 
         assertThat(heard.times()).containsExactly(NOON - 40_000, NOON - 10_000, NOON + 5_000, NOON + 425_000);
     }
@@ -54,14 +64,18 @@ final class SourceQualityTest {
     @ParameterizedTest
     @ValueSource(strings = {"GPRMC,120001.50,A,3900.0,N,02300.0,E,0,0,150324,,", "GNZDA,120001,15,03,2024,,"})
     void aBareLogIsDatedByItsSatelliteReceiver(String sentence) {
-        assertThat(Heard.in("$" + AisSentences.withChecksum(sentence) + "\n" + fixAt(NOON)).times()).containsExactly(NOON);
+        assertThat(Heard.in("$" + AisSentences.withChecksum(sentence) + "\n" + fixAt(NOON))
+                        .times())
+                .containsExactly(NOON);
     }
 
     @Test
     void aBeaconIsInDistressUnlessItIsTested() {
-        Heard heard = Heard.in(classA(970_010_001, 14) + classA(972_010_001, 14) + classA(974_010_001, 15) + classA(240_000_123, 5));
+        Heard heard = Heard.in(
+                classA(970_010_001, 14) + classA(972_010_001, 14) + classA(974_010_001, 15) + classA(240_000_123, 5));
 
-        assertThat(emergencies(heard)).containsExactly(Emergency.SART, Emergency.MAN_OVERBOARD, Emergency.NONE, Emergency.NONE);
+        assertThat(emergencies(heard))
+                .containsExactly(Emergency.SART, Emergency.MAN_OVERBOARD, Emergency.NONE, Emergency.NONE);
         assertThat(Condition.navStatus(heard.rows.condition[2])).isEqualTo(NavStatus.BEACON_TEST);
         assertThat(heard.rows.condition[3]).isEqualTo(Condition.of(Emergency.NONE, NavStatus.MOORED, 271));
     }
@@ -77,27 +91,37 @@ final class SourceQualityTest {
                 """);
 
         assertThat(heard.identities()).containsExactly("mmsi:002190002", "mmsi:219000001");
-        assertThat(heard.rows.condition).startsWith(Condition.NONE, Condition.of(Emergency.NONE, NavStatus.AT_ANCHOR, 90));
+        assertThat(heard.rows.condition)
+                .startsWith(Condition.NONE, Condition.of(Emergency.NONE, NavStatus.AT_ANCHOR, 90));
         assertThat(heard.names.getFirst().hull()).isEqualTo(new Hull(80, 183, 32));
     }
 
     /** Each record is a source, a time, a position and the flags. */
     @ParameterizedTest
     @CsvSource({
-        "30, f101014000 , 20 0a004000 02, reflection", "30, f101014000, 20 0a004000 1b08, reflection", "30, f101014000, 20 0a004000 26, birds",
-        "30, f10200, 20 0a004000 0140, reflection", "30, f000, 2140 0a004000, beyond 256",
-        "3e, 990400, 0100000001000000 01010180, extrapolated", "3e, 990400, 0100000001000000 0101010104, reflection",
+        "30, f1014000, 20 0a004000 02, reflection",
+        "30, f1014000, 20 0a004000 1b08, reflection",
+        "30, f1014000, 20 0a004000 26, birds",
+        "30, f10200, 20 0a004000 0140, reflection",
+        "30, f000, 2140 0a004000, beyond 256",
+        "3e, 990400, 0100000001000000 01010180, extrapolated",
+        "3e, 990400, 0100000001000000 0101010104, reflection",
     })
-    void aTargetThatItsSourceDoubtsIsCountedAndGivesNothing(String category, String fspec, String items, String reason) {
+    void aTargetThatItsSourceDoubtsIsCountedAndGivesNothing(
+            String category, String fspec, String items, String reason) {
         Heard heard = Heard.in(AT_SITE, block(category, fspec + "01546000" + items));
 
         assertThat(heard.rows.size()).isZero();
-        assertThat(heard.skipped(Skip.Cause.NO_POSITION)).singleElement().asString().contains(reason);
+        assertThat(heard.skipped(Skip.Cause.NO_POSITION))
+                .singleElement()
+                .asString()
+                .contains(reason);
     }
 
     @Test
     void asterixGivesSquawksErrorsAndPlanePositions() {
-        Heard heard = Heard.in(AT_SITE,
+        Heard heard = Heard.in(
+                AT_SITE,
                 block("30", "f8 0001 546000 40 0a004000 0fc0"),
                 block("30", "f8 0001 546000 40 0b004000 4fc0"),
                 block("3e", "94 0001 546000 000000 0361dc"),
@@ -105,15 +129,21 @@ final class SourceQualityTest {
                 block("15", "cd0121010140 0001 00 546000 24fa5002d82e 010a 0103"),
                 block("15", "cc 0001 010108 546000 24fa5002d82e"));
 
-        assertThat(emergencies(heard)).containsExactly(Emergency.SQUAWK_7700, Emergency.NONE, Emergency.NONE, Emergency.NONE);
+        assertThat(emergencies(heard))
+                .containsExactly(Emergency.SQUAWK_7700, Emergency.NONE, Emergency.NONE, Emergency.NONE);
         assertThat(heard.lat(2)).isCloseTo(-33.0005, within(1e-3));
         assertThat(heard.rows.errM[3]).isEqualTo(378);
-        assertThat(heard.skipped(Skip.Cause.NO_POSITION)).singleElement().asString().contains("failed");
+        assertThat(heard.skipped(Skip.Cause.NO_POSITION))
+                .singleElement()
+                .asString()
+                .contains("failed");
     }
 
     @Test
     void baseStationLinesGiveSatelliteAltitudesSquawksAndMultilaterationErrors() {
-        Heard heard = Heard.in(SBS.formatted("MSG", "3050H", "7600", "") + SBS.formatted("MLAT", "9000", "", ",4,,450") + SBS.formatted("MSG", "high", "1000", ""));
+        Heard heard = Heard.in(SBS.formatted("MSG", "3050H", "7600", "")
+                + SBS.formatted("MLAT", "9000", "", ",4,,450")
+                + SBS.formatted("MSG", "high", "1000", ""));
 
         assertThat(heard.rows.altM[0]).isCloseTo(929.64f, within(0.01f));
         assertThat(heard.rows.errM).startsWith(30f, 450f, 30f);
@@ -124,7 +154,8 @@ final class SourceQualityTest {
 
     @Test
     void aPositionOnTheGroundNeedsSomewhereNearby() {
-        String frames = squitter(0x8d, 7 << 15 | 39 << 8 | 1 << 7 | 32, 0, 90) + squitter(0x8d, 7 << 15 | 39 << 8 | 1 << 7 | 32, 1, 90);
+        String frames = squitter(0x8d, 7 << 15 | 39 << 8 | 1 << 7 | 32, 0, 90)
+                + squitter(0x8d, 7 << 15 | 39 << 8 | 1 << 7 | 32, 1, 90);
         Heard heard = Heard.in(AT_SITE, frames);
 
         assertThat(heard.lat(0)).isCloseTo(-33.95, within(1e-4));
@@ -135,7 +166,12 @@ final class SourceQualityTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0x8d, 11, 0, icao:4ca001, 30", "0x8d, 15, 0, icao:4ca001, 616", "0x96, 11, 0, icao:4ca001, 30", "0x92, 18, 1, icao:~4ca001, 300"})
+    @CsvSource({
+        "0x8d, 11, 0, icao:4ca001, 30",
+        "0x8d, 15, 0, icao:4ca001, 616",
+        "0x96, 11, 0, icao:4ca001, 30",
+        "0x92, 18, 1, icao:~4ca001, 300"
+    })
     void aSquitterStatesItsOriginAndItsError(int first, int type, int madeUp, String identity, float errM) {
         int seaLevelInGillhamsCode = 0b001000001010;
         int head = type << 15 | madeUp << 12 | seaLevelInGillhamsCode;
@@ -150,8 +186,11 @@ final class SourceQualityTest {
     @Test
     void anEventIsDatedByItsStartUnlessThatNeverChangesAndSimulationsAreLeftOut() {
         String start = "start='2024-03-15T12:00:00Z'";
-        Heard heard = Heard.in(COT.formatted(start, 1) + COT.formatted(start, 1.1) + COT.formatted("opex='s-drill'", 1)
-                + COT.formatted("how='m-s'", 1) + COT.formatted("start='2024-03-15T13:00:00Z'", 1));
+        Heard heard = Heard.in(COT.formatted(start, 1)
+                + COT.formatted(start, 1.1)
+                + COT.formatted("opex='s-drill'", 1)
+                + COT.formatted("how='m-s'", 1)
+                + COT.formatted("start='2024-03-15T13:00:00Z'", 1));
 
         assertThat(heard.times()).containsExactly(NOON, NOON + 20_000);
         assertThat(heard.skipped(Skip.Cause.NO_POSITION)).hasSize(3);
@@ -160,7 +199,8 @@ final class SourceQualityTest {
     @Test
     void aHeartbeatMakesAVehicleABoatOrASimulation() {
         byte[] position = mavlink(33, "00000000 c0398b17 00e1f505");
-        Heard heard = Heard.in(mavlink(0, "00000000 0b 03 80 04"), position, mavlink(0, "00000000 02 03 a0 04"), position);
+        Heard heard =
+                Heard.in(mavlink(0, "00000000 0b 03 80 04"), position, mavlink(0, "00000000 02 03 a0 04"), position);
 
         assertThat(heard.rows.size()).isEqualTo(1);
         assertThat(heard.rows.kind).startsWith(Kind.VESSEL.code());
@@ -168,7 +208,9 @@ final class SourceQualityTest {
     }
 
     private static List<Emergency> emergencies(Heard heard) {
-        return IntStream.range(0, heard.rows.size()).mapToObj(row -> Condition.emergency(heard.rows.condition[row])).toList();
+        return IntStream.range(0, heard.rows.size())
+                .mapToObj(row -> Condition.emergency(heard.rows.condition[row]))
+                .toList();
     }
 
     private static String fixAt(long timeMs) {
@@ -176,11 +218,24 @@ final class SourceQualityTest {
     }
 
     private static String baseStation(int mmsi, int year, int minute) {
-        return AisSentences.sentences(header(4, mmsi).append(year, 14).append(3, 4).append(15, 5).append(12, 5).append(minute, 6).append(0, 60), 'A', 0);
+        return AisSentences.sentences(
+                header(4, mmsi)
+                        .append(year, 14)
+                        .append(3, 4)
+                        .append(15, 5)
+                        .append(12, 5)
+                        .append(minute, 6)
+                        .append(0, 60),
+                'A',
+                0);
     }
 
     private static String classA(int mmsi, int status) {
-        Bits report = header(1, mmsi).append(status, 4).append(0, 19).append(600_000, 28).append(600_000, 27);
+        Bits report = header(1, mmsi)
+                .append(status, 4)
+                .append(0, 19)
+                .append(600_000, 28)
+                .append(600_000, 27);
         return AisSentences.sentences(report.append(0, 12).append(271, 9).append(0, 31), 'A', 0);
     }
 
@@ -191,17 +246,26 @@ final class SourceQualityTest {
 
     /** At 33.95 south, 151.18 east, where there are 49 zones of longitude. */
     private static String squitter(int firstByte, int head, int parity, int span) {
-        Bits frame = new Bits().append(firstByte, 8).append(0x4ca001, 24).append(head, 20).append(parity, 2)
+        Bits frame = new Bits()
+                .append(firstByte, 8)
+                .append(0x4ca001, 24)
+                .append(head, 20)
+                .append(parity, 2)
                 .append(Math.round(-33.95 / span * (60 - parity) * 131_072), 17)
                 .append(Math.round(151.18 / span * (49 - parity) * 131_072), 17);
         frame.append(ModeSDecoder.parity(frame), 24);
-        return "1710504000 *%07X%07X%07X%07X;\n".formatted(frame.unsigned(0, 28), frame.unsigned(28, 28), frame.unsigned(56, 28), frame.unsigned(84, 28));
+        return "1710504000 *%07X%07X%07X%07X;\n"
+                .formatted(
+                        frame.unsigned(0, 28), frame.unsigned(28, 28), frame.unsigned(56, 28), frame.unsigned(84, 28));
     }
 
     private static byte[] mavlink(int message, String payloadHex) {
         byte[] payload = HexFormat.of().parseHex(payloadHex.replace(" ", ""));
-        var entry = ByteBuffer.allocate(20 + payload.length).putLong(NOON * 1000).order(ByteOrder.LITTLE_ENDIAN);
-        entry.put(new byte[] {(byte) 0xfd, (byte) payload.length, 0, 0, 7, 1, 1, (byte) message, 0, 0}).put(payload);
-        return entry.putShort((short) MavlinkDecoder.checksum(message, entry.array(), 9, entry.position())).array();
+        var entry =
+                ByteBuffer.allocate(20 + payload.length).putLong(NOON * 1000).order(ByteOrder.LITTLE_ENDIAN);
+        entry.put(new byte[] {(byte) 0xfd, (byte) payload.length, 0, 0, 7, 1, 1, (byte) message, 0, 0})
+                .put(payload);
+        return entry.putShort((short) MavlinkDecoder.checksum(message, entry.array(), 9, entry.position()))
+                .array();
     }
 }

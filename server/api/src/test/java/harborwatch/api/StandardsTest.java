@@ -95,7 +95,8 @@ final class StandardsTest {
         postNames("{\"identity\":\"mmsi:000000003\",\"ship_type\":70,\"length_m\":183,\"beam_m\":32}");
         postNames("{\"identity\":\"mmsi:000000003\",\"name\":\"SEA LARK\"}");
 
-        assertThat(get(origin + ITEMS + "/3").path("properties").toString()).contains("SEA LARK", "\"ship_type\":70,\"length_m\":183,\"beam_m\":32");
+        assertThat(get(origin + ITEMS + "/3").path("properties").toString())
+                .contains("SEA LARK", "\"ship_type\":70,\"length_m\":183,\"beam_m\":32");
     }
 
     @Test
@@ -106,7 +107,12 @@ final class StandardsTest {
         assertThat(ids(get(origin + ITEMS + "?bbox=0,38,-10,4,40,10"))).containsExactly("1", "3");
         assertThat(ids(get(origin + ITEMS + "?bbox=0,38,100,4,40,200"))).isEmpty();
         assertThat(ids(get(origin + ITEMS + "?unconfirmed=true"))).isEmpty();
-        assertThat(List.of("/v1/ogc?x=1", ITEMS + "/3?limit=1", ITEMS + "?bbox=0,38,a,4,40,b", ITEMS + "?bbox=0,38,9,4,40,1", ITEMS + "?f=html"))
+        assertThat(List.of(
+                        "/v1/ogc?x=1",
+                        ITEMS + "/3?limit=1",
+                        ITEMS + "?bbox=0,38,a,4,40,b",
+                        ITEMS + "?bbox=0,38,9,4,40,1",
+                        ITEMS + "?f=html"))
                 .allMatch(path -> server.send(request(origin + path)).statusCode() == 400);
     }
 

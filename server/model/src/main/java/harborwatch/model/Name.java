@@ -3,7 +3,8 @@ package harborwatch.model;
 import org.jspecify.annotations.Nullable;
 
 /** The static data of the object with an identity. Its parts are often heard separately; null means not heard. */
-public record Name(String identity, @Nullable String name, @Nullable String callsign, Hull hull) {
+public record Name(
+        String identity, @Nullable String name, @Nullable String callsign, Hull hull) {
     public static final int MAX_LENGTH = 64;
 
     public Name(String identity, @Nullable String name, @Nullable String callsign) {

@@ -41,7 +41,8 @@ final class CompactPosition {
         return add(timeMs, parity, latBits, lonBits, SURFACE_SPAN, referenceLat, referenceLon);
     }
 
-    private boolean add(long timeMs, int parity, int latBits, int lonBits, int newSpan, double nearLat, double nearLon) {
+    private boolean add(
+            long timeMs, int parity, int latBits, int lonBits, int newSpan, double nearLat, double nearLon) {
         if (newSpan != span) {
             span = newSpan;
             heardMs[1 - parity] = 0;

@@ -1,24 +1,24 @@
 package harborwatch.feeds.adsb;
 
-import harborwatch.feeds.decode.DecodeOptions;
-import harborwatch.feeds.decode.Site;
-import harborwatch.feeds.decode.Transponders;
-import org.jspecify.annotations.Nullable;
-import harborwatch.model.Kind;
-import harborwatch.model.Emergency;
 import static harborwatch.feeds.decode.Decoding.NO_TIME;
 
 import harborwatch.feeds.decode.Bits;
+import harborwatch.feeds.decode.DecodeOptions;
 import harborwatch.feeds.decode.Decoding;
 import harborwatch.feeds.decode.Decoding.Sensor;
 import harborwatch.feeds.decode.Recent;
+import harborwatch.feeds.decode.Site;
 import harborwatch.feeds.decode.Skip;
+import harborwatch.feeds.decode.Transponders;
 import harborwatch.feeds.decode.Units;
 import harborwatch.feeds.text.Ascii;
 import harborwatch.feeds.text.LineDecoder;
 import harborwatch.feeds.text.LoggedTime;
+import harborwatch.model.Emergency;
+import harborwatch.model.Kind;
 import java.util.HexFormat;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Raw ADS-B frames in hex, one a line: {@code *8D...;} as receivers serve them on port 30002, or after a time. */
 public final class ModeSDecoder extends LineDecoder {
@@ -32,8 +32,10 @@ public final class ModeSDecoder extends LineDecoder {
     private static final int PAYLOAD_BITS = 88;
     private static final int[] CRC_TABLE = new int[256];
     private static final Skip OTHER_LINE = Skip.noPosition("not an extended squitter");
-    private static final Skip OTHER_REBROADCAST = Skip.noPosition("a coarse TIS-B position, or a ground station's notice");
-    private static final Skip NO_REFERENCE = Skip.needsOption("a position on the ground fits several places; give the receiver's --site LAT,LON");
+    private static final Skip OTHER_REBROADCAST =
+            Skip.noPosition("a coarse TIS-B position, or a ground station's notice");
+    private static final Skip NO_REFERENCE =
+            Skip.needsOption("a position on the ground fits several places; give the receiver's --site LAT,LON");
     private static final Skip BAD_PARITY = Skip.damaged("the frame's parity is wrong");
     private static final Skip UNPAIRED = Skip.noPosition("an aircraft's first position, which needs a second frame");
     private static final Skip UNTIMED = Skip.needsOption("a frame has no time before it; only a live feed can date it");
@@ -117,19 +119,23 @@ public final class ModeSDecoder extends LineDecoder {
 
     private void onSquitter(long timeMs) {
         int type = frame.unsigned(32, 5);
-        Sender sender = senders.computeIfAbsent(address(type), address -> new Sender(new Aircraft(address), new CompactPosition(), new CompactPosition()));
+        Sender sender = senders.computeIfAbsent(
+                address(type),
+                address -> new Sender(new Aircraft(address), new CompactPosition(), new CompactPosition()));
         if (type >= 5 && type <= 22 && type != 19) {
             onPosition(sender, timeMs, type);
             return;
         }
         if (type >= 1 && type <= 4) {
             sender.aircraft.reportCallsign(out, frame.text(40, 8));
-            sender.aircraft.kind = type == 2 ? Kind.UNKNOWN : frame.unsigned(32, 8) == UNMANNED ? Kind.DRONE : Kind.AIRCRAFT;
+            sender.aircraft.kind =
+                    type == 2 ? Kind.UNKNOWN : frame.unsigned(32, 8) == UNMANNED ? Kind.DRONE : Kind.AIRCRAFT;
         } else if (type == 19 && !isFromGroundStations()) {
             onVelocity(sender.aircraft, timeMs);
         } else if (frame.unsigned(32, 8) == EMERGENCY_STATUS) {
             Emergency bySquawk = Emergency.ofSquawk(SquitterFields.squawk(frame));
-            sender.aircraft.setEmergency(timeMs, Transponders.either(bySquawk, Transponders.emergencyOfStatus(frame.unsigned(40, 3))));
+            sender.aircraft.setEmergency(
+                    timeMs, Transponders.either(bySquawk, Transponders.emergencyOfStatus(frame.unsigned(40, 3))));
         }
         skip(Aircraft.NO_POSITION);
     }
@@ -146,7 +152,8 @@ public final class ModeSDecoder extends LineDecoder {
 
     /** In a rebroadcast, one bit says that the address is made up. Its place depends on the type. */
     private int address(int type) {
-        int flagAt = type == 19 ? 40 : type >= 5 && type <= 8 ? 52 : type >= 9 && type <= 22 ? 39 : type >= 28 ? 87 : -1;
+        int flagAt =
+                type == 19 ? 40 : type >= 5 && type <= 8 ? 52 : type >= 9 && type <= 22 ? 39 : type >= 28 ? 87 : -1;
         boolean flagged = (control() == 2 || control() == 6) && flagAt > 0 && frame.unsigned(flagAt, 1) == 1;
         return frame.unsigned(8, 24) | (flagged || control() == 1 || control() == 5 ? Transponders.NON_ICAO : 0);
     }
@@ -156,14 +163,16 @@ public final class ModeSDecoder extends LineDecoder {
         CompactPosition position = isFromGroundStations() ? sender.fromGround : sender.own;
         int parity = frame.unsigned(53, 1);
         boolean placed = onSurface
-                ? position.addOnSurface(timeMs, parity, frame.unsigned(54, 17), frame.unsigned(71, 17), nearLat, nearLon)
+                ? position.addOnSurface(
+                        timeMs, parity, frame.unsigned(54, 17), frame.unsigned(71, 17), nearLat, nearLon)
                 : position.add(timeMs, parity, frame.unsigned(54, 17), frame.unsigned(71, 17));
         if (!placed) {
             skip(onSurface && Double.isNaN(nearLat) ? NO_REFERENCE : UNPAIRED);
             return;
         }
         if (onSurface) {
-            sender.aircraft.setVelocity(timeMs, SquitterFields.surfaceKnots(frame), SquitterFields.surfaceCourse(frame));
+            sender.aircraft.setVelocity(
+                    timeMs, SquitterFields.surfaceKnots(frame), SquitterFields.surfaceCourse(frame));
         } else if (site == null) {
             nearLat = position.lat();
             nearLon = position.lon();

@@ -1,19 +1,19 @@
 package harborwatch.feeds.adsb;
 
-import harborwatch.feeds.decode.Transponders;
-import harborwatch.feeds.text.LoggedTime;
-import harborwatch.model.Emergency;
 import static harborwatch.feeds.decode.Decoding.NO_TIME;
 
 import harborwatch.feeds.decode.Decoding;
 import harborwatch.feeds.decode.Decoding.Sensor;
 import harborwatch.feeds.decode.Recent;
 import harborwatch.feeds.decode.Skip;
+import harborwatch.feeds.decode.Transponders;
 import harborwatch.feeds.decode.Units;
 import harborwatch.feeds.text.Ascii;
 import harborwatch.feeds.text.Fields;
 import harborwatch.feeds.text.LineDecoder;
+import harborwatch.feeds.text.LoggedTime;
 import harborwatch.feeds.text.Timestamps;
+import harborwatch.model.Emergency;
 import java.util.Map;
 
 /** ADS-B as BaseStation lines, as dump1090 and readsb serve them on port 30003, perhaps after a logger's time. */
@@ -94,8 +94,10 @@ public final class SbsDecoder extends LineDecoder {
             skip(BAD_POSITION);
         } else {
             double stated = fields.number(MULTILATERATION_ERROR);
-            float error = stated > 0 ? (float) Math.max(stated, Transponders.ADSB_ERROR_M) : Aircraft.MULTILATERATION_ERROR_M;
-            var fix = new Aircraft.Fix(timeMs, lat, lon, value(bytes, ALTITUDE, "altitude"), isOwn ? Transponders.ADSB_ERROR_M : error);
+            float error =
+                    stated > 0 ? (float) Math.max(stated, Transponders.ADSB_ERROR_M) : Aircraft.MULTILATERATION_ERROR_M;
+            var fix = new Aircraft.Fix(
+                    timeMs, lat, lon, value(bytes, ALTITUDE, "altitude"), isOwn ? Transponders.ADSB_ERROR_M : error);
             sender.reportPosition(out, isOwn ? sensor : multilateration, fix, place);
         }
     }
@@ -104,7 +106,7 @@ public final class SbsDecoder extends LineDecoder {
         double squawk = value(bytes, SQUAWK, "squawk");
         if (squawk > 0) {
             int digits = (int) squawk;
-            int code = digits / 1000 << 9 | digits / 100 % 10 << 6 | digits / 10 % 10 << 3 | digits % 10;
+            int code = digits / 1000 * 512 + digits / 100 % 10 * 64 + digits / 10 % 10 * 8 + digits % 10;
             sender.setEmergency(timeMs, Emergency.ofSquawk(code));
         }
         if (Math.abs(fields.number(EMERGENCY)) == 1) {
@@ -117,7 +119,8 @@ public final class SbsDecoder extends LineDecoder {
         if (fields.isEmpty(field)) {
             return Double.NaN;
         }
-        double value = Ascii.decimal(bytes, fields.start(field), fields.end(field) - (bytes[fields.end(field) - 1] == 'H' ? 1 : 0));
+        double value = Ascii.decimal(
+                bytes, fields.start(field), fields.end(field) - (bytes[fields.end(field) - 1] == 'H' ? 1 : 0));
         if (Double.isNaN(value)) {
             out.assume("where a BaseStation line's " + name + " is not a number, it is left out");
         }

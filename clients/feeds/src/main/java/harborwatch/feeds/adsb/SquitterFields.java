@@ -49,7 +49,8 @@ final class SquitterFields {
         int code = frame.unsigned(37, 7);
         for (int run = 1; run < MOVEMENT_CODES.length && code > 0; run++) {
             if (code <= MOVEMENT_CODES[run]) {
-                double share = (double) (code - MOVEMENT_CODES[run - 1]) / (MOVEMENT_CODES[run] - MOVEMENT_CODES[run - 1]);
+                double share =
+                        (double) (code - MOVEMENT_CODES[run - 1]) / (MOVEMENT_CODES[run] - MOVEMENT_CODES[run - 1]);
                 return MOVEMENT_KNOTS[run - 1] + share * (MOVEMENT_KNOTS[run] - MOVEMENT_KNOTS[run - 1]);
             }
         }

@@ -57,7 +57,8 @@ final class AisClock {
             return follow(ship, second, 1);
         }
         long fixMs = Units.nearest(receivedMs, second * 1000L, Units.MINUTE);
-        boolean plausible = second < NO_SECOND && fixMs - receivedMs <= MAX_LEAD_MS && receivedMs - fixMs <= MAX_DELAY_MS;
+        boolean plausible =
+                second < NO_SECOND && fixMs - receivedMs <= MAX_LEAD_MS && receivedMs - fixMs <= MAX_DELAY_MS;
         return plausible ? fixMs : receivedMs;
     }
 
@@ -71,7 +72,7 @@ final class AisClock {
             lastFixMs += direction * stepMs;
             nowMs += direction * stepMs;
         } else {
-            lastFixMs = direction * Units.nearest(direction * nowMs + 1, direction * second * 1000L, Units.MINUTE);
+            lastFixMs = direction * Units.nearest(direction * nowMs + 1, 1000L * direction * second, Units.MINUTE);
             // Half way, so that one bad transponder cannot slip the clock.
             nowMs += (lastFixMs - nowMs) / 2;
         }

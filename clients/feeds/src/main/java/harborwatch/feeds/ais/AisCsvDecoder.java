@@ -1,7 +1,5 @@
 package harborwatch.feeds.ais;
 
-import java.util.function.ToIntFunction;
-import harborwatch.model.Hull;
 import static harborwatch.feeds.decode.Decoding.NO_TIME;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -14,9 +12,11 @@ import harborwatch.feeds.text.Fields;
 import harborwatch.feeds.text.LineDecoder;
 import harborwatch.feeds.text.Timestamps;
 import harborwatch.model.FormatException;
+import harborwatch.model.Hull;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import java.io.ByteArrayOutputStream;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Tables of AIS positions with a header row, such as MarineCadastre's and the Danish Maritime Authority's. */
@@ -201,7 +201,10 @@ public final class AisCsvDecoder extends LineDecoder {
 
     private Hull hull(CsvColumns header) {
         int type = code(header.field(Column.SHIP_TYPE), CsvCodes::shipType);
-        return new Hull(type >= 0 && type <= Hull.MAX_SHIP_TYPE ? type : 0, metres(header, Column.LENGTH), metres(header, Column.BEAM));
+        return new Hull(
+                type >= 0 && type <= Hull.MAX_SHIP_TYPE ? type : 0,
+                metres(header, Column.LENGTH),
+                metres(header, Column.BEAM));
     }
 
     private int metres(CsvColumns header, Column column) {

@@ -2,20 +2,21 @@ package harborwatch.feeds.ais;
 
 import static harborwatch.feeds.ais.AisClock.NO_SECOND;
 import static harborwatch.feeds.decode.Decoding.NO_TIME;
-import java.time.DateTimeException;
-import java.time.ZoneOffset;
-import java.time.LocalDate;
-import java.util.ArrayList;
-import java.util.List;
-import harborwatch.model.Hull;
+
 import harborwatch.feeds.decode.Bits;
 import harborwatch.feeds.decode.Decoding;
 import harborwatch.feeds.decode.Decoding.Sensor;
 import harborwatch.feeds.decode.Recent;
 import harborwatch.feeds.decode.Skip;
 import harborwatch.feeds.decode.Units;
+import harborwatch.model.Hull;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 
@@ -41,6 +42,7 @@ final class AisMessages {
     private static final int FIRST_YEAR = 2000;
     /** A base station states the time every 10 s, in which a busy channel carries 750 reports. */
     private static final int MAX_UNDATED = 10_000;
+
     private static final float DIFFERENTIAL_ERROR_M = 5;
     /** Seconds over 60 mean a position that was typed in or dead-reckoned. */
     private static final float ESTIMATED_ERROR_M = 50;
@@ -105,7 +107,11 @@ final class AisMessages {
             long midnight = out.firstMidnightMs("the AIS log has no times but its reports' seconds");
             clock.onReception(midnight + second(undated.getFirst().bits) % NO_SECOND * 1000L);
             for (Undated report : undated) {
-                position(report.bits, report.source, clock.follow(mmsi(report.bits), second(report.bits), 1), report::place);
+                position(
+                        report.bits,
+                        report.source,
+                        clock.follow(mmsi(report.bits), second(report.bits), 1),
+                        report::place);
             }
             undated.clear();
         }
@@ -173,7 +179,8 @@ final class AisMessages {
         } else {
             int status = type(bits) <= 3 ? bits.unsigned(HEADER_BITS, 4) : AisValues.NO_STATUS;
             batch.speedMps[row] = AisValues.speedMps(speed / 10.0);
-            batch.condition[row] = AisValues.condition(batch.identity[row], status, bits.unsigned(speedAt + HEADING, 9));
+            batch.condition[row] =
+                    AisValues.condition(batch.identity[row], status, bits.unsigned(speedAt + HEADING, 9));
         }
         batch.courseDeg[row] = AisValues.courseDeg(bits.unsigned(speedAt + COURSE, 12) / 10.0);
         float fixError = bits.unsigned(speedAt + ACCURACY, 1) == 1 ? DIFFERENTIAL_ERROR_M : AisValues.USUAL_ERROR_M;

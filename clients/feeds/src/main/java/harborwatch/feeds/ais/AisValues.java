@@ -1,12 +1,12 @@
 package harborwatch.feeds.ais;
 
-import harborwatch.model.Kind;
-import harborwatch.model.NavStatus;
-import harborwatch.model.Emergency;
-import harborwatch.model.Condition;
 import harborwatch.feeds.decode.Skip;
 import harborwatch.feeds.decode.Units;
+import harborwatch.model.Condition;
+import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
+import harborwatch.model.Kind;
+import harborwatch.model.NavStatus;
 import harborwatch.model.Observations;
 
 /** What AIS values mean, whether they come as bits or as columns. */
@@ -53,7 +53,8 @@ final class AisValues {
             case 8 -> NavStatus.SAILING;
             case 11 -> NavStatus.TOWING;
             case 12 -> NavStatus.PUSHING;
-            case UNDEFINED_STATUS -> Emergency.ofBeacon(identity) == Emergency.NONE ? NavStatus.UNKNOWN : NavStatus.BEACON_TEST;
+            case UNDEFINED_STATUS ->
+                Emergency.ofBeacon(identity) == Emergency.NONE ? NavStatus.UNKNOWN : NavStatus.BEACON_TEST;
             default -> NavStatus.UNKNOWN;
         };
         double heading = headingDeg >= 0 && headingDeg < 360 ? headingDeg : Double.NaN;

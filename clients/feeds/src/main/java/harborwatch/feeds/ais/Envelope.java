@@ -1,6 +1,5 @@
 package harborwatch.feeds.ais;
 
-import harborwatch.feeds.text.LoggedTime;
 import static harborwatch.feeds.decode.Decoding.NO_TIME;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -8,6 +7,7 @@ import harborwatch.feeds.decode.Decoding;
 import harborwatch.feeds.decode.Units;
 import harborwatch.feeds.text.Ascii;
 import harborwatch.feeds.text.Fields;
+import harborwatch.feeds.text.LoggedTime;
 import harborwatch.feeds.text.Timestamps;
 import java.util.function.Supplier;
 
@@ -102,7 +102,8 @@ final class Envelope {
     long satelliteTime(byte[] bytes, int from, int to, boolean isRmc) {
         fields.split(bytes, from, to, ',');
         String day = isRmc ? fields.text(RMC_DATE) : fields.text(2) + fields.text(3) + fields.text(4);
-        if (!day.matches(isRmc ? "\\d{6}" : "\\d{8}") || (isRmc && !fields.text(2).equals("A"))) {
+        if (!day.matches(isRmc ? "\\d{6}" : "\\d{8}")
+                || (isRmc && !fields.text(2).equals("A"))) {
             return NO_TIME;
         }
         String year = (isRmc ? "20" : "") + day.substring(4);

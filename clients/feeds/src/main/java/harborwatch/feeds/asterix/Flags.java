@@ -8,11 +8,14 @@ import org.jspecify.annotations.Nullable;
 
 /** What a source says of its own target reports: which are not to be believed, and which signal distress. */
 final class Flags {
-    private static final Skip FALSE_TARGET = Skip.noPosition("a target that its source marks as a reflection or otherwise false");
-    private static final Skip NO_CRAFT = Skip.noPosition("a target that its source marks as birds, road traffic or an obstacle");
+    private static final Skip FALSE_TARGET =
+            Skip.noPosition("a target that its source marks as a reflection or otherwise false");
+    private static final Skip NO_CRAFT =
+            Skip.noPosition("a target that its source marks as birds, road traffic or an obstacle");
     private static final Skip FAILED_CHECK = Skip.noPosition("a position that failed its ground station's checks");
     private static final Skip EXTRAPOLATED = Skip.noPosition("a position that its source only extrapolated");
-    private static final Skip BEYOND_RANGE = Skip.noPosition("a plot beyond 256 nautical miles, whose range is cut off");
+    private static final Skip BEYOND_RANGE =
+            Skip.noPosition("a plot beyond 256 nautical miles, whose range is cut off");
 
     /** In I048/030: reflection, sidelobe, split plot, second time around and phantom. */
     private static final long FALSE_PLOTS = codes(1, 2, 3, 4, 10);

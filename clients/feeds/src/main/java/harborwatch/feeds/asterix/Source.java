@@ -27,7 +27,9 @@ final class Source {
         Site given = sites.get(name);
         Site site = given == null ? sites.get(DecodeOptions.ANY_RADAR) : given;
         sensor = context.sensor(family, name.replace('/', '-'));
-        String lack = family.equals("tracks") ? "tracker %s sends only x and y, and not their origin" : "radar %s did not send its site";
+        String lack = family.equals("tracks")
+                ? "tracker %s sends only x and y, and not their origin"
+                : "radar %s did not send its site";
         siteUnknown = Skip.needsOption(lack.formatted(name) + "; give --site " + name + "=LAT,LON");
         siteIsGiven = given != null;
         frame = site == null ? null : new SiteFrame(site);

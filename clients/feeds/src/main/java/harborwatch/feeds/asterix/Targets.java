@@ -3,9 +3,9 @@ package harborwatch.feeds.asterix;
 import harborwatch.feeds.asterix.SiteFrame.Position;
 import harborwatch.feeds.decode.Decoding;
 import harborwatch.feeds.decode.Skip;
+import harborwatch.feeds.decode.Transponders;
 import harborwatch.feeds.decode.Units;
 import harborwatch.model.Condition;
-import harborwatch.feeds.decode.Transponders;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import java.util.function.Supplier;
@@ -60,7 +60,9 @@ final class Targets {
         float level = Flags.doubtsAltitude(record) ? Float.NaN : flightLevel(record);
         float height = Float.isNaN(level) && record.has(110) ? low14Bits(record, 110) : level;
         // TCC says that the radar has corrected its x and y for the slant itself.
-        Position position = !polar && record.hasFlag(170, 1, 0x10) ? frame.unproject(east, north) : frame.locate(range, azimuth, Float.isNaN(height) ? 0 : height);
+        Position position = !polar && record.hasFlag(170, 1, 0x10)
+                ? frame.unproject(east, north)
+                : frame.locate(range, azimuth, Float.isNaN(height) ? 0 : height);
         boolean transponder = record.has(70) || record.has(90) || record.has(220);
         Kind kind = transponder ? Kind.AIRCRAFT : Kind.UNKNOWN;
         int row = out.begin(radar.sensor, timeMs, position.lat(), position.lon(), kind, place);
@@ -204,7 +206,8 @@ final class Targets {
             return SYSTEM_TRACK_ERROR_M;
         }
         double east = record.unsigned(500, inDegrees + 2, 2) * Math.cos(Math.toRadians(position.lat()));
-        return Math.max(1, Math.round(Math.max(record.unsigned(500, inDegrees, 2), east) * DEGREES_26 * METRES_PER_DEGREE));
+        return Math.max(
+                1, Math.round(Math.max(record.unsigned(500, inDegrees, 2), east) * DEGREES_26 * METRES_PER_DEGREE));
     }
 
     private static String systemCallsign(DataRecord record) {

@@ -1,8 +1,8 @@
 package harborwatch.feeds.decode;
 
-import harborwatch.model.Hull;
 import harborwatch.model.Degrees;
 import harborwatch.model.FormatException;
+import harborwatch.model.Hull;
 import harborwatch.model.Kind;
 import harborwatch.model.Name;
 import harborwatch.model.ObservationRules;

@@ -1,21 +1,21 @@
 package harborwatch.feeds.drone;
 
-import harborwatch.feeds.decode.Recent;
-import java.util.Map;
-import harborwatch.model.Identity;
-import harborwatch.model.Verdict;
 import static harborwatch.feeds.decode.Decoding.NO_TIME;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.aalto.stax.InputFactoryImpl;
 import harborwatch.feeds.decode.Decoding;
 import harborwatch.feeds.decode.Decoding.Sensor;
+import harborwatch.feeds.decode.Recent;
 import harborwatch.feeds.decode.Skip;
 import harborwatch.feeds.text.Ascii;
 import harborwatch.feeds.text.Timestamps;
 import harborwatch.model.CotIds;
+import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
+import harborwatch.model.Verdict;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import javax.xml.stream.XMLInputFactory;
@@ -90,7 +90,8 @@ final class CotEvents {
             out.skip(INCOMPLETE, place);
         } else if (event.simulated) {
             out.skip(Skip.NOT_REAL, place);
-        } else if (event.startMs > event.timeMs + Verdict.FUTURE_AFTER_MS || (event.staleMs != NO_TIME && event.staleMs < event.timeMs)) {
+        } else if (event.startMs > event.timeMs + Verdict.FUTURE_AFTER_MS
+                || (event.staleMs != NO_TIME && event.staleMs < event.timeMs)) {
             out.skip(NOT_CURRENT, place);
         } else {
             report(event);
@@ -116,7 +117,8 @@ final class CotEvents {
             case "event" -> {
                 event.uid = text(element, "uid");
                 event.type = text(element, "type");
-                event.simulated = text(element, "opex").startsWith("s") || text(element, "how").startsWith("m-s");
+                event.simulated = text(element, "opex").startsWith("s")
+                        || text(element, "how").startsWith("m-s");
                 event.timeMs = time(element, "time");
                 event.startMs = time(element, "start");
                 event.staleMs = time(element, "stale");

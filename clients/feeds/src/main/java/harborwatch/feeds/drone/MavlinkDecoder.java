@@ -1,24 +1,24 @@
 package harborwatch.feeds.drone;
 
-import java.util.Objects;
-import java.util.HashMap;
-import java.util.Map;
-import harborwatch.model.NavStatus;
-import harborwatch.model.Condition;
-import harborwatch.model.Emergency;
 import harborwatch.feeds.decode.Decoder;
 import harborwatch.feeds.decode.Decoding;
 import harborwatch.feeds.decode.Decoding.Sensor;
 import harborwatch.feeds.decode.Skip;
 import harborwatch.feeds.decode.Units;
 import harborwatch.feeds.decode.Window;
+import harborwatch.model.Condition;
+import harborwatch.model.Emergency;
 import harborwatch.model.Kind;
+import harborwatch.model.NavStatus;
 import harborwatch.model.Observations;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 
 /** A ground station's telemetry log (.tlog): MAVLink 1 or 2 frames, each after its time in microseconds. */
@@ -159,7 +159,8 @@ public final class MavlinkDecoder implements Decoder {
             double east = payload.getShort(22) / 100.0;
             double heading = payload.getChar(26) / 100.0;
             batch.errM[row] = vehicle.errM;
-            batch.condition[row] = Condition.of(vehicle.emergency, NavStatus.UNKNOWN, heading < 360 ? heading : Double.NaN);
+            batch.condition[row] =
+                    Condition.of(vehicle.emergency, NavStatus.UNKNOWN, heading < 360 ? heading : Double.NaN);
             batch.altM[row] = vehicle.kind == Kind.VESSEL ? Float.NaN : payload.getInt(12) / 1000f;
             batch.speedMps[row] = (float) Math.sqrt(east * east + north * north);
             batch.courseDeg[row] = (float) Units.bearing(east, north);

@@ -47,7 +47,14 @@ final class NameForwarder {
     void flush() {
         for (List<Name> names = peek(); !names.isEmpty(); names = peek()) {
             try {
-                byte[] reply = client.post("/v1/names", JsonMapper.shared().writeValueAsBytes(Map.of("names", names.stream().map(NameForwarder::toJson).toList())));
+                byte[] reply = client.post(
+                        "/v1/names",
+                        JsonMapper.shared()
+                                .writeValueAsBytes(Map.of(
+                                        "names",
+                                        names.stream()
+                                                .map(NameForwarder::toJson)
+                                                .toList())));
                 JsonNode refused = JsonMapper.shared().readTree(reply).path("refused");
                 if (!refused.isEmpty()) {
                     log.warn("names refused count={} first={}", refused.size(), refused.path(0));

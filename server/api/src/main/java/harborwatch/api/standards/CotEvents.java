@@ -1,11 +1,11 @@
 package harborwatch.api.standards;
 
-import java.util.Locale;
 import com.google.common.xml.XmlEscapers;
 import harborwatch.model.CotIds;
 import harborwatch.model.Kind;
 import harborwatch.model.TrackRows;
 import java.math.BigDecimal;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -32,7 +32,11 @@ final class CotEvents {
         // TAK draws a pending object with a broken outline. Not every client does, so the label says it too.
         String type = track.unconfirmed() ? CotIds.typeOf(kind).replace("a-u-", "a-p-") : CotIds.typeOf(kind);
         label = track.unconfirmed() ? "? " + label : label;
-        String remarks = Stream.of(track.unconfirmed() ? "unconfirmed" : null, track.identity(), track.callsign(), track.coasting() ? "coasting" : null)
+        String remarks = Stream.of(
+                        track.unconfirmed() ? "unconfirmed" : null,
+                        track.identity(),
+                        track.callsign(),
+                        track.coasting() ? "coasting" : null)
                 .filter(Objects::nonNull)
                 .collect(Collectors.joining(" "));
         return open(track.track(), type, track.time(), nowMs)

@@ -1,22 +1,28 @@
 package harborwatch.api.standards;
 
 import com.google.common.primitives.Doubles;
-import org.jspecify.annotations.Nullable;
-import harborwatch.model.Kind;
-import harborwatch.model.TrackRows;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Params;
 import harborwatch.model.Bbox;
+import harborwatch.model.Kind;
 import harborwatch.model.Rfc3339;
+import harborwatch.model.TrackRows;
 import io.vertx.ext.web.RoutingContext;
 import java.time.format.DateTimeParseException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which tracks a request for OGC features selects: those in a box whose time lies in a closed interval.
  *
  * @param unconfirmed null for both sorts
  */
-record FeatureQuery(Bbox box, double lowestM, double highestM, long fromMs, long toMs, @Nullable Boolean unconfirmed) {
+record FeatureQuery(
+        Bbox box,
+        double lowestM,
+        double highestM,
+        long fromMs,
+        long toMs,
+        @Nullable Boolean unconfirmed) {
     static FeatureQuery of(RoutingContext request) {
         String datetime = request.queryParams().get("datetime");
         String[] ends = datetime == null ? new String[] {".."} : datetime.split("/", 2);
@@ -25,15 +31,23 @@ record FeatureQuery(Bbox box, double lowestM, double highestM, long fromMs, long
         if (fromMs > toMs) {
             throw new ApiException(400, "datetime ends before it begins");
         }
-        Boolean unconfirmed = request.queryParams().contains("unconfirmed") ? Params.flag(request, "unconfirmed") : null;
+        Boolean unconfirmed =
+                request.queryParams().contains("unconfirmed") ? Params.flag(request, "unconfirmed") : null;
         String[] edges = String.valueOf(request.queryParams().get("bbox")).split(",", -1);
         if (edges.length != 6) {
-            return new FeatureQuery(Params.bbox(request), Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY, fromMs, toMs, unconfirmed);
+            return new FeatureQuery(
+                    Params.bbox(request),
+                    Double.NEGATIVE_INFINITY,
+                    Double.POSITIVE_INFINITY,
+                    fromMs,
+                    toMs,
+                    unconfirmed);
         }
         Double lowest = Doubles.tryParse(edges[2].strip());
         Double highest = Doubles.tryParse(edges[5].strip());
         if (lowest == null || highest == null || !(lowest <= highest)) {
-            throw new ApiException(400, "the third and sixth numbers of bbox must be the lowest and the highest altitude");
+            throw new ApiException(
+                    400, "the third and sixth numbers of bbox must be the lowest and the highest altitude");
         }
         Bbox box = Bbox.parse(String.join(",", edges[0], edges[1], edges[3], edges[4]));
         return new FeatureQuery(box, lowest, highest, fromMs, toMs, unconfirmed);

@@ -1,8 +1,8 @@
 package harborwatch.api.standards;
 
-import harborwatch.model.Hull;
 import harborwatch.api.access.Grant;
 import harborwatch.control.registry.Registry;
+import harborwatch.model.Hull;
 import harborwatch.model.Identity;
 import harborwatch.model.Name;
 import harborwatch.model.Names;
@@ -71,7 +71,8 @@ public final class NameDirectory implements Names {
             boolean named = change.set(NAME + name.identity(), name.name());
             boolean called = change.set(CALLSIGN + name.identity(), name.callsign());
             Hull hull = name.hull();
-            boolean described = !hull.isKnown() || change.set(HULL + name.identity(), hull.shipType() + " " + hull.lengthM() + " " + hull.beamM());
+            boolean described = !hull.isKnown()
+                    || change.set(HULL + name.identity(), hull.shipType() + " " + hull.lengthM() + " " + hull.beamM());
             if (!named || !called || !described) {
                 refused.add(name);
             }

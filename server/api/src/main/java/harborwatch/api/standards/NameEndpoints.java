@@ -1,6 +1,5 @@
 package harborwatch.api.standards;
 
-import harborwatch.model.Hull;
 import harborwatch.api.access.Access;
 import harborwatch.api.access.Tokens;
 import harborwatch.api.http.ApiException;
@@ -8,6 +7,7 @@ import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Params;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
+import harborwatch.model.Hull;
 import harborwatch.model.Name;
 import harborwatch.model.ObservationRules;
 import io.vertx.ext.web.RoutingContext;
@@ -45,9 +45,13 @@ public final class NameEndpoints implements Endpoints {
             String identity = text(entry, where, "identity", ObservationRules.MAX_TEXT_LENGTH);
             String name = text(entry, where, "name", Name.MAX_LENGTH);
             String callsign = text(entry, where, "callsign", Name.MAX_LENGTH);
-            var hull = new Hull(number(entry, where, "ship_type", Hull.MAX_SHIP_TYPE), number(entry, where, "length_m", Hull.MAX_METRES), number(entry, where, "beam_m", Hull.MAX_METRES));
+            var hull = new Hull(
+                    number(entry, where, "ship_type", Hull.MAX_SHIP_TYPE),
+                    number(entry, where, "length_m", Hull.MAX_METRES),
+                    number(entry, where, "beam_m", Hull.MAX_METRES));
             if (identity == null || (name == null && callsign == null && !hull.isKnown())) {
-                throw new ApiException(400, where + " needs an identity, and a name, a callsign, a ship type or a size");
+                throw new ApiException(
+                        400, where + " needs an identity, and a name, a callsign, a ship type or a size");
             }
             names.add(new Name(identity, name, callsign, hull));
         }

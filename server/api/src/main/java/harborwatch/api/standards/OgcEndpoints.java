@@ -1,8 +1,5 @@
 package harborwatch.api.standards;
 
-import io.vertx.core.Handler;
-import java.util.stream.Stream;
-import java.util.List;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import harborwatch.api.access.Access;
@@ -13,13 +10,16 @@ import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.model.Bbox;
 import harborwatch.model.TrackRows;
+import io.vertx.core.Handler;
 import io.vertx.ext.web.RoutingContext;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The live picture as OGC API Features, part 1, for GDAL and QGIS. Pages go by track id, so no track is listed twice
@@ -52,18 +52,32 @@ public final class OgcEndpoints implements Endpoints {
         add(routes, ROOT + "/conformance", request -> Replies.json(request, OgcDocuments.CONFORMANCE));
         add(routes, ROOT + "/collections", request -> describe(request, true));
         add(routes, COLLECTION, request -> describe(request, false));
-        add(routes, COLLECTION + "/schema.xsd", request -> Replies.bytes(request, "application/xml", OgcDocuments.xmlSchema()));
-        add(routes, COLLECTION + "/items", this::items, "bbox", "datetime", "unconfirmed", "limit", "after", "snapshot");
+        add(
+                routes,
+                COLLECTION + "/schema.xsd",
+                request -> Replies.bytes(request, "application/xml", OgcDocuments.xmlSchema()));
+        add(
+                routes,
+                COLLECTION + "/items",
+                this::items,
+                "bbox",
+                "datetime",
+                "unconfirmed",
+                "limit",
+                "after",
+                "snapshot");
         add(routes, COLLECTION + "/items/:id", this::item);
     }
 
     /** The standard asks for status 400 on any parameter that the description does not list. */
     private static void add(Routes routes, String path, Handler<RoutingContext> handler, String... parameters) {
-        List<String> known = Stream.concat(Stream.of(parameters), Stream.of("f")).toList();
+        List<String> known =
+                Stream.concat(Stream.of(parameters), Stream.of("f")).toList();
         routes.getOrHead(path, Access.READ, request -> {
             request.queryParams().forEach((name, value) -> {
                 if (!known.contains(name)) {
-                    throw new ApiException(400, name + " is not a parameter here; these are: " + String.join(", ", known));
+                    throw new ApiException(
+                            400, name + " is not a parameter here; these are: " + String.join(", ", known));
                 }
                 if (name.equals("f") && !value.matches("(?i)(application/)?(geo\\+?)?json")) {
                     throw new ApiException(400, "f must be json");

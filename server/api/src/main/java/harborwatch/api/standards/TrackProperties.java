@@ -1,13 +1,13 @@
 package harborwatch.api.standards;
 
-import harborwatch.model.NavStatus;
-import harborwatch.model.Emergency;
 import harborwatch.model.Condition;
-import harborwatch.model.Hull;
 import harborwatch.model.Degrees;
+import harborwatch.model.Emergency;
+import harborwatch.model.Hull;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Name;
+import harborwatch.model.NavStatus;
 import harborwatch.model.TrackRows;
 import harborwatch.picture.view.TrackList;
 import java.time.Instant;
@@ -67,9 +67,13 @@ record TrackProperties(
                 (rows.flags(row) & TrackRows.FLAG_COASTING) != 0,
                 (rows.flags(row) & TrackRows.FLAG_IDENTITY_CONFLICT) != 0,
                 rows.isUnconfirmed(row),
-                Condition.emergency(condition) == Emergency.NONE ? null : Condition.emergency(condition).label(),
+                Condition.emergency(condition) == Emergency.NONE
+                        ? null
+                        : Condition.emergency(condition).label(),
                 unless(-1, Condition.headingDeg(condition)),
-                Condition.navStatus(condition) == NavStatus.UNKNOWN ? null : Condition.navStatus(condition).label(),
+                Condition.navStatus(condition) == NavStatus.UNKNOWN
+                        ? null
+                        : Condition.navStatus(condition).label(),
                 unless(0, hull.shipType()),
                 unless(0, hull.lengthM()),
                 unless(0, hull.beamM()));
