@@ -2,13 +2,16 @@ package harborwatch.history;
 
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.Revisions;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.TreeMap;
 
 /**
  * One minute of event time on one shard, while it is still in memory: each track's newest update, and its points,
@@ -43,6 +46,7 @@ final class Minute {
     private final TrackTable newest = new TrackTable();
     private final IntArrayList slots = new IntArrayList();
     // For each point: the track's point before it, then the fields of a Point with the time as an offset.
+    // That of a revision has its bits inverted.
     private final IntArrayList points = new IntArrayList();
 
     Minute(int shard, long number) {
@@ -84,6 +88,15 @@ final class Minute {
         return slot;
     }
 
+    /** Takes a point that late reports have added or corrected. It replaces those near it, when the chunk is made. */
+    void revise(TrackRows updates, int row, long epoch, Point point) {
+        int slot = slotOf(updates.id(row));
+        if (slot == TrackTable.ABSENT) {
+            slot = record(slot, updates, row, epoch);
+        }
+        append(slot * EMPTY_SLOT.length, ~offset(point.time()), point);
+    }
+
     /** A track's points end with its newest position, whether or not that was due. */
     Chunk chunk(int slot) {
         int at = slot * EMPTY_SLOT.length;
@@ -91,12 +104,26 @@ final class Minute {
         if (isMeasured(rows(), slot) && offset(rows().time(slot)) > slots.getInt(at + KEPT_OFFSET)) {
             trail.add(Point.of(rows(), slot));
         }
+        var revised = new TreeMap<Long, Point>();
         int[] all = points.elements();
         for (int p = slots.getInt(at + NEWEST_POINT); p != NONE; p = all[p]) {
-            trail.add(new Point(
-                    number * LENGTH_MS + all[p + 1], all[p + 2], all[p + 3], all[p + 4], all[p + 5], all[p + 6]));
+            boolean isRevision = all[p + 1] < 0;
+            long time = number * LENGTH_MS + (isRevision ? ~all[p + 1] : all[p + 1]);
+            var point = new Point(time, all[p + 2], all[p + 3], all[p + 4], all[p + 5], all[p + 6]);
+            if (isRevision) {
+                revised.putIfAbsent(time, point);
+            } else {
+                trail.add(point);
+            }
         }
         Collections.reverse(trail);
+        if (!revised.isEmpty()) {
+            trail.removeIf(
+                    point -> !revised.subMap(point.time() - Revisions.REACH_MS, point.time() + Revisions.REACH_MS)
+                            .isEmpty());
+            trail.addAll(revised.values());
+            trail.sort(Comparator.comparingLong(Point::time));
+        }
         formerIdentities.label(trail, rows(), slot);
         return new Chunk(shard, slots.getInt(at + EPOCH), withoutMemo(slot), trail, contributors.of(slot));
     }
@@ -153,14 +180,16 @@ final class Minute {
 
     private void keep(int at, Point point) {
         int[] state = slots.elements();
-        int previous = state[at + NEWEST_POINT];
-        state[at + NEWEST_POINT] = points.size();
         state[at + KEPT_OFFSET] = offset(point.time());
         state[at + KEPT_LAT] = point.latE6();
         state[at + KEPT_LON] = point.lonE6();
+        append(at, offset(point.time()), point);
+    }
+
+    private void append(int at, int offset, Point point) {
         points.addElements(points.size(), new int[] {
-            previous,
-            offset(point.time()),
+            slots.set(at + NEWEST_POINT, points.size()),
+            offset,
             point.latE6(),
             point.lonE6(),
             point.eastDmps(),

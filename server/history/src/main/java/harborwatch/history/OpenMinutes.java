@@ -68,6 +68,7 @@ final class OpenMinutes {
                 recordSpan(commit, lineage, older, Long.MIN_VALUE, newer * Minute.LENGTH_MS);
                 recordSpan(commit, lineage, newer, newer * Minute.LENGTH_MS, Long.MAX_VALUE);
             }
+            revise(commit, older, newer);
         }
     }
 
@@ -106,6 +107,17 @@ final class OpenMinutes {
             slotOfRow[row] = wanted ? minute.record(slotOfRow[row], updates, row, commit.epoch()) : TrackTable.ABSENT;
         }
         minute.contributors.count(lineage, slotOfRow, logTime);
+    }
+
+    private void revise(Commit commit, long oldestMinute, long newestMinute) {
+        for (int at = 0; at < commit.revisions().size(); at++) {
+            Point point = Point.of(commit.revisions(), at, commit.tracks());
+            long number = Minute.of(point.time());
+            if (number >= oldestMinute && number <= newestMinute) {
+                minutes.computeIfAbsent(number, absent -> new Minute(shard, number))
+                        .revise(commit.tracks(), commit.revisions().trackRow(at), commit.epoch(), point);
+            }
+        }
     }
 
     /** Other plots are clutter. The row itself says which, since a track may be hidden when it changes shard. */

@@ -2,6 +2,7 @@ package harborwatch.history;
 
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.Revisions;
 import harborwatch.model.TrackRows;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +21,7 @@ public record Point(
         int northDmps,
         int altM,
         @Nullable String identity) {
-    public static final int NO_ALTITUDE = Integer.MIN_VALUE;
+    public static final int NO_ALTITUDE = Revisions.NO_ALTITUDE;
 
     private static final Point ORIGIN = new Point(0, 0, 0, 0, 0, NO_ALTITUDE);
 
@@ -36,6 +37,16 @@ public record Point(
                 Math.round(rows.eastMps(row) * 10),
                 Math.round(rows.northMps(row) * 10),
                 Float.isNaN(rows.altM(row)) ? NO_ALTITUDE : Math.round(rows.altM(row)));
+    }
+
+    static Point of(Revisions revisions, int point, TrackRows rows) {
+        return new Point(
+                revisions.time(point, rows),
+                revisions.latE6(point),
+                revisions.lonE6(point),
+                revisions.eastDmps(point),
+                revisions.northDmps(point),
+                revisions.altM(point));
     }
 
     Point withIdentity(@Nullable String other) {

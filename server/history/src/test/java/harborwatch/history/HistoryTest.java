@@ -65,6 +65,31 @@ class HistoryTest {
     }
 
     @Test
+    void revisionsFillAGapAndReplaceThePointsNearThem() {
+        run(51, now -> sail(0, 7, now));
+        run(19, now -> {});
+        run(2, now -> {
+            int row = sail(0, 7, now);
+            int unseen = update(0, 8, Status.TENTATIVE, 65, 24, TrackRows.FLAG_WAS_SHOWN);
+            for (int at : new int[] {47, 55, 59, 63}) {
+                for (int revised : new int[] {row, unseen}) {
+                    node.shards.get(0).revisions.add(revised, START + at * 1000L, now * 10_000_000, 0, 0, 5, Float.NaN);
+                }
+            }
+        });
+
+        for (int wait : new int[] {0, 120}) {
+            run(wait, now -> {});
+            Chunk track = trail(7).orElseThrow().track();
+            assertThat(seconds(track)).endsWith(42, 47, 50, 55, 59, 63, 70, 71);
+            assertThat(track.points())
+                    .filteredOn(point -> point.latE6() == 71_000_000)
+                    .hasSize(4);
+            assertThat(seconds(trail(8).orElseThrow().track())).containsExactly(47, 55, 59, 63);
+        }
+    }
+
+    @Test
     void aMinuteIsStoredOnlyAfterTheWatermarkAndTakesLateUpdatesUntilThen() {
         run(89, now -> {});
         run(1, now -> sail(0, 7, 59));

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.CellMap;
 import harborwatch.model.Lineage;
+import harborwatch.model.Revisions;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackedObservations;
 import harborwatch.stream.cluster.Peers;
@@ -31,6 +32,7 @@ final class OneNode implements Peers, AutoCloseable {
         final Lineage lineage = new Lineage();
         final TrackedObservations observations = new TrackedObservations();
         SegmentEncoder encoder = new SegmentEncoder();
+        Revisions revisions = new Revisions();
         long[] released = {};
         long sequence;
         ShardHistory recorder;
@@ -74,8 +76,10 @@ final class OneNode implements Peers, AutoCloseable {
                     ByteBuffer.wrap(new ByteWriter()
                             .putBytes(encoder.encode(observations, logTime))
                             .toBytes()),
+                    revisions,
                     none,
                     none));
+            revisions = new Revisions();
             replay();
             updates.clear();
             lineage.clear();

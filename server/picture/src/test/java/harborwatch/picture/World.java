@@ -4,6 +4,7 @@ import harborwatch.model.ByteWriter;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Lineage;
+import harborwatch.model.Revisions;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackTable;
@@ -196,6 +197,7 @@ final class World {
                 released.toLongArray(),
                 lineage,
                 ByteBuffer.allocate(0),
+                new Revisions(),
                 ledger);
     }
 

@@ -3,6 +3,7 @@ package harborwatch.api.monitoring;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.Kind;
+import harborwatch.model.Revisions;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.stream.commit.Commit;
@@ -42,7 +43,18 @@ class PromiseWatchTest {
         rows.setHead(rows.add(7), version, status, Kind.VESSEL, 0);
         ByteBuffer none = ByteBuffer.allocate(0);
         watch.onCommit(new Commit(
-                0, LogPosition.START, epoch, logTime, ShardCounters.ZERO, rows, new long[0], none, none, none, none));
+                0,
+                LogPosition.START,
+                epoch,
+                logTime,
+                ShardCounters.ZERO,
+                rows,
+                new long[0],
+                none,
+                none,
+                new Revisions(),
+                none,
+                none));
     }
 
     private List<String> raised() {

@@ -6,6 +6,7 @@ import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Lineage;
 import harborwatch.model.Name;
+import harborwatch.model.Revisions;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.picture.Picture;
@@ -129,6 +130,7 @@ final class OneShard implements LocalShards, Peers, AutoCloseable {
                         new long[0],
                         lineage,
                         ByteBuffer.allocate(0),
+                        new Revisions(),
                         ledger)
                 .toEntry(new ByteWriter());
         Commit commit = Objects.requireNonNull(Commit.accept(0, new LogPosition(0, sequence - 1), sequence, 1, entry));

@@ -3,6 +3,7 @@ package harborwatch.stream.commit;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Lineage;
+import harborwatch.model.Revisions;
 import harborwatch.model.TrackRows;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ public record Commit(
         long[] released,
         ByteBuffer encodedLineage,
         ByteBuffer observations,
+        Revisions revisions,
         ByteBuffer encodedLedger,
         ByteBuffer entry) {
     private static final int VERSION = 2;
@@ -43,6 +45,7 @@ public record Commit(
             long[] released,
             Lineage lineage,
             ByteBuffer observations,
+            Revisions revisions,
             Ledger ledger) {
 
         /** Composes the entry in {@code scratch}, whose earlier content is lost. */
@@ -55,7 +58,8 @@ public record Commit(
             int lengthAt = scratch.size();
             lineage.write(scratch.putInt(0));
             int lineageBytes = scratch.size() - lengthAt - Integer.BYTES;
-            ledger.write(scratch.putVarint(observations.remaining()).putBytes(observations));
+            revisions.write(scratch.putVarint(observations.remaining()).putBytes(observations));
+            ledger.write(scratch);
             ByteBuffer entry = ByteBuffer.wrap(scratch.toBytes());
             return entry.putInt(lengthAt, Integer.reverseBytes(lineageBytes));
         }
@@ -83,10 +87,22 @@ public record Commit(
         in.getLongs(released, released.length);
         ByteBuffer lineage = in.take(in.getInt());
         ByteBuffer observations = in.take(version == WITHOUT_OBSERVATIONS ? 0 : in.getCount());
+        Revisions revisions = version == WITHOUT_OBSERVATIONS ? new Revisions() : Revisions.read(in);
         ByteBuffer ledger = in.take(in.remaining());
         var position = new LogPosition(index, sequence);
         return new Commit(
-                shard, position, epoch, logTime, dependencies, tracks, released, lineage, observations, ledger, entry);
+                shard,
+                position,
+                epoch,
+                logTime,
+                dependencies,
+                tracks,
+                released,
+                lineage,
+                observations,
+                revisions,
+                ledger,
+                entry);
     }
 
     /** Decodes the lineage, whose rows are those of {@link #tracks}. Most readers never need it. */

@@ -107,6 +107,7 @@ final class Composer {
                         released,
                         step.lineage(),
                         observations.encode(step.observations(), logTime),
+                        step.revisions(),
                         ledger)
                 .toEntry(scratch);
     }

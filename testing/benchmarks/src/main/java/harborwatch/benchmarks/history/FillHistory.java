@@ -2,6 +2,7 @@ package harborwatch.benchmarks.history;
 
 import harborwatch.history.ShardHistory;
 import harborwatch.model.CellMap;
+import harborwatch.model.Revisions;
 import harborwatch.model.TrackRows;
 import harborwatch.node.config.ClusterFolder;
 import harborwatch.simulator.scenario.Scenarios;
@@ -100,6 +101,17 @@ public final class FillHistory implements Callable<Integer> {
     private static Commit commit(long logTime, TrackRows updates) {
         ByteBuffer none = ByteBuffer.allocate(0);
         return new Commit(
-                0, LogPosition.START, 1, logTime, ShardCounters.ZERO, updates, new long[0], none, none, none, none);
+                0,
+                LogPosition.START,
+                1,
+                logTime,
+                ShardCounters.ZERO,
+                updates,
+                new long[0],
+                none,
+                none,
+                new Revisions(),
+                none,
+                none);
     }
 }
