@@ -110,7 +110,11 @@ final class Changes {
                 return;
             }
             if (holder != null && Identities.succeeds(track, fix, holder)) {
+                boolean followsNothing = Identities.awaitsFix(holder, fix.timeMs);
                 disown(holder, track);
+                if (followsNothing) {
+                    finish(holder, Status.ENDED, 0);
+                }
             }
             tracks.holders.bind(track, fix.identity, fix.identityText);
             Identities.begin(track, fix);

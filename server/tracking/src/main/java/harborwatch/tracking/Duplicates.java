@@ -297,7 +297,7 @@ final class Duplicates {
         if (laterMs < silent.overdueMs() / 2
                 || Identities.reportsItself(silent, fed.timeMs)
                 || fliesPast(silent, fed)
-                || Identities.conflict(fed, silent)) {
+                || !Identities.mayCarryOn(fed, silent)) {
             return false;
         }
         compare(silent, fed, silent.timeMs);
@@ -322,7 +322,7 @@ final class Duplicates {
             if (other != null
                     && !Identities.reportsItself(other, track.timeMs)
                     && !areKnownApart(track, other)
-                    && !Identities.conflict(track, other)) {
+                    && Identities.mayCarryOn(track, other)) {
                 double share = shareOfReach(track, other);
                 if (share < nearest) {
                     nearest = share;

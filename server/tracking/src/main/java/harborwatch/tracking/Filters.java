@@ -31,6 +31,8 @@ final class Filters {
     private static final double STILL_DRIFT_M2_PER_S = 0.06;
     private static final double SEEKING_M2_PER_S = 1.2;
     private static final double STILL_MPS = 0.1;
+    private static final double SURELY_STILL = 0.8;
+    private static final double LONG_STILL_S = Double.parseDouble(System.getProperty("ls","15"));
     static final double LOOSE_M = 10;
     static final double LOOSE_MPS = 4;
     private static final double LOOSE_STILLNESS = 0.45;
@@ -125,6 +127,10 @@ final class Filters {
     /** The mixture at another time, earlier or later, still measured from the track's position. */
     Gaussian predict(Track track, long timeMs, Gaussian into) {
         double seconds = secondsTo(track, timeMs);
+        if (seconds > LONG_STILL_S && stillness(track) > SURELY_STILL) {
+            // The small chance that it has left would otherwise spread it over its neighbours' berths.
+            return into.load(states, track.slot * STRIDE + STILL).halt(square(STILL_MPS), STILL_DRIFT_M2_PER_S * seconds);
+        }
         double speedSquared = track.speedSquared();
         double agileShare = agility(track);
         agileShare +=

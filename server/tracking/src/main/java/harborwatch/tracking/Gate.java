@@ -67,7 +67,7 @@ final class Gate {
         if (!track.wasEverLive && !LateReports.isWithinReach(track, report)) {
             return NO_FIT;
         }
-        if (isFlownOutOfReach(track, report)) {
+        if (isFlownOutOfReach(track, report) || (!report.hasIdentity() && Identities.awaitsFix(track, report.timeMs))) {
             return NO_FIT;
         }
         compare(track, report);

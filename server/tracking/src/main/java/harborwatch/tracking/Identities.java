@@ -38,6 +38,9 @@ final class Identities {
     /** Loggers stamp a fix when it reaches them, which can be seconds after it was taken. */
     static final double MISTIMING_S = 4;
 
+    private static final double UNSEEN_S = Double.parseDouble(System.getProperty("us","15"));
+    private static final double UNSEEN_M = Double.parseDouble(System.getProperty("um","30"));
+
     /** Barometric and satellite heights of one aircraft differ by less than this. */
     private static final double SAME_HEIGHT_M = 200;
 
@@ -123,7 +126,29 @@ final class Identities {
 
     /** True if the tracks' identities show them to be two objects, however close they are. */
     static boolean areKnownApart(Track track, Track other) {
-        return conflict(track, other) && !isDisplacedBy(track, other) && !isDisplacedBy(other, track);
+        return conflict(track, other)
+                ? !isDisplacedBy(track, other) && !isDisplacedBy(other, track)
+                : !mayCarryOn(track, other) || !mayCarryOn(other, track);
+    }
+
+    /**
+     * True for a named track that has gone unseen for so long, as in an outage, that a plot where it should be could be
+     * any neighbour's. Only its next fix says where its object is.
+     */
+    static boolean awaitsFix(Track track, long timeMs) {
+        double seconds = (timeMs - track.timeMs) * 1e-3;
+        return track.hasIdentity()
+                && seconds > UNSEEN_S
+                && !track.isFlying()
+                && OFF_COURSE_SHARE * track.speedMps() * seconds > UNSEEN_M;
+    }
+
+    /** True if identity does not forbid that a track has carried on from one that fell silent. */
+    static boolean mayCarryOn(Track track, Track silent) {
+        if (track.hasIdentity() || !silent.hasIdentity() || track.timeMs - silent.timeMs < 1000 * UNSEEN_S) {
+            return !conflict(track, silent);
+        }
+        return !awaitsFix(silent, track.timeMs) && (silent.isFlying() || Course.of(silent).distanceTo(track) < FIX_TOLERANCE_M);
     }
 
     private static boolean liesWhereItsFixLeads(Track track) {
@@ -198,7 +223,7 @@ final class Identities {
         if (holder == null
                 || track.hits == 0
                 || (holder.hits <= 1 && track.isLive())
-                || followsItsLastFix(holder, fix)) {
+                || followsItsLastFix(holder, fix) || awaitsFix(holder, fix.timeMs)) {
             return true;
         }
         if (track.claimedIdentity != fix.identity) {
@@ -213,7 +238,7 @@ final class Identities {
         boolean silentSinceClaim = track.claimedIdentity == fix.identity && holder.identityTimeMs < track.claimTimeMs;
         return !holder.isGhost()
                 && track.hits > 0
-                && (followsItsLastFix(holder, fix) || (silentSinceClaim && areNear(track, holder)));
+                && (followsItsLastFix(holder, fix) || awaitsFix(holder, fix.timeMs) || (silentSinceClaim && areNear(track, holder)));
     }
 
     /** Notes a track's first fix. */
@@ -232,7 +257,7 @@ final class Identities {
             track.identityTimeMs = fix.timeMs;
         }
         track.fixSensors |= fix.sensor.bit();
-        if (fix.timeMs == track.identityTimeMs && (!track.lastFixWasFarOff || followsItsLastFix(track, fix))) {
+        if (fix.timeMs == track.identityTimeMs) {
             track.fixCourse = Course.of(fix, track);
         }
     }

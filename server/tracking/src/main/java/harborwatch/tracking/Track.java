@@ -146,7 +146,7 @@ final class Track {
     long namedMs;
 
     long identityTimeMs;
-    /** Where its last credible fix put it. */
+    /** Where its last fix put it. */
     @Nullable
     Course fixCourse;
     /** The sensors that have heard its transponder, by {@link Sensor#bit}; none for a track that was read from a row. */

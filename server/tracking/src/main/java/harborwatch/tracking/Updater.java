@@ -176,7 +176,8 @@ final class Updater {
      * if there is little to hold against it, the track is doubted instead.
      */
     private double weighFix(Track track, Report report) {
-        boolean isBorneOut = track.lastFixWasFarOff || Identities.followsItsLastFix(track, report);
+        boolean followsLastFix = Identities.followsItsLastFix(track, report);
+        boolean isBorneOut = track.lastFixWasFarOff || followsLastFix;
         double seconds = Math.max(1, (report.timeMs - track.timeMs) * 1e-3);
         double missM = gate.residual.length();
         track.lastFixFitted = gate.distanceSquared < FITTING_SQUARED && missM < FITTING_M;
@@ -192,7 +193,7 @@ final class Updater {
         if (!isBorneOut && track.hits > 2 && seconds < Gate.LONG_SILENCE_S / 3) {
             return gate.distanceSquared;
         }
-        boolean ledAstrayByPlots = isBorneOut && track.timeMs > track.identityTimeMs && !report.isErrorAssumed();
+        boolean ledAstrayByPlots = isBorneOut && track.timeMs > track.identityTimeMs && (followsLastFix || !report.isErrorAssumed());
         if (ledAstrayByPlots) {
             tracks.filters.loosen(track, gate.residual.length(), Filters.LOOSE_MPS);
             track.correctedMs = report.timeMs;
