@@ -37,6 +37,7 @@ final class Associator {
     private final Births births;
     private final Gate gate;
     private final FixAssociator fixes;
+    private final Jumps jumps;
     private final Contest contest = new Contest();
     private final Assignment assignment = new Assignment();
     private final List<Report> plots = new ArrayList<>();
@@ -54,6 +55,7 @@ final class Associator {
         this.updater = updater;
         this.births = births;
         gate = new Gate(tracks);
+        jumps = new Jumps(tracks);
         fixes = new FixAssociator(tracks, edges, updater, births);
     }
 
@@ -87,7 +89,7 @@ final class Associator {
             Track winner = chosen == Assignment.NONE ? null : columns.get(assignment.column(chosen));
             tracks.census.note(plots.get(row), winner);
             if (winner == null) {
-                births.start(plots.get(row), contest);
+                applyStray(plots.get(row));
             } else {
                 applyChoice(row, chosen, winner);
             }
@@ -96,6 +98,15 @@ final class Associator {
             columns.get(column).column = Track.NONE;
         }
         columns.clear();
+    }
+
+    private void applyStray(Report plot) {
+        Track jumped = jumps.follow(plot);
+        if (jumped == null) {
+            births.start(plot, contest);
+        } else {
+            updater.apply(jumped, plot, contest.unopposed(Jumps.EVIDENCE));
+        }
     }
 
     /** Each stage fetches for many plots at once, so that their waits for memory overlap. */

@@ -32,7 +32,7 @@ final class Filters {
     private static final double SEEKING_M2_PER_S = 1.2;
     private static final double STILL_MPS = 0.1;
     private static final double SURELY_STILL = 0.8;
-    private static final double LONG_STILL_S = Double.parseDouble(System.getProperty("ls","15"));
+    private static final double LONG_STILL_S = 15;
     static final double LOOSE_M = 10;
     static final double LOOSE_MPS = 4;
     private static final double LOOSE_STILLNESS = 0.45;

@@ -38,8 +38,8 @@ final class Identities {
     /** Loggers stamp a fix when it reaches them, which can be seconds after it was taken. */
     static final double MISTIMING_S = 4;
 
-    private static final double UNSEEN_S = Double.parseDouble(System.getProperty("us","15"));
-    private static final double UNSEEN_M = Double.parseDouble(System.getProperty("um","30"));
+    private static final double UNSEEN_S = 15;
+    private static final double UNSEEN_M = 30;
 
     /** Barometric and satellite heights of one aircraft differ by less than this. */
     private static final double SAME_HEIGHT_M = 200;

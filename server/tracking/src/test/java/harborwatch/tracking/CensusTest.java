@@ -6,12 +6,13 @@ import harborwatch.model.Identity;
 import harborwatch.model.Observations;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A crowded anchorage, laid out and watched otherwise than in the simulator, and ships that move in and out of it. */
@@ -149,28 +150,44 @@ class CensusTest {
         assertThat(tracksOn(berth, 20)).hasSize(1);
     }
 
-    /** Which layouts go wrong changes with any detail of the tracker, so this counts over many. */
-    @Test
-    void mostNamesThatBoatsCarryOffAreBackBeforeTheNextFix() {
-        List<Stray> strays = IntStream.rangeClosed(1, 40)
-                .parallel()
-                .mapToObj(seed -> new CensusTest().boatsPassANamedShip(seed))
-                .filter(stray -> stray.farthestM() > 25)
-                .toList();
-
-        assertThat(strays).filteredOn(stray -> stray.lastM() < 20).hasSizeGreaterThan(strays.size() / 2);
+    static IntStream layouts() {
+        return IntStream.rangeClosed(1, Integer.getInteger("n", 40));
     }
 
-    /** How far a name got from its ship, and how far off it was last shown. */
-    private record Stray(double farthestM, double lastM) {}
+    @ParameterizedTest
+    @MethodSource("layouts")
+    void aNameThatABoatCarriesOffGoesBackToItsBerth(int seed) {
+        anchor(seed);
+        var named = new Ship(0, 22);
+        ships.add(named);
+        List<Ship> boats = List.of(new Ship(-200, 0), new Ship(-260, 0), new Ship(-320, 0));
+        ships.addAll(boats);
+        var farthestM = new DoubleSummaryStatistics();
 
-    private Stray boatsPassANamedShip(int seed) {
+        watch(0, 150, second -> {
+            boats.forEach(boat -> boat.east += 3);
+            if (second % 60 == 0 || second == 40) {
+                fixAtAnchor("mmsi:240000001", named.east, named.north);
+            }
+            desk.liveRows().stream()
+                    .filter(row -> desk.picture.rows().identity(row) != Identity.NONE)
+                    .forEach(row -> farthestM.accept(desk.missM(row, named.east, named.north)));
+        });
+
+        assertThat(farthestM.getCount()).isGreaterThan(100);
+        assertThat(farthestM.getMax()).isLessThan(70);
+    }
+
+    @ParameterizedTest
+    @MethodSource("layouts")
+    void aNameStaysNearItsBerthUntilTheNextFixThoughBoatsPassCloser(int seed) {
         anchor(seed);
         var named = new Ship(0, 15);
         List<Ship> boats = List.of(new Ship(-150, 0), new Ship(-210, 0), new Ship(-270, 0));
         ships.add(named);
         ships.addAll(boats);
         var missesM = new ArrayList<Double>();
+
         watch(0, 110, second -> {
             boats.forEach(boat -> boat.east += 3);
             if (second == 0 || second == 35) {
@@ -180,7 +197,8 @@ class CensusTest {
                     .filter(row -> second > 35 && desk.picture.rows().identity(row) != Identity.NONE)
                     .forEach(row -> missesM.add(desk.missM(row, named.east, named.north)));
         });
-        return new Stray(Collections.max(missesM), missesM.getLast());
+
+        assertThat(Collections.max(missesM)).isLessThan(70);
     }
 
     /** At random, but clear of each other and of a fairway along the middle. */

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -153,13 +154,66 @@ class IdentityTest {
             }
         };
         desk.play(0, 40, traffic);
-        long id = desk.picture.rows().id(rowOf(FIRST));
+        long id = idOf(FIRST);
 
         desk.play(40, 90, traffic);
 
         assertThat(desk.liveRows()).hasSize(2);
         assertThat(desk.missM(rowOf(FIRST), 3 * 89, 5 * 44)).isLessThan(20);
-        assertThat(desk.picture.rows().id(rowOf(FIRST))).isEqualTo(id);
+        assertThat(idOf(FIRST)).isEqualTo(id);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {49_000, 120_000})
+    void afterAnOutageNoShipIsShownUnderANeighboursName(long outageMs) {
+        // Meanwhile each ship edges into the place where its neighbour would have been.
+        IntConsumer traffic = second -> {
+            double seconds = (desk.nowMs - Desk.START_MS) * 1e-3;
+            for (int ship = 0; ship < 10; ship++) {
+                double northM = 100 * ship + (second < 40 ? 0 : 100);
+                if (second % 2 == 0) {
+                    plot(6 * seconds, northM);
+                }
+                if (second % 10 == 9) {
+                    ship("ais", "mmsi:24000000" + ship, 6 * seconds, northM, 6, 90);
+                }
+            }
+        };
+        desk.play(0, 40, traffic);
+        List<Long> ids = IntStream.range(0, 10).mapToObj(ship -> idOf("mmsi:24000000" + ship)).toList();
+        long stoppedMs = desk.nowMs;
+        desk.failOver(outageMs);
+
+        desk.play(40, 48, traffic);
+        assertThat(desk.liveRows())
+                .filteredOn(row -> desk.picture.rows().time(row) > stoppedMs)
+                .allMatch(row -> desk.picture.rows().identity(row) == Identity.NONE);
+
+        desk.play(48, 51, traffic);
+        assertThat(desk.liveRows()).hasSize(10);
+        for (int ship = 0; ship < 10; ship++) {
+            String identity = "mmsi:24000000" + ship;
+            assertThat(idOf(identity)).isEqualTo(ids.get(ship));
+            assertThat(desk.missM(rowOf(identity), 6 * (50 + outageMs * 1e-3), 100 * ship + 100)).isLessThan(20);
+        }
+    }
+
+    @Test
+    void aFlightThatAnotherTrackerReportsWithJumpsIsOneTrack() {
+        desk.play(0, 300, second -> {
+            for (int flight = 0; flight < 4 && second % 5 == 0; flight++) {
+                double jumpM = (second / 60 + flight) % 2 * 2_500;
+                Observations rows = desk.report("tracks", 220 * second + noise(60), 9_000 * flight + jumpM + noise(60));
+                int row = rows.size() - 1;
+                rows.speedMps[row] = 220;
+                rows.courseDeg[row] = 90;
+                rows.errM[row] = 100;
+                rows.altM[row] = 10_000;
+            }
+        });
+
+        assertThat(desk.everLive).hasSize(4);
+        assertThat(desk.hides).isZero();
     }
 
     @ParameterizedTest
@@ -183,6 +237,10 @@ class IdentityTest {
         var rows = new TrackRows();
         new RowCodec(new Tracks(clock)).write(track, rows, rows.add(track.id));
         return new RowCodec(new Tracks(clock)).read(rows, 0, clock);
+    }
+
+    private long idOf(String identity) {
+        return desk.picture.rows().id(rowOf(identity));
     }
 
     private int rowOf(String identity) {
