@@ -138,6 +138,9 @@ final class Changes {
             heir.birthMs = holder.birthMs;
             heir.wasEverLive = true;
             heir.identityIntervalS = holder.identityIntervalS;
+            if (!heir.hasIdentity()) {
+                copyFixes(holder, heir);
+            }
             heir.row = holder.row;
             holder.row = Track.NONE;
         } else {
@@ -150,6 +153,20 @@ final class Changes {
         holder.flags &= ~TrackRows.FLAG_IDENTITY_CONFLICT;
         holder.version = 0;
         touch(holder);
+    }
+
+    /** Gives a track the identity of another on its object, and what that one's fixes said. */
+    private void copyFixes(Track from, Track to) {
+        if (!to.hasIdentity()) {
+            tracks.holders.bind(to, from.identity, from.identityText);
+            to.namedMs = from.namedMs;
+        }
+        to.identityTimeMs = from.identityTimeMs;
+        to.identityIntervalS = Math.max(to.identityIntervalS, from.identityIntervalS);
+        to.fixCourse = from.fixCourse;
+        to.fixSensors = from.fixSensors;
+        to.hits = Math.max(to.hits, from.hits);
+        Conditions.hear(to, from.condition, from.identity, from.conditionTimeMs);
     }
 
     /** Writes the last row of a track's id, and leaves the track with none. */
@@ -197,15 +214,7 @@ final class Changes {
             survivor.missesInARow = merged.missesInARow;
         }
         if (merged.hasIdentity() && (!survivor.hasIdentity() || merged.identityTimeMs > survivor.identityTimeMs)) {
-            if (!survivor.hasIdentity()) {
-                tracks.holders.bind(survivor, merged.identity, merged.identityText);
-                survivor.namedMs = merged.namedMs;
-            }
-            survivor.fixCourse = merged.fixCourse;
-            survivor.fixSensors = merged.fixSensors;
-            survivor.hits = Math.max(survivor.hits, merged.hits);
-            survivor.identityTimeMs = merged.identityTimeMs;
-            survivor.identityIntervalS = Math.max(survivor.identityIntervalS, merged.identityIntervalS);
+            copyFixes(merged, survivor);
         }
         if (merged.condition != Condition.NONE) {
             Conditions.hear(survivor, merged.condition, merged.identity, merged.conditionTimeMs);

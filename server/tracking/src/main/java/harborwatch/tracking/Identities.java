@@ -33,6 +33,8 @@ final class Identities {
     static final long FIX_AT_REST_HOLDS_MS = 400_000;
     private static final long FIX_UNDER_WAY_HOLDS_MS = 75_000;
 
+    private static final double LEAVING_M = 150;
+
     /** Two transponders nearer than this, and than they move in {@link #MISTIMING_S}, look like one. */
     private static final double RESOLUTION_M = 60;
     /** Loggers stamp a fix when it reaches them, which can be seconds after it was taken. */
@@ -149,6 +151,15 @@ final class Identities {
             return !conflict(track, silent);
         }
         return !awaitsFix(silent, track.timeMs) && (silent.isFlying() || Course.of(silent).distanceTo(track) < FIX_TOLERANCE_M);
+    }
+
+    /** True if plots have just begun to take a track away from where its last fix had it at rest. */
+    static boolean seemsToLeaveItsBerth(Track track, Course fix) {
+        if (track.timeMs <= track.identityTimeMs || fix.speedMps() > AT_REST_MPS || !holdsAt(fix, track.timeMs)) {
+            return false;
+        }
+        double distanceM = fix.distanceTo(fix.timeMs(), track.latE7, track.lonE7);
+        return distanceM > FIX_TOLERANCE_M && distanceM < LEAVING_M;
     }
 
     private static boolean liesWhereItsFixLeads(Track track) {

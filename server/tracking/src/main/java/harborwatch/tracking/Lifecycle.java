@@ -52,6 +52,7 @@ final class Lifecycle {
     private final Duplicates duplicates;
     private final Suspicion suspicion;
     private final WildFixes wildFixes;
+    private final Swaps swaps;
     private final AwakeClock clock;
     private final Gaussian belief = new Gaussian();
     private final List<Track> ready = new ArrayList<>();
@@ -62,6 +63,7 @@ final class Lifecycle {
         this.changes = changes;
         this.edges = edges;
         this.clock = clock;
+        swaps = new Swaps(tracks, changes);
         wildFixes = new WildFixes(tracks);
         suspicion = new Suspicion(tracks, sensors, clock);
         duplicates = new Duplicates(tracks, sensors, changes, edges, clock);
@@ -95,7 +97,7 @@ final class Lifecycle {
                     && !track.isLive()
                     && LateReports.isOfThePresent(track)
                     // Fixes that proved to be another track's, and one stray plot, are no proof of an object.
-                    && (track.wasEverLive || !yieldsIdentity(track))
+                    && (track.wasEverLive || !swaps.undo(track))
                     && isProven(track)
                     && !edges.awaitsGhostsNear(track)
                     && duplicates.admit(track)
@@ -249,18 +251,8 @@ final class Lifecycle {
         return Math.max(QUIET_TO_END_MS, (long) (3_500 * (track.identityIntervalS > 0 ? track.identityIntervalS : 60)));
     }
 
-    /** Takes the identity from a track whose transponder now reports on another, and then returns true. */
-    private boolean yieldsIdentity(Track track) {
-        Track namesake = tracks.holders.namesake(track);
-        if (namesake == null || !Identities.hasLostTo(track, namesake)) {
-            return false;
-        }
-        changes.disown(track, Identities.haveSwapped(track, namesake) ? namesake : null);
-        return true;
-    }
-
     private void flag(Track track, long quietMs) {
-        var _ = yieldsIdentity(track);
+        var _ = swaps.undo(track);
         Track namesake = tracks.holders.namesake(track);
         boolean coasting = quietMs > Math.max(QUIET_TO_COAST_MS, track.overdueMs())
                 && !(Identities.isFresh(track, track.timeMs + quietMs) && track.identityTimeMs >= track.timeMs);

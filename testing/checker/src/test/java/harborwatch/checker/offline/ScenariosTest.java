@@ -44,6 +44,8 @@ class ScenariosTest {
         "careless-sensors,500,60,99",
         "late-reports,500,60,99",
         "false-identities,500,60,99",
+        "delayed-relays,300,80,99",
+        "second-transponders,300,60,99",
         "one-radar,150,90,85",
         "transponders-only,300,200,99",
         "storm-oldest-first,500,100,97",
@@ -61,6 +63,7 @@ class ScenariosTest {
                 .score();
 
         assertThat(score.spellsOverPromise()).as(score.table()).isZero();
+        assertThat(score.names().passed()).as(score.table()).isZero();
         assertThat(100 * score.completeness()).as(score.table()).isGreaterThan(leastCompletePercent);
         assertThat(100 * score.spurious()).as(score.table()).isLessThan(100 - leastCompletePercent);
     }
