@@ -129,7 +129,8 @@ final class Filters {
         double seconds = secondsTo(track, timeMs);
         if (seconds > LONG_STILL_S && stillness(track) > SURELY_STILL) {
             // The small chance that it has left would otherwise spread it over its neighbours' berths.
-            return into.load(states, track.slot * STRIDE + STILL).halt(square(STILL_MPS), STILL_DRIFT_M2_PER_S * seconds);
+            return into.load(states, track.slot * STRIDE + STILL)
+                    .halt(square(STILL_MPS), STILL_DRIFT_M2_PER_S * seconds);
         }
         double speedSquared = track.speedSquared();
         double agileShare = agility(track);

@@ -150,7 +150,8 @@ final class Identities {
         if (track.hasIdentity() || !silent.hasIdentity() || track.timeMs - silent.timeMs < 1000 * UNSEEN_S) {
             return !conflict(track, silent);
         }
-        return !awaitsFix(silent, track.timeMs) && (silent.isFlying() || Course.of(silent).distanceTo(track) < FIX_TOLERANCE_M);
+        return !awaitsFix(silent, track.timeMs)
+                && (silent.isFlying() || Course.of(silent).distanceTo(track) < FIX_TOLERANCE_M);
     }
 
     /** True if plots have just begun to take a track away from where its last fix had it at rest. */
@@ -234,7 +235,8 @@ final class Identities {
         if (holder == null
                 || track.hits == 0
                 || (holder.hits <= 1 && track.isLive())
-                || followsItsLastFix(holder, fix) || awaitsFix(holder, fix.timeMs)) {
+                || followsItsLastFix(holder, fix)
+                || awaitsFix(holder, fix.timeMs)) {
             return true;
         }
         if (track.claimedIdentity != fix.identity) {
@@ -249,7 +251,9 @@ final class Identities {
         boolean silentSinceClaim = track.claimedIdentity == fix.identity && holder.identityTimeMs < track.claimTimeMs;
         return !holder.isGhost()
                 && track.hits > 0
-                && (followsItsLastFix(holder, fix) || awaitsFix(holder, fix.timeMs) || (silentSinceClaim && areNear(track, holder)));
+                && (followsItsLastFix(holder, fix)
+                        || awaitsFix(holder, fix.timeMs)
+                        || (silentSinceClaim && areNear(track, holder)));
     }
 
     /** Notes a track's first fix. */

@@ -46,7 +46,9 @@ final class Swaps {
         double nearestM = BERTH_M;
         for (int i = 0; i < slots.size(); i++) {
             Track other = tracks.at(slots.getInt(i));
-            if (other != null && mayInherit(other, fix) && fix.distanceTo(fix.timeMs(), other.latE7, other.lonE7) < nearestM) {
+            if (other != null
+                    && mayInherit(other, fix)
+                    && fix.distanceTo(fix.timeMs(), other.latE7, other.lonE7) < nearestM) {
                 nearestM = fix.distanceTo(fix.timeMs(), other.latE7, other.lonE7);
                 nearest = other;
             }

@@ -193,7 +193,8 @@ final class Updater {
         if (!isBorneOut && track.hits > 2 && seconds < Gate.LONG_SILENCE_S / 3) {
             return gate.distanceSquared;
         }
-        boolean ledAstrayByPlots = isBorneOut && track.timeMs > track.identityTimeMs && (followsLastFix || !report.isErrorAssumed());
+        boolean ledAstrayByPlots =
+                isBorneOut && track.timeMs > track.identityTimeMs && (followsLastFix || !report.isErrorAssumed());
         if (ledAstrayByPlots) {
             tracks.filters.loosen(track, gate.residual.length(), Filters.LOOSE_MPS);
             track.correctedMs = report.timeMs;

@@ -180,7 +180,9 @@ class IdentityTest {
             }
         };
         desk.play(0, 40, traffic);
-        List<Long> ids = IntStream.range(0, 10).mapToObj(ship -> idOf("mmsi:24000000" + ship)).toList();
+        List<Long> ids = IntStream.range(0, 10)
+                .mapToObj(ship -> idOf("mmsi:24000000" + ship))
+                .toList();
         long stoppedMs = desk.nowMs;
         desk.failOver(outageMs);
 
@@ -194,7 +196,8 @@ class IdentityTest {
         for (int ship = 0; ship < 10; ship++) {
             String identity = "mmsi:24000000" + ship;
             assertThat(idOf(identity)).isEqualTo(ids.get(ship));
-            assertThat(desk.missM(rowOf(identity), 6 * (50 + outageMs * 1e-3), 100 * ship + 100)).isLessThan(20);
+            assertThat(desk.missM(rowOf(identity), 6 * (50 + outageMs * 1e-3), 100 * ship + 100))
+                    .isLessThan(20);
         }
     }
 

@@ -204,7 +204,8 @@ class PlainTrafficTest {
 
         assertThat(desk.liveRows())
                 .hasSize(2)
-                .allMatch(row -> desk.picture.rows().flags(row) == TrackRows.FLAG_IDENTITY_CONFLICT);
+                .allMatch(row -> desk.picture.rows().flags(row)
+                        == (TrackRows.FLAG_IDENTITY_CONFLICT | TrackRows.FLAG_WAS_SHOWN));
     }
 
     @Test
