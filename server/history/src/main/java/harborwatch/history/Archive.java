@@ -58,8 +58,8 @@ final class Archive {
         }
     }
 
-    MinuteWriter writerFor(Minute minute) {
-        return new MinuteWriter(minute, store);
+    MinuteWriter writerFor(Minute minute, long generation) {
+        return new MinuteWriter(minute, generation, store);
     }
 
     void onWritten(long minute, long size) {

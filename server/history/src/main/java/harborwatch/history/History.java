@@ -163,12 +163,14 @@ public final class History implements AutoCloseable {
     }
 
     /** One horizon serves all of the node's shards, so that they reach equally far back. The current era stays. */
-    private int oldestEraToKeep(long logTime) {
-        int current = Keys.eraOfMinute(Minute.of(logTime) - 2);
+    private int oldestEraToKeep(Timeline timeline) {
+        int current = Keys.eraOfMinute(Minute.of(timeline.logTime()) - 2);
+        // A horizon that was set under a wrong clock must not outlive it.
+        budgetHorizon.updateAndGet(era -> era > current + 1 ? 0 : era);
         if (trailBytes() > roomForTrails()) {
             budgetHorizon.accumulateAndGet(Math.min(current, oldestEraInBudget()), Math::max);
         }
-        int byAge = Keys.eraOfMinute(Minute.of(logTime - retention.maxAge().toMillis()));
+        int byAge = Keys.eraOfMinute(Minute.of(timeline.before(retention.maxAge())));
         return Math.min(current, Math.max(byAge, budgetHorizon.get()));
     }
 

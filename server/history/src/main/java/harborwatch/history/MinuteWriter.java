@@ -18,18 +18,22 @@ import java.util.stream.IntStream;
  */
 final class MinuteWriter {
     private static final int TRACKS_PER_BLOCK = 128;
+    private static final long MAX_BLOCKS = 1 << 24;
     private static final byte[] EMPTY = {};
 
     private final Minute minute;
     private final KeyValueStore store;
     private final int era;
+    private final long firstBlock;
     private final int[] slotsAlongCurve;
     private int blocksWritten;
     private long bytesWritten;
 
-    MinuteWriter(Minute minute, KeyValueStore store) {
+    /** Each {@code generation} of a minute has block numbers of its own. */
+    MinuteWriter(Minute minute, long generation, KeyValueStore store) {
         this.minute = minute;
         this.store = store;
+        firstBlock = generation * MAX_BLOCKS;
         era = Keys.eraOfMinute(minute.number);
         TrackRows rows = minute.rows();
         long[] leaves = IntStream.range(0, rows.size())
@@ -52,8 +56,9 @@ final class MinuteWriter {
         return bytesWritten;
     }
 
-    private void writeBlock(int block) {
-        int from = block * TRACKS_PER_BLOCK;
+    private void writeBlock(int index) {
+        long block = firstBlock + index;
+        int from = index * TRACKS_PER_BLOCK;
         List<Chunk> chunks = IntStream.range(from, Math.min(from + TRACKS_PER_BLOCK, slotsAlongCurve.length))
                 .mapToObj(i -> minute.chunk(slotsAlongCurve[i]))
                 .toList();
@@ -72,7 +77,7 @@ final class MinuteWriter {
         }
     }
 
-    private void writeBounds(int block, List<Chunk> chunks) {
+    private void writeBounds(long block, List<Chunk> chunks) {
         var lat = new IntSummaryStatistics();
         var lon = new IntSummaryStatistics();
         for (Chunk chunk : chunks) {

@@ -13,7 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
-import java.util.function.LongToIntFunction;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,20 +33,22 @@ public final class ShardHistory implements CommitListener {
     final ObservationStore observations;
 
     private final int shard;
-    private final LongToIntFunction oldestEraToKeep;
+    private final ToIntFunction<Timeline> oldestEraToKeep;
     private final LongSupplier observationsFitFrom;
     private final CommitBatch unrecorded = new CommitBatch(this::record);
     private OpenMinutes open;
+    private Timeline timeline = new Timeline(0);
     private long lastMinute;
     private @Nullable MinuteWriter writer;
     private boolean archiveLoaded;
 
-    /** {@link History#open} makes one that also answers questions. {@code oldestEraToKeep} takes the log time. */
-    public ShardHistory(int shard, KeyValueStore store, LongToIntFunction oldestEraToKeep) {
+    /** {@link History#open} makes one that also answers questions. */
+    public ShardHistory(int shard, KeyValueStore store, ToIntFunction<Timeline> oldestEraToKeep) {
         this(shard, store, oldestEraToKeep, () -> 0);
     }
 
-    ShardHistory(int shard, KeyValueStore store, LongToIntFunction oldestEraToKeep, LongSupplier observationsFitFrom) {
+    ShardHistory(
+            int shard, KeyValueStore store, ToIntFunction<Timeline> oldestEraToKeep, LongSupplier observationsFitFrom) {
         this.observationsFitFrom = observationsFitFrom;
         observations = new ObservationStore(store.series());
         this.shard = shard;
@@ -66,26 +68,30 @@ public final class ShardHistory implements CommitListener {
             archive.load();
             archiveLoaded = true;
         }
+        if (commit.logTime() < timeline.logTime()) {
+            writeAllMinutes();
+        }
         observations.onCommit(commit);
         View recorded;
         synchronized (lock) {
+            timeline.advanceTo(commit.logTime());
             unrecorded.add(commit);
             lock.notifyAll();
-            recorded = new View(open.logTime(), open.all());
+            recorded = view();
         }
         writeFinalMinutes(recorded);
         if (Minute.of(commit.logTime()) != lastMinute) {
             lastMinute = Minute.of(commit.logTime());
-            int era = oldestEraToKeep.applyAsInt(commit.logTime());
+            int era = oldestEraToKeep.applyAsInt(timeline);
             archive.dropErasBefore(era);
             observations.expire((long) era * Keys.MINUTES_PER_ERA * Minute.LENGTH_MS, observationsFitFrom.getAsLong());
         }
     }
 
     /** What a reader starts from. Minutes before the first of these are in the archive. */
-    record View(long logTime, List<Minute> minutes) {
+    record View(long logTime, List<Minute> minutes, long lastMinuteLeft) {
         long lastArchivedMinute() {
-            return (minutes.isEmpty() ? Minute.of(logTime) : minutes.getFirst().number) - 1;
+            return Math.max(lastMinuteLeft, (minutes.isEmpty() ? Minute.of(logTime) : minutes.getFirst().number) - 1);
         }
     }
 
@@ -105,7 +111,7 @@ public final class ShardHistory implements CommitListener {
             if (open.sequence() < sequence) {
                 throw new IllegalStateException("this replica of shard " + shard + " is behind");
             }
-            return new View(open.logTime(), open.all());
+            return view();
         }
     }
 
@@ -120,13 +126,23 @@ public final class ShardHistory implements CommitListener {
         }
     }
 
+    private View view() {
+        return new View(open.logTime(), open.all(), timeline.lastMinuteLeft());
+    }
+
+    /** Before time steps back. A minute that comes round again is then written beside what it had. */
+    private void writeAllMinutes() {
+        flush();
+        writeFinalMinutes(new View(Long.MAX_VALUE, open.all(), 0));
+    }
+
     private void writeFinalMinutes(View recorded) {
         for (Minute minute : recorded.minutes()) {
             long sinceFinal = recorded.logTime() - OpenMinutes.finalAt(minute.number);
             if (sinceFinal < 0) {
                 return;
             }
-            writer = writer == null ? archive.writerFor(minute) : writer;
+            writer = writer == null ? archive.writerFor(minute, timeline.stepsBack()) : writer;
             if (!writer.writeUpTo(sinceFinal / WRITING_MS)) {
                 return;
             }
@@ -174,6 +190,7 @@ public final class ShardHistory implements CommitListener {
             var out = new ByteWriter(checkpointBytes + checkpointBytes / 4);
             open.write(out.putByte(VERSION).putBlob(replica.checkpoint()));
             observations.write(out);
+            timeline.write(out);
             checkpointBytes = out.size();
             return out.toBytes();
         }
@@ -192,6 +209,7 @@ public final class ShardHistory implements CommitListener {
             flush();
             synchronized (lock) {
                 open = restored;
+                timeline = Timeline.read(in, restored.logTime());
             }
             replica.restore(ofReplica);
         }

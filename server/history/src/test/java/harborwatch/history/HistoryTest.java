@@ -184,6 +184,7 @@ class HistoryTest {
         run(1, now -> update(1, 7, Status.ENDED, now, 23, 0));
         run(74 * 60, now -> {});
         OneNode.Shard ahead = node.shards.get(1);
+        ahead.commit(START + 75 * 60_000);
         ahead.commit(START + 76 * 60_000);
         ahead.restartFrom(ahead.machine.checkpoint());
 

@@ -1,0 +1,92 @@
+package harborwatch.history;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * How a shard's log time has jumped. A wrong clock looks just like an outage, so neither ages any history: only the
+ * time for which the shard has run does. It follows from the commits alone.
+ */
+public final class Timeline {
+    private static final long LONGEST_STEP_RUN_MS = 60_000;
+    private static final int MAX_STRETCHES = 64;
+
+    /** Until it had run for {@code endMs}, the shard's log time was at least {@code offsetMs} more than that. */
+    private record Stretch(long endMs, long offsetMs) {}
+
+    private final List<Stretch> earlier = new ArrayList<>();
+    private long logTime;
+    private long runningMs;
+    private long stepsBack;
+    private long lastMinuteLeft;
+
+    /** For a shard that is at {@code logTime}, or 0 if it is new. */
+    Timeline(long logTime) {
+        this.logTime = logTime;
+    }
+
+    long logTime() {
+        return logTime;
+    }
+
+    /** Tells apart the writings of a minute that comes round again. */
+    long stepsBack() {
+        return stepsBack;
+    }
+
+    /** The archive can hold minutes up to this one, although log time has not reached them again. */
+    long lastMinuteLeft() {
+        return lastMinuteLeft;
+    }
+
+    void advanceTo(long newLogTime) {
+        long stepMs = logTime == 0 ? 0 : newLogTime - logTime;
+        if (stepMs < 0) {
+            stepsBack++;
+            lastMinuteLeft = Math.max(lastMinuteLeft, Minute.of(logTime) + 1);
+        }
+        if (stepMs < 0 || stepMs > LONGEST_STEP_RUN_MS) {
+            earlier.add(new Stretch(runningMs, logTime - runningMs));
+        } else {
+            runningMs += stepMs;
+        }
+        if (earlier.size() > MAX_STRETCHES) {
+            Stretch oldest = earlier.removeFirst();
+            Stretch next = earlier.getFirst();
+            earlier.set(0, new Stretch(next.endMs(), Math.min(oldest.offsetMs(), next.offsetMs())));
+        }
+        logTime = newLogTime;
+    }
+
+    /** A log time no later than any of those in the last {@code age} of running. */
+    long before(Duration age) {
+        long sinceMs = runningMs - age.toMillis();
+        return sinceMs
+                + earlier.stream()
+                        .filter(stretch -> stretch.endMs() >= sinceMs)
+                        .mapToLong(Stretch::offsetMs)
+                        .reduce(logTime - runningMs, Math::min);
+    }
+
+    void write(ByteWriter out) {
+        out.putVarint(runningMs).putVarint(stepsBack).putVarint(lastMinuteLeft).putVarint(earlier.size());
+        earlier.forEach(stretch -> out.putVarint(stretch.endMs()).putLong(stretch.offsetMs()));
+    }
+
+    /** A checkpoint from before this was kept has ended by now. */
+    static Timeline read(ByteReader in, long logTime) {
+        var timeline = new Timeline(logTime);
+        if (in.remaining() > 0) {
+            timeline.runningMs = in.getVarint();
+            timeline.stepsBack = in.getVarint();
+            timeline.lastMinuteLeft = in.getVarint();
+            for (int left = in.getCount(); left > 0; left--) {
+                timeline.earlier.add(new Stretch(in.getVarint(), in.getLong()));
+            }
+        }
+        return timeline;
+    }
+}

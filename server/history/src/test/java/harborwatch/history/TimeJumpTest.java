@@ -1,0 +1,83 @@
+package harborwatch.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.model.Bbox;
+import harborwatch.model.Kind;
+import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+final class TimeJumpTest {
+    private static final long START = 1_800_000_000_000L;
+    private static final int EIGHT_DAYS_S = 8 * 86_400;
+
+    private final OneNode node = new OneNode(new Retention(Duration.ofHours(1), Long.MAX_VALUE));
+    private final OneNode.Shard shard = node.shards.getFirst();
+    private long version;
+
+    @AfterEach
+    void close() {
+        node.close();
+    }
+
+    @Test
+    void anOutageAgesNothingAndRunningDoes() {
+        sail(7, 0, 600);
+        List<Long> before = seconds(7);
+        sail(8, EIGHT_DAYS_S, EIGHT_DAYS_S + 1_800);
+        shard.restartFrom(shard.machine.checkpoint());
+        sail(8, EIGHT_DAYS_S + 1_800, EIGHT_DAYS_S + 2_900);
+        assertThat(seconds(7)).isNotEmpty().isEqualTo(before);
+
+        sail(8, EIGHT_DAYS_S + 2_900, EIGHT_DAYS_S + 3_700);
+        assertThat(seconds(7)).isEmpty();
+    }
+
+    @Test
+    void aMinuteThatComesRoundAgainKeepsBothItsPasts() {
+        sail(7, 0, 630);
+        List<Long> before = seconds(7);
+        sail(9, EIGHT_DAYS_S, EIGHT_DAYS_S + 5);
+        byte[] checkpoint = shard.machine.checkpoint();
+
+        sail(8, 300, 310);
+        assertThat(seconds(7)).isNotEmpty().isEqualTo(before);
+        sail(8, 310, 900);
+        shard.restartFrom(checkpoint);
+        shard.replay();
+
+        assertThat(seconds(7)).isEqualTo(before);
+        assertThat(seconds(8)).startsWith(300L).endsWith(899L);
+        assertThat(seconds(9)).isNotEmpty();
+        assertThat(node.history
+                        .playback(Bbox.WORLD, List.of(), START + 360_000, START + 420_000, 1_000)
+                        .join()
+                        .tracks())
+                .extracting(Chunk::id)
+                .containsExactlyInAnyOrder(7L, 8L);
+    }
+
+    private void sail(long id, int fromSecond, int toSecond) {
+        for (int second = fromSecond; second < toSecond; second++) {
+            TrackRows rows = shard.updates;
+            int row = rows.add(id);
+            rows.setHead(row, ++version, Status.LIVE, Kind.VESSEL, TrackRows.FLAG_WAS_SHOWN);
+            rows.setPosition(
+                    row, START + second * 1000L, 390_000_000, 230_000_000 + second % 10_000 * 1_000, 5, Float.NaN);
+            rows.setVelocity(row, 8.6f, 0);
+            node.commit(START + second * 1000L);
+        }
+    }
+
+    private List<Long> seconds(long id) {
+        return node.history.trail(id, OptionalLong.empty(), OptionalLong.empty()).join().stream()
+                .flatMap(trail -> trail.track().points().stream())
+                .map(point -> (point.time() - START) / 1000)
+                .toList();
+    }
+}
