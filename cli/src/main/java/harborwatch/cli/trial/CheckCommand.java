@@ -4,7 +4,6 @@ import harborwatch.checker.live.Access;
 import harborwatch.checker.live.CoastSplitter;
 import harborwatch.checker.live.LiveCluster;
 import harborwatch.checker.live.SharedCluster;
-import harborwatch.checker.promise.ReadBack;
 import harborwatch.checker.run.NodeUsage;
 import harborwatch.checker.run.Report;
 import harborwatch.checker.run.Subject;
@@ -59,13 +58,6 @@ final class CheckCommand implements Callable<Integer> {
             description = "Seconds of the run in which you take a majority down, so latency is not promised.")
     private List<String> outages = List.of();
 
-    @Option(
-            names = "--read-back",
-            paramLabel = "N",
-            description = "About how many stored observations to compare with those sent, at the end."
-                    + " Default: ${DEFAULT-VALUE}.")
-    private long readBack = ReadBack.USUAL_LIMIT;
-
     @Option(names = "--timeline", paramLabel = "FILE", description = "Write each second's latency here, as CSV.")
     private @Nullable Path timeline;
 
@@ -96,7 +88,7 @@ final class CheckCommand implements Callable<Integer> {
             Path folder = spec.findOption("--data").getValue();
             try (var trial = new Trial(own, subject, watch.scored(), startMs, clock);
                     var usage = folder == null ? null : new NodeUsage(folder, trial::elapsedMs)) {
-                trial.readBackAtMost(readBack);
+                trial.readBackAtMost(watch.readBack());
                 out.println("Sending for " + seconds + " s from " + Instant.ofEpochMilli(startMs));
                 Thread.sleep(Math.max(0, seconds * 1000L - trial.elapsedMs()));
                 Report report = trial.finish(second -> !unhealthy.get(second));

@@ -86,6 +86,7 @@ final class FaultsCommand implements Callable<Integer>, Installer {
                 coasts,
                 watch.audience(coasts, load.format()),
                 watch.scored(),
+                watch.readBack(),
                 watch.warmUpS(),
                 holdS,
                 minutes * 60,

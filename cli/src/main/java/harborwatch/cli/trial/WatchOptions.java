@@ -3,6 +3,7 @@ package harborwatch.cli.trial;
 import harborwatch.checker.live.LiveCluster.Audience;
 import harborwatch.checker.live.LiveCluster.Scrutiny;
 import harborwatch.checker.live.Officers;
+import harborwatch.checker.promise.ReadBack;
 import harborwatch.checker.run.Trial;
 import harborwatch.client.Format;
 import harborwatch.simulator.scenario.Scenario;
@@ -30,6 +31,13 @@ final class WatchOptions {
             description = "The start that the table of latencies leaves out. Default: ${DEFAULT-VALUE}.")
     private int warmUpS = 20;
 
+    @Option(
+            names = "--read-back",
+            paramLabel = "N",
+            description = "About how many stored observations to compare with those sent, at the end."
+                    + " Default: ${DEFAULT-VALUE}.")
+    private long readBack = ReadBack.USUAL_LIMIT;
+
     Audience audience(List<Scenario> coasts, Format format) {
         LoadOptions.require(officers >= 0 && warmUpS >= 0, "--officers and --warm-up cannot be negative");
         return new Audience(format, scrutiny, Trial.harborOf(coasts.getFirst()), Officers.boxes(coasts, officers));
@@ -37,6 +45,10 @@ final class WatchOptions {
 
     boolean scored() {
         return !unscored;
+    }
+
+    long readBack() {
+        return readBack;
     }
 
     int warmUpS() {

@@ -8,6 +8,7 @@ import harborwatch.checker.fault.Plan;
 import harborwatch.checker.live.LiveCluster.Audience;
 import harborwatch.checker.live.LiveCluster.Scrutiny;
 import harborwatch.checker.promise.Breach;
+import harborwatch.checker.promise.ReadBack;
 import harborwatch.checker.run.Report;
 import harborwatch.checker.run.Trial;
 import harborwatch.cli.cluster.FreePorts;
@@ -28,7 +29,7 @@ class FaultSuiteTest {
     void aFaultCostsTimeButNoRightAnswer(FaultCase faultCase, Format format, @TempDir Path folder) throws Exception {
         Scenario coast = Scenarios.named("tessaly", 300);
         var audience = new Audience(format, Scrutiny.FULL, Trial.harborOf(coast), List.of());
-        var plan = new Plan(List.of(coast), audience, false, 3, 2, 0, 0, FreePorts.base());
+        var plan = new Plan(List.of(coast), audience, false, ReadBack.USUAL_LIMIT, 3, 2, 0, 0, FreePorts.base());
         var diary = new StringBuilder();
 
         Report report = new FaultSuite(
@@ -39,6 +40,7 @@ class FaultSuiteTest {
         assertThat(report.findings().breaches())
                 .as(diary::toString)
                 .isSubsetOf(Breach.TOO_SLOW, Breach.TOO_MANY_REFUSED);
+        assertThat(report.readBack()).as(diary::toString).isGreaterThan(1_000);
         assertThat(report.tally().count(Verdict.SAVED)).as(diary::toString).isGreaterThan(1_000);
     }
 }

@@ -67,6 +67,7 @@ public final class FaultSuite {
         try (var cluster = new LiveCluster(rig.access(), plan.audience());
                 var trial = new Trial(coasts, cluster, plan.scored(), startMs, clock);
                 var usage = new NodeUsage(folder, trial::elapsedMs)) {
+            trial.readBackAtMost(plan.readBack());
             var stage = new Stage(rig, cluster, trial, usage, plan, out);
             stage.sleepUntil(0);
             stage.note("the load begins, at " + clock.instant());
