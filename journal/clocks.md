@@ -34,3 +34,13 @@ safe, but a cluster that ran an hour ahead would then refuse timely reports for 
   common and prove nothing; early ones do. The slower of two clocks now needs reports that agree with it to 2 s.
 - A cell's transfer carries its sender's log time. One from a wrong future, capped at 2.5 s ahead, let in a report that was 7 s early. It is now ignored.
 - Planting only "dead clocks vote" was not caught, because elapsed time masked it. The planted bug is now the whole old rule.
+
+**On real processes**, with libfaketime and 40 ships that report all the while. Three nodes, one run of each version.
+
+| step | 0.4.0 | 0.5.0 |
+| --- | --- | --- |
+| Node 3 dies 8 days ahead; later node 2 is ahead for 4 s | 0 of 40 trails left; every later report `late` | all trails, nothing refused |
+| Node 3 down, node 2 is 20 s slow, both restarted | still `late` | nothing refused |
+| All clocks step 8 days ahead | | nothing refused |
+| All restart so; then the sensors' clocks too | | `late`, then saved; all trails |
+| All corrected | | saved again within 4 s; old repeats answered as saved; none of 20,080 applied twice or never |

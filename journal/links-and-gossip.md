@@ -75,3 +75,9 @@ status at 0, since scripts revoke while a node is down, and nothing leaks then.
 **A removed node's key.** A revocation list would not close it. Browsers do not fetch one for a private authority unless a policy tells them
 to, curl reads one only with `--crlfile`, and the authorities that exist may not sign one (their key usage is `keyCertSign` alone).
 Short-lived certificates need the authority's key on the nodes, where a removed one would keep it. Moving clients to a new authority stays the way.
+
+**One kind of link.** The logs have their own port. With only the peer port of one node blocked, that node won every Raft
+heartbeat and kept its workers, which no router could reach: every request of the next 25 s got 503. Barring such a node from elections
+would stop a shard for good when it has the only complete log. So it may win, and then hands over to the first follower that says it is fit;
+if none is, stepping down would gain nothing. The slowest request then took 1.5 s, the time to notice the silence, and none failed.
+`faults peer-port` alone would not have shown the bug so plainly, since the Java client sends straight to the worker's node.
