@@ -13,6 +13,7 @@ import harborwatch.picture.port.PictureException;
 import harborwatch.picture.view.TrackList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -71,6 +72,28 @@ class ReadTest {
     }
 
     @Test
+    void inALargeClusterASmallBoxHasNoOldTrackOfAShardThatTheCellMapLeavesOut() {
+        cluster = new FakeCluster(1, 40);
+        FakeCluster.Node node = cluster.node(1);
+        tracks(node, Bbox.WORLD);
+        var box = Bbox.ofDegrees(22.9, 38.9, 23.1, 39.1);
+        Set<Integer> around = shardsReadFor(box);
+        IntStream.range(0, 40).filter(shard -> !around.contains(shard)).forEach(node.stuck::add);
+        cluster.run(50);
+        var before = new TrackTable();
+        before.apply(cluster.world.newest.rows());
+
+        TrackRows rows = tracks(node, box).rows();
+
+        assertThat(rows.size()).isPositive();
+        for (int row = 0; row < rows.size(); row++) {
+            int earlier = before.rowOf(rows.id(row));
+            assertThat(rows.version(row))
+                    .isGreaterThanOrEqualTo(earlier < 0 ? 0 : before.rows().version(earlier));
+        }
+    }
+
+    @Test
     void searchPutsWholeMatchesBeforePrefixesBeforeParts() {
         cluster.settle();
         TrackRows rows = tracks(cluster.node(1), Bbox.WORLD).rows();
@@ -106,6 +129,12 @@ class ReadTest {
         assertThat(IntStream.range(0, live.size()).mapToObj(live::status)).containsOnly(Status.LIVE);
         assertThat(both.size()).isEqualTo(live.size() + unconfirmed.length);
         assertThat(search(TrackRows.idText(unconfirmed[0]), 1)).containsExactly(unconfirmed[0]);
+    }
+
+    private static Set<Integer> shardsReadFor(Bbox box) {
+        var empty = new FakeCluster(1, 40);
+        empty.await(empty.node(4).picture.tracks(box, false));
+        return empty.node(4).askedAbout;
     }
 
     private TrackList tracks(FakeCluster.Node node, Bbox box) {

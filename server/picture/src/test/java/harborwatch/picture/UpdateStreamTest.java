@@ -18,11 +18,13 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -183,6 +185,47 @@ class UpdateStreamTest {
     }
 
     @Test
+    void aCursorThatOnlyAnAbsentReplicaReachesBackToIsToBeTriedAgainUnlessItIsVeryOld() {
+        long from = openAndClose();
+        Cursor kept = Objects.requireNonNull(client.cursor);
+        cluster.run(3_000);
+        cluster.node(1).logStartsAtIndex = 200;
+        cluster.node(2).logStartsAtIndex = 200;
+        cluster.node(3).isCutOff = true;
+        var ancient = new Client();
+        ancient.cursor = new Cursor(true, kept.positions(), kept.logTime() - 3_600_000);
+
+        FakeSubscriber early = client.open(cluster.node(1));
+        FakeSubscriber hopeless = ancient.open(cluster.node(1));
+        cluster.run(3_000);
+        cluster.node(3).isCutOff = false;
+        client.open(cluster.node(1));
+        cluster.settle();
+
+        assertThat(early.endedFor).isEqualTo(Reason.UNAVAILABLE);
+        assertThat(hopeless.endedFor).isEqualTo(Reason.GONE);
+        client.assertHasAll(from, cluster.world.observations());
+    }
+
+    @Test
+    void aCrowdThatIsBehindCatchesUpInTurnsAndThoseWhoStopReadingHoldNobodyUp() {
+        cluster.world.tracksPerShard = 200;
+        long from = openAndClose();
+        cluster.run(4_000);
+        List<Client> crowd = Stream.generate(Client::new).limit(12).toList();
+        crowd.forEach(each -> each.cursor = client.cursor);
+
+        List<FakeSubscriber> connections =
+                crowd.stream().map(each -> each.open(cluster.node(1))).toList();
+        connections.subList(0, 6).forEach(FakeSubscriber::pause);
+        cluster.run(20);
+        assertThat(connections).filteredOn(each -> each.writes > 0).hasSizeLessThanOrEqualTo(4);
+        cluster.settle();
+
+        crowd.subList(6, 12).forEach(each -> each.assertHasAll(from, cluster.world.observations()));
+    }
+
+    @Test
     void anotherClustersCursorIsRefused() {
         cluster.run(3_000);
         for (var position : List.of(new LogPosition(90_000, 80_000), new LogPosition(100, 3))) {
@@ -288,6 +331,7 @@ class UpdateStreamTest {
         String text = cursor.text();
 
         assertThat(Cursor.parse(text)).isEqualTo(cursor);
+        assertThat(Cursor.parse("AQEBAAUCuqk7bA").positions()).isEqualTo(Map.of(0, new LogPosition(6, 5)));
         for (String wrong :
                 List.of("", "abc", "not a cursor", text.substring(1), text + "AAAA", "B" + text.substring(1))) {
             assertThatThrownBy(() -> Cursor.parse(wrong)).isInstanceOf(FormatException.class);

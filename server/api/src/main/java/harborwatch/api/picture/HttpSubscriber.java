@@ -3,6 +3,8 @@ package harborwatch.api.picture;
 import harborwatch.api.http.Outlet;
 import harborwatch.picture.port.PictureException;
 import harborwatch.picture.port.Subscriber;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.vertx.core.Context;
 import io.vertx.core.net.impl.ConnectionBase;
 import io.vertx.ext.web.RoutingContext;
@@ -20,32 +22,31 @@ final class HttpSubscriber implements Subscriber {
     private final RoutingContext request;
     private final Outlet outlet;
     private final Context eventLoop;
-    private final Backlog backlog;
+    private final UnreadBytes unread;
     private final ChunkedReply reply;
     private final AtomicLong unsentBytes = new AtomicLong();
     private volatile boolean closed;
     // The rest belongs to the event loop.
     private final Deque<byte[]> waiting = new ArrayDeque<>();
-    private boolean isWriting;
+    private int writingBytes;
     private boolean isEnding;
 
-    HttpSubscriber(RoutingContext request, Outlet outlet, ChunkedReply reply, Backlog backlog) {
+    HttpSubscriber(RoutingContext request, Outlet outlet, ChunkedReply reply, UnreadBytes unread) {
         this.request = request;
         this.outlet = outlet;
         this.reply = reply;
-        this.backlog = backlog;
+        this.unread = unread;
         eventLoop = request.vertx().getOrCreateContext();
         request.addEndHandler(_ -> close());
     }
 
     @Override
     public void send(List<byte[]> pieces) {
-        long bytes = pieces.stream().mapToLong(piece -> piece.length).sum();
-        long unsent = unsentBytes.addAndGet(bytes);
+        unsentBytes.addAndGet(bytesOf(pieces));
         eventLoop.runOnContext(_ -> outlet.pass(() -> {
             if (!closed && !isEnding) {
                 waiting.addAll(pieces);
-                backlog.hold(this, unsent);
+                unread.hold(this, pieces, writingBytes);
                 writeNext();
             }
         }));
@@ -65,7 +66,7 @@ final class HttpSubscriber implements Subscriber {
     public void end(PictureException reason) {
         eventLoop.runOnContext(_ -> {
             isEnding = true;
-            if (isWriting || request.response().headWritten()) {
+            if (writingBytes > 0 || request.response().headWritten()) {
                 writeNext();
             } else {
                 request.fail(reason);
@@ -75,17 +76,21 @@ final class HttpSubscriber implements Subscriber {
 
     /** From any thread: breaks the connection. */
     void cut() {
+        closed = true;
         eventLoop.runOnContext(_ -> {
             close();
-            // Each public way to close first waits for the client to read what was written.
-            var _ = ((ConnectionBase) request.request().connection())
-                    .channelHandlerContext()
-                    .close();
+            // Each public way to close first waits for the client to read what was written, and so would the kernel.
+            ChannelHandlerContext connection =
+                    ((ConnectionBase) request.request().connection()).channelHandlerContext();
+            if (connection.channel().isOpen()) {
+                connection.channel().config().setOption(ChannelOption.SO_LINGER, 0);
+            }
+            var _ = connection.close();
         });
     }
 
     private void writeNext() {
-        if (isWriting || closed) {
+        if (writingBytes > 0 || closed) {
             return;
         }
         if (waiting.isEmpty()) {
@@ -100,22 +105,31 @@ final class HttpSubscriber implements Subscriber {
             slice.add(waiting.remove());
             bytes += slice.getLast().length;
         }
-        int written = bytes;
-        isWriting = true;
-        reply.write(slice).onComplete(_ -> eventLoop.runOnContext(_ -> onWritten(written)), _ -> close());
+        writingBytes = Math.max(1, bytes);
+        unread.hold(this, List.of(), bytes);
+        reply.write(slice).onComplete(_ -> eventLoop.runOnContext(_ -> onWritten(slice)), _ -> close());
     }
 
-    private void onWritten(int bytes) {
-        isWriting = false;
+    private void onWritten(List<byte[]> slice) {
+        writingBytes = 0;
         if (!closed) {
-            backlog.progress(this, unsentBytes.addAndGet(-bytes));
+            unsentBytes.addAndGet(-bytesOf(slice));
+            unread.release(this, slice.size());
             writeNext();
         }
+    }
+
+    private static long bytesOf(List<byte[]> pieces) {
+        long bytes = 0;
+        for (byte[] piece : pieces) {
+            bytes += piece.length;
+        }
+        return bytes;
     }
 
     private void close() {
         closed = true;
         waiting.clear();
-        backlog.progress(this, 0);
+        unread.release(this, Integer.MAX_VALUE);
     }
 }

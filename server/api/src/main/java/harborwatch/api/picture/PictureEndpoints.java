@@ -22,11 +22,11 @@ import java.util.TreeSet;
 
 /** The update stream, views and the current tracks. */
 public final class PictureEndpoints implements Endpoints {
-    /** A shared piece counts once for each subscriber, so the memory behind this is usually far less. */
-    private static final long MAX_UNREAD_BYTES = 1L << 30;
+    private static final long MAX_UNREAD_BYTES =
+            Math.min(512 << 20, Runtime.getRuntime().maxMemory() / 12);
 
     private final Picture picture;
-    private final Backlog backlog;
+    private final UnreadBytes unread;
     private final Compressor compressor = new Compressor();
     private final TrackReplies replies = new TrackReplies(compressor);
 
@@ -36,7 +36,7 @@ public final class PictureEndpoints implements Endpoints {
 
     PictureEndpoints(Picture picture, long maxUnreadBytes) {
         this.picture = picture;
-        backlog = new Backlog(maxUnreadBytes, System::nanoTime);
+        unread = new UnreadBytes(maxUnreadBytes, System::nanoTime);
     }
 
     @Override
@@ -79,7 +79,7 @@ public final class PictureEndpoints implements Endpoints {
         ChunkedReply reply = Params.flag(request, "compress") && !binary
                 ? ChunkedReply.negotiated(request, type, compressor)
                 : ChunkedReply.plain(request, type);
-        return new HttpSubscriber(request, outlet, reply, backlog);
+        return new HttpSubscriber(request, outlet, reply, unread);
     }
 
     private void tracks(RoutingContext request) {

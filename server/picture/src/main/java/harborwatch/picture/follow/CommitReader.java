@@ -12,7 +12,18 @@ import org.jspecify.annotations.Nullable;
  * any replica's log. It holds two pages at most, however far behind it is.
  */
 public final class CommitReader {
+    /** Whether the commits that come next can be had. */
+    public enum Reach {
+        /** As far as is known. */
+        WITHIN,
+        /** Most replicas' logs start later, and the others gave no answer. */
+        DOUBTFUL,
+        /** No replica has them. */
+        BEYOND
+    }
+
     private static final long RETRY_MS = 100;
+    private static final long BEHIND_FROM_MS = 250;
 
     private final Feeds feeds;
     private final int shard;
@@ -25,7 +36,7 @@ public final class CommitReader {
 
     private int lastPageSize;
     private long fetchAtMs = Long.MIN_VALUE;
-    private boolean gone;
+    private Reach reach = Reach.WITHIN;
 
     public CommitReader(Feeds feeds, int shard, LogPosition after) {
         this.feeds = feeds;
@@ -49,14 +60,20 @@ public final class CommitReader {
         return position;
     }
 
-    /** True if no replica has the next commit any more. */
-    public boolean isGone() {
-        return gone && fetched.isEmpty();
+    public Reach reach() {
+        return fetched.isEmpty() ? reach : Reach.WITHIN;
+    }
+
+    public boolean isBehind() {
+        Commit next = tail.at(position.sequence() + 1);
+        return next == null
+                ? tail.hasDropped(position.sequence() + 1)
+                : tail.logTime() - next.logTime() > BEHIND_FROM_MS;
     }
 
     /** The next commit, or null if it is not here yet. */
     public @Nullable Commit peek() {
-        if (!gone
+        if (reach == Reach.WITHIN
                 && fetched.size() <= lastPageSize
                 && tail.hasDropped(fetchedSequence() + 1)
                 && feeds.loop().nowMs() >= fetchAtMs) {
@@ -76,7 +93,7 @@ public final class CommitReader {
     /** A rebuilt replica's log is short while its peers' are not, so all are asked before giving up. */
     private void fetch(List<Integer> sources, int asked, int cut) {
         if (asked == sources.size()) {
-            gone = cut * 2 > sources.size();
+            reach = cut == asked ? Reach.BEYOND : cut * 2 > asked ? Reach.DOUBTFUL : Reach.WITHIN;
             fetchAtMs = feeds.loop().nowMs() + RETRY_MS;
             return;
         }
@@ -101,7 +118,7 @@ public final class CommitReader {
         fetchAtMs = Long.MIN_VALUE;
         // Only a position from another cluster's log can pass the tail without meeting its successor.
         LogPosition kept = tail.oldest();
-        gone = scannedIndex >= kept.index() && fetchedSequence() < kept.sequence();
+        reach = scannedIndex >= kept.index() && fetchedSequence() < kept.sequence() ? Reach.BEYOND : Reach.WITHIN;
     }
 
     private long fetchedSequence() {

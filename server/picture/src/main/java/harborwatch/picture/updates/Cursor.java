@@ -16,13 +16,23 @@ import java.util.zip.CRC32;
  * covered commit depends on is covered too.
  *
  * @param isWhole the stream was not narrowed, so a shard with no position was added later
+ * @param logTime about when the stream was at this place, or 0 if unknown
  */
-public record Cursor(boolean isWhole, SortedMap<Integer, LogPosition> positions) {
-    private static final int VERSION = 1;
+public record Cursor(boolean isWhole, SortedMap<Integer, LogPosition> positions, long logTime) {
+    /** Version 1 has no time. */
+    private static final int VERSION = 2;
+
+    public Cursor(boolean isWhole, SortedMap<Integer, LogPosition> positions) {
+        this(isWhole, positions, 0);
+    }
 
     /** Safe in a URL as it is. */
     public String text() {
-        var out = new ByteWriter().putByte(VERSION).putByte(isWhole ? 1 : 0).putVarint(positions.size());
+        var out = new ByteWriter()
+                .putByte(VERSION)
+                .putByte(isWhole ? 1 : 0)
+                .putVarint(logTime)
+                .putVarint(positions.size());
         positions.forEach((shard, position) -> out.putVarint(shard)
                 .putVarint(position.sequence())
                 .putSignedVarint(position.index() - position.sequence()));
@@ -40,8 +50,9 @@ public record Cursor(boolean isWhole, SortedMap<Integer, LogPosition> positions)
         if (whole.getInt() != checksum(content.duplicate())) {
             throw notACursor();
         }
-        var in = new ByteReader(content).expectVersion("the cursor", VERSION);
-        var cursor = new Cursor(in.getByte() != 0, new TreeMap<>());
+        var in = new ByteReader(content);
+        int version = in.getVersion("the cursor", VERSION);
+        var cursor = new Cursor(in.getByte() != 0, new TreeMap<>(), version == 1 ? 0 : in.getVarint());
         for (int left = in.getCount(); left > 0; left--) {
             int shard = in.getVarintAsInt();
             long sequence = in.getVarint();

@@ -19,9 +19,12 @@ final class Merge {
     private final boolean isWhole;
     private final Int2ObjectLinkedOpenHashMap<CommitReader> readers = new Int2ObjectLinkedOpenHashMap<>();
 
+    private long logTime;
+
     Merge(Feeds feeds, Cursor after) {
         this.feeds = feeds;
         isWhole = after.isWhole();
+        logTime = after.logTime();
         after.positions().forEach((shard, at) -> readers.put(shard.intValue(), new CommitReader(feeds, shard, at)));
     }
 
@@ -38,6 +41,11 @@ final class Merge {
         readers.keySet().forEach((int shard) -> feeds.want(shard, nowMs));
     }
 
+    /** True if some of what comes next was sent to the other subscribers long ago. */
+    boolean isBehind() {
+        return readers.values().stream().anyMatch(CommitReader::isBehind);
+    }
+
     /** The oldest commit that may be published now, if any. */
     @Nullable
     Commit next() {
@@ -50,6 +58,7 @@ final class Merge {
         }
         if (oldest != null) {
             readers.get(oldest.shard()).take(oldest);
+            logTime = oldest.logTime();
         }
         return oldest;
     }
@@ -58,7 +67,7 @@ final class Merge {
     Cursor cursor() {
         var positions = new TreeMap<Integer, LogPosition>();
         readers.values().forEach(reader -> positions.put(reader.shard(), reader.position()));
-        return new Cursor(isWhole, positions);
+        return new Cursor(isWhole, positions, logTime);
     }
 
     private boolean isDue(Commit commit) {

@@ -66,7 +66,7 @@ final class Start {
                 goal = goal.raise(tail.dependencies()).raise(shard, tail.sequence());
             }
         }
-        var cursor = new Cursor(query.shards().isEmpty(), new TreeMap<>());
+        var cursor = new Cursor(query.shards().isEmpty(), new TreeMap<>(), feeds.newestLogTime());
         for (int shard : shards) {
             Commit commit = feeds.tail(shard).at(goal.get(shard));
             if (commit == null) {
@@ -83,7 +83,7 @@ final class Start {
         if (query.shards().isEmpty()) {
             return after;
         }
-        var narrowed = new Cursor(false, new TreeMap<>());
+        var narrowed = new Cursor(false, new TreeMap<>(), after.logTime());
         for (int shard : query.shards()) {
             if (!after.isWhole() && !after.positions().containsKey(shard)) {
                 throw new PictureException(

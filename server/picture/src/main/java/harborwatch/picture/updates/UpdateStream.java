@@ -2,6 +2,7 @@ package harborwatch.picture.updates;
 
 import harborwatch.picture.follow.Barriers;
 import harborwatch.picture.follow.CommitReader;
+import harborwatch.picture.follow.CommitReader.Reach;
 import harborwatch.picture.follow.Feeds;
 import harborwatch.picture.port.PictureException;
 import harborwatch.picture.port.PictureException.Reason;
@@ -17,9 +18,12 @@ final class UpdateStream {
     private static final long CURSOR_INTERVAL_MS = 250;
     /** How long the first line waits to learn whether the cursor can be served, which only a status can tell. */
     private static final long PROBE_MS = 1_000;
+    /** No log is meant to reach this far back, so a replica that is away is not worth waiting for. */
+    private static final long HOPELESS_AGE_MS = 15 * 60_000;
 
     private final Feeds feeds;
     private final UpdateEncoder encoder;
+    private final CatchUpTurns turns;
     private final UpdateQuery query;
     private final Subscriber subscriber;
     private final Barriers barriers;
@@ -27,14 +31,16 @@ final class UpdateStream {
     private final long cameAtAwakeMs;
     private @Nullable Merge merge;
     private boolean hasSent;
+    private boolean hasTurn;
     private boolean cursorIsChecked;
     private long cursorDueAtMs;
     /** How much older the last commit sent was than its shard's newest. */
     private long behindMs;
 
-    UpdateStream(Feeds feeds, UpdateEncoder encoder, UpdateQuery query, Subscriber subscriber) {
+    UpdateStream(Feeds feeds, UpdateEncoder encoder, CatchUpTurns turns, UpdateQuery query, Subscriber subscriber) {
         this.feeds = feeds;
         this.encoder = encoder;
+        this.turns = turns;
         this.query = query;
         this.subscriber = subscriber;
         barriers = new Barriers(feeds.loop());
@@ -68,13 +74,24 @@ final class UpdateStream {
             merge = new Merge(feeds, after);
         }
         merge.poll(nowMs);
-        boolean isServable = checkCursor(merge);
-        if (hasSent) {
-            sendBatch(merge, nowMs);
-        } else if (feeds.isInTouch() && (isServable || feeds.loop().awakeMs() - cameAtAwakeMs > PROBE_MS)) {
+        long room = MAX_UNSENT_BYTES - subscriber.unsentBytes();
+        boolean isBehind = merge.isBehind();
+        boolean hadTurn = hasTurn;
+        hasTurn = isBehind && turns.take(this, room > MAX_UNSENT_BYTES / 2, nowMs);
+        if (!isBehind) {
+            turns.leave(this);
+        } else if (hadTurn && !hasTurn) {
+            // Lets go of the pages that were read ahead.
+            merge = new Merge(feeds, merge.cursor());
+        }
+        boolean mayRead = hasTurn || !isBehind;
+        boolean isServable = mayRead && checkCursor(merge);
+        if (!hasSent && feeds.isInTouch() && (isServable || feeds.loop().awakeMs() - cameAtAwakeMs > PROBE_MS)) {
             hasSent = true;
             sendWithCursor(new ArrayList<>(), merge, nowMs);
-            sendBatch(merge, nowMs);
+        }
+        if (hasSent && room > 0) {
+            sendBatch(merge, mayRead ? room : 0, nowMs);
         }
     }
 
@@ -82,16 +99,26 @@ final class UpdateStream {
     private boolean checkCursor(Merge merge) {
         boolean checked = true;
         for (CommitReader reader : merge.readers()) {
-            if (reader.isGone()) {
-                throw new PictureException(
-                        Reason.GONE,
-                        "the log of shard %d no longer reaches back to the cursor; subscribe without one"
-                                .formatted(reader.shard()));
+            if (reader.reach() != Reach.WITHIN) {
+                throw outOfReach(reader, merge.cursor());
             }
             checked &= cursorIsChecked || goesOn(reader);
         }
         cursorIsChecked = checked;
         return checked;
+    }
+
+    private PictureException outOfReach(CommitReader reader, Cursor cursor) {
+        if (reader.reach() == Reach.DOUBTFUL && feeds.newestLogTime() - cursor.logTime() < HOPELESS_AGE_MS) {
+            return new PictureException(
+                    Reason.UNAVAILABLE,
+                    "the replicas of shard %d that may reach back to the cursor are away; ask again"
+                            .formatted(reader.shard()));
+        }
+        return new PictureException(
+                Reason.GONE,
+                "the log of shard %d no longer reaches back to the cursor; subscribe without one"
+                        .formatted(reader.shard()));
     }
 
     private boolean goesOn(CommitReader reader) {
@@ -104,13 +131,9 @@ final class UpdateStream {
         return (sequence == known && known > 0) || reader.peek() != null;
     }
 
-    private void sendBatch(Merge merge, long nowMs) {
-        long room = MAX_UNSENT_BYTES - subscriber.unsentBytes();
-        if (room <= 0) {
-            return;
-        }
+    private void sendBatch(Merge merge, long room, long nowMs) {
         var pieces = new ArrayList<byte[]>();
-        for (Commit commit = merge.next(); commit != null; commit = room > 0 ? merge.next() : null) {
+        for (Commit commit; room > 0 && (commit = merge.next()) != null; ) {
             behindMs = feeds.tail(commit.shard()).logTime() - commit.logTime();
             if (commit.tracks().size() > 0) {
                 pieces.add(encoder.updates(commit, query));

@@ -9,6 +9,7 @@ import java.util.List;
 public final class UpdateStreams {
     private final Feeds feeds;
     private final UpdateEncoder encoder;
+    private final CatchUpTurns turns = new CatchUpTurns();
     private final List<UpdateStream> streams = new ArrayList<>();
 
     public UpdateStreams(Feeds feeds) {
@@ -17,7 +18,7 @@ public final class UpdateStreams {
     }
 
     public void open(UpdateQuery query, Subscriber subscriber) {
-        streams.add(new UpdateStream(feeds, encoder, query, subscriber));
+        streams.add(new UpdateStream(feeds, encoder, turns, query, subscriber));
     }
 
     public boolean isIdle() {
@@ -26,6 +27,12 @@ public final class UpdateStreams {
 
     public void poll() {
         long now = feeds.loop().nowMs();
-        streams.removeIf(stream -> !stream.poll(now));
+        streams.removeIf(stream -> {
+            boolean isOver = !stream.poll(now);
+            if (isOver) {
+                turns.leave(stream);
+            }
+            return isOver;
+        });
     }
 }

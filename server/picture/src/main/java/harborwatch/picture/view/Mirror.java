@@ -1,11 +1,13 @@
 package harborwatch.picture.view;
 
+import harborwatch.model.Bbox;
 import harborwatch.picture.follow.CommitReader;
 import harborwatch.picture.follow.Feeds;
 import harborwatch.picture.follow.Tail;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.shard.ShardSnapshot;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the {@link TileTable} current for the shards that somebody wants: a snapshot first, then every commit. */
@@ -64,6 +66,11 @@ final class Mirror {
         return state == null ? 0 : state.logTime;
     }
 
+    /** Those that have a track in a box, or have been sent one. */
+    Set<Integer> shardsOfTracksIn(Bbox box) {
+        return table.shardsOfTracksIn(box);
+    }
+
     boolean isIdle() {
         return shards.isEmpty();
     }
@@ -108,7 +115,7 @@ final class Mirror {
             state.sequence = commit.position().sequence();
             state.logTime = commit.logTime();
         }
-        return !reader.isGone();
+        return reader.reach() == CommitReader.Reach.WITHIN;
     }
 
     private void load(Shard state, ShardSnapshot snapshot) {

@@ -7,6 +7,7 @@ import harborwatch.picture.follow.Loop;
 import harborwatch.stream.cluster.Directory;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,7 @@ final class Scope {
     private final Barriers barriers;
     private final long cameAtMs;
     private final TreeSet<Integer> unconfirmed = new TreeSet<>();
+    private final TreeSet<Integer> met = new TreeSet<>();
     private List<Integer> shards = List.of();
     private @Nullable CellMap cells;
     private int shardCount;
@@ -43,7 +45,12 @@ final class Scope {
         shards.forEach(mirror::want);
         // Snapshots are of different moments, so a track on its way can be in neither. A later barrier brings it.
         if (nowMs - cameAtMs > LOAD_PATIENCE_MS || unconfirmed.stream().allMatch(shard -> mirror.sequence(shard) > 0)) {
-            unconfirmed.removeIf(shard -> mirror.sequence(shard) >= barriers.sequence(shard));
+            if (unconfirmed.removeIf(shard -> mirror.sequence(shard) >= barriers.sequence(shard))
+                    && shards.size() < shardCount) {
+                // The cell map is only a hint. A track in the box may be, or be going, where it does not point.
+                met.addAll(mirror.shardsOfTracksIn(box));
+                need(shards);
+            }
         }
     }
 
@@ -89,10 +96,15 @@ final class Scope {
         if (cells != directory.cells() || shardCount != directory.shardCount()) {
             cells = directory.cells();
             shardCount = directory.shardCount();
-            List<Integer> needed = Coverage.shardsFor(box, cells, shardCount);
-            needed.stream().filter(shard -> !shards.contains(shard)).forEach(unconfirmed::add);
-            unconfirmed.retainAll(needed);
-            shards = needed;
+            need(Coverage.shardsFor(box, cells, shardCount));
         }
+    }
+
+    private void need(List<Integer> covering) {
+        List<Integer> needed =
+                Stream.concat(covering.stream(), met.stream()).distinct().toList();
+        needed.stream().filter(shard -> !shards.contains(shard)).forEach(unconfirmed::add);
+        unconfirmed.retainAll(needed);
+        shards = needed;
     }
 }

@@ -16,11 +16,14 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -104,6 +107,24 @@ final class TileTable {
             }
         }
         return found;
+    }
+
+    Set<Integer> shardsOfTracksIn(Bbox box) {
+        var shards = new TreeSet<Integer>();
+        var transits = new HashSet<Transit>();
+        List<Tile> found = tilesIn(box, EnumSet.allOf(Layer.class));
+        found.add(overdue);
+        for (Tile tile : found) {
+            for (Entry entry : tile.entries) {
+                if (entry != null && entry.isIn(box)) {
+                    shards.add(entry.shard);
+                    if (entry.transit != null && transits.add(entry.transit)) {
+                        entry.transit.transfers().get().forEach(transfer -> shards.add(transfer.toShard()));
+                    }
+                }
+            }
+        }
+        return shards;
     }
 
     void apply(Commit commit) {
