@@ -30,6 +30,7 @@ import harborwatch.node.gossip.Contact;
 import harborwatch.node.link.Address;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.List;
@@ -37,7 +38,7 @@ import java.util.stream.Stream;
 
 /** A node's client port, with every endpoint on it. */
 final class HttpFront implements AutoCloseable {
-    private final Vertx vertx = Vertx.vertx();
+    private final Vertx vertx = Vertx.vertx(new VertxOptions().setPreferNativeTransport(true));
     private final PrometheusRegistry metrics;
     private final Limits limits = Limits.forHeap(Runtime.getRuntime().maxMemory());
     private final NodeConfig config;

@@ -17,6 +17,7 @@ import harborwatch.stream.commit.Transfer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,6 +33,8 @@ final class CommitRecord {
 
     final Set<ObservationId> applied = new HashSet<>();
     final TrackTable tracks = new TrackTable();
+    final Set<Long> everShown = new LinkedHashSet<>();
+    final Set<Long> everReleased = new HashSet<>();
 
     private final List<List<Commit>> commits = new ArrayList<>();
     private final List<CellMap> ownership = new ArrayList<>();
@@ -150,10 +153,14 @@ final class CommitRecord {
                     rows.version(row));
             checkOwner(commit, id);
             tracks.put(rows, row);
+            if (rows.isOnScreen(row)) {
+                everShown.add(id);
+            }
         }
         for (long id : commit.released()) {
             checkOwner(commit, id);
             owners.remove(id);
+            everReleased.add(id);
             inTransit.put(id, new Release(commit.shard(), commit.position().sequence()));
         }
     }

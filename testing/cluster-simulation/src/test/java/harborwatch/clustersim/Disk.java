@@ -5,11 +5,12 @@ import harborwatch.stream.log.VoteGate.LogEnd;
 import harborwatch.stream.log.VoteGate.Progress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /** What one replica has fsynced. Entries are never removed from the front; a checkpoint only hides them. */
 final class Disk {
-    record Checkpoint(int index, byte[] state) {}
+    record Checkpoint(int index, byte[] state, SortedMap<byte[], byte[]> store) {}
 
     final List<Entry> log = new ArrayList<>();
     long term;

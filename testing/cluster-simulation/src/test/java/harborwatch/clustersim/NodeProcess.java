@@ -2,6 +2,7 @@ package harborwatch.clustersim;
 
 import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.StateCopy;
+import harborwatch.history.History;
 import harborwatch.model.CellMap;
 import harborwatch.model.Names;
 import harborwatch.node.gossip.Contact;
@@ -44,6 +45,10 @@ final class NodeProcess implements Directory, LocalShards {
     final Router router;
     final SimulatedPeers peers = new SimulatedPeers(this);
     final Picture picture;
+    final History history;
+    /** By shard, the sequence of the last commit applied here. */
+    final Map<Integer, Long> applied = new HashMap<>();
+
     final Contact contact;
     final Map<Integer, SimulatedLog> logs = new TreeMap<>();
 
@@ -79,7 +84,9 @@ final class NodeProcess implements Directory, LocalShards {
                         gossip.clock()::bestEstimateMs),
                 queue,
                 queue);
+        history = TrackReader.history(peers, this, router::barrier);
         CommitListener listener = commit -> {
+            applied.put(commit.shard(), commit.position().sequence());
             cluster.record.onCommit(commit);
             picture.onCommit(commit);
         };
@@ -92,7 +99,10 @@ final class NodeProcess implements Directory, LocalShards {
                                 this,
                                 shard,
                                 disks.apply(shard),
-                                log -> new ShardReplica(config, log, context, listener)));
+                                (log, itsHistory) -> new ShardReplica(config, log, context, commit -> {
+                                    listener.onCommit(commit);
+                                    itsHistory.onCommit(commit);
+                                })));
             }
         }
         logs.values().forEach(SimulatedLog::start);

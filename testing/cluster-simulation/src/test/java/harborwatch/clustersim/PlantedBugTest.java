@@ -17,7 +17,11 @@ import org.junit.jupiter.params.provider.FieldSource;
 class PlantedBugTest {
     private static final int SEEDS = 200;
 
-    record Bug(String name, String file, String right, String wrong, String brokenPromises) {
+    record Bug(String name, String file, String right, String wrong, String brokenPromises, String run) {
+        Bug(String name, String file, String right, String wrong, String brokenPromises) {
+            this(name, file, right, wrong, brokenPromises, "runSmall");
+        }
+
         @Override
         public String toString() {
             return name;
@@ -25,6 +29,19 @@ class PlantedBugTest {
     }
 
     static final List<Bug> BUGS = List.of(
+            new Bug(
+                    "an open minute is taken to have a track's newest update",
+                    "history/NewestUpdates.java",
+                    "following(recent)",
+                    "recent",
+                    "FRESH_READS",
+                    "runCrowded"),
+            new Bug(
+                    "history forgets a track that is hidden when it changes shard",
+                    "history/OpenMinutes.java",
+                    "updates.wasEverShown(row)",
+                    "updates.isOnScreen(row)",
+                    "FRESH_READS"),
             new Bug(
                     "time is the median of all clocks, dead or alive",
                     "node/gossip/ClusterClock.java",
@@ -82,9 +99,8 @@ class PlantedBugTest {
     @ParameterizedTest
     @FieldSource("BUGS")
     void isCaught(Bug bug, @TempDir Path folder) throws Exception {
-        Method run = plant(bug, folder)
-                .loadClass(SimulatedCluster.class.getName())
-                .getDeclaredMethod("runSmall", long.class);
+        Method run =
+                plant(bug, folder).loadClass(SimulatedCluster.class.getName()).getDeclaredMethod(bug.run(), long.class);
         run.setAccessible(true);
 
         String finding = "nothing in " + SEEDS + " seeds";

@@ -5,7 +5,8 @@ import java.util.PriorityQueue;
 
 /** Simulated time: runs events in order, and ties in the order that they were scheduled. */
 final class Scheduler {
-    static final long START_MS = 1_800_000_000_000L;
+    /** Late in a minute, so that history stores that minute before a run ends. */
+    static final long START_MS = 1_800_000_048_000L;
 
     private record Event(long atMs, long order, Runnable action) {}
 

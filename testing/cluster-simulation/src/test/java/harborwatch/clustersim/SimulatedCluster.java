@@ -66,6 +66,11 @@ final class SimulatedCluster {
         return new SimulatedCluster(seed, nodes, 4, 30).run();
     }
 
+    /** Shards with many tracks take some seconds over storing a minute of history, and those with few do not. */
+    static CommitRecord runCrowded(long seed) {
+        return new SimulatedCluster(seed, 3, 4, 400).run();
+    }
+
     /** Runs faults, then a recovery. Throws {@link AssertionError} at the first broken promise. */
     CommitRecord run() {
         hosts.forEach(Host::start);
@@ -73,6 +78,7 @@ final class SimulatedCluster {
         var wholeStream = new StreamClient(this, Set.of());
         var narrowStream = new StreamClient(this, Set.of(0, 2));
         var officer = new Officer(this, wholeStream);
+        var _ = new TrackReader(this, random.nextLong());
         scheduler.runFor(FAULTS_MS);
         faults.endAll();
         scheduler.runFor(RECOVERY_MS / 2);

@@ -1,6 +1,7 @@
 package harborwatch.clustersim;
 
 import harborwatch.clustersim.Disk.Checkpoint;
+import harborwatch.history.ShardHistory;
 import harborwatch.stream.log.LogMachine;
 import harborwatch.stream.log.LogReader.Entry;
 import harborwatch.stream.log.ReplicatedLog;
@@ -9,6 +10,7 @@ import harborwatch.stream.log.VoteGate.LogEnd;
 import harborwatch.stream.log.VoteGate.Progress;
 import harborwatch.stream.log.VoteGate.Report;
 import harborwatch.stream.log.VoteGate.Trust;
+import harborwatch.stream.shard.CommitListener;
 import harborwatch.stream.shard.ShardReplica;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -17,8 +19,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +37,8 @@ final class SimulatedLog implements ReplicatedLog {
 
     final ShardReplica machine;
 
+    private final SimulatedStore store = new SimulatedStore();
+    private final LogMachine withHistory;
     private final NodeProcess process;
     private final int shard;
     private final List<Integer> members;
@@ -51,13 +56,19 @@ final class SimulatedLog implements ReplicatedLog {
     private int appendsToLose;
     private @Nullable ByteBuffer straggler;
 
-    SimulatedLog(NodeProcess process, int shard, Disk disk, Function<ReplicatedLog, ShardReplica> machines) {
+    SimulatedLog(
+            NodeProcess process,
+            int shard,
+            Disk disk,
+            BiFunction<ReplicatedLog, CommitListener, ShardReplica> machines) {
         this.process = process;
         this.shard = shard;
         this.disk = disk;
         members = process.cluster.replicasOf(shard);
         target = disk.marked ? disk.progress() : null;
-        machine = machines.apply(this);
+        ShardHistory history = process.history.open(shard, store);
+        machine = machines.apply(this, history);
+        withHistory = history.around(machine);
     }
 
     void start() {
@@ -301,14 +312,16 @@ final class SimulatedLog implements ReplicatedLog {
                 call(target -> target.onLeader(entry.term()));
             }
             if (applied % CHECKPOINT_EVERY_ENTRIES == 0) {
-                disk.checkpoint = new Checkpoint(applied, machine.checkpoint());
+                disk.checkpoint = new Checkpoint(applied, withHistory.checkpoint(), new TreeMap<>(store.entries));
             }
         }
     }
 
     private void restore(Checkpoint checkpoint) {
         applied = checkpoint.index();
-        call(target -> target.restore(checkpoint.state()));
+        store.entries.clear();
+        store.entries.putAll(checkpoint.store());
+        call(_ -> withHistory.restore(checkpoint.state()));
     }
 
     /** Adopts a higher term, and says whether the term is the current one. */

@@ -53,6 +53,11 @@ final class SimulatedPeers implements Peers {
         return reply;
     }
 
+    /** Answers at once, with no wire in between. */
+    CompletableFuture<ByteBuffer> answer(String channel, ByteBuffer request) {
+        return Objects.requireNonNull(responders.get(channel)).onRequest(self(), request.duplicate());
+    }
+
     @Override
     public void respond(String channel, Responder responder) {
         responders.put(channel, responder);

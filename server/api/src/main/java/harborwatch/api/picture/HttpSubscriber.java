@@ -5,6 +5,7 @@ import harborwatch.picture.port.PictureException;
 import harborwatch.picture.port.Subscriber;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.vertx.core.Context;
 import io.vertx.core.net.impl.ConnectionBase;
 import io.vertx.ext.web.RoutingContext;
@@ -19,6 +20,9 @@ import java.util.concurrent.atomic.AtomicLong;
  * Pieces stay shared with other subscribers until their turn comes, so only one slice at a time is copied.
  */
 final class HttpSubscriber implements Subscriber {
+    /** Linux would otherwise take megabytes for a client that does not read. What is in flight is not limited. */
+    private static final long UNSENT_IN_KERNEL_BYTES = 64 << 10;
+
     private final RoutingContext request;
     private final Outlet outlet;
     private final Context eventLoop;
@@ -37,6 +41,7 @@ final class HttpSubscriber implements Subscriber {
         this.reply = reply;
         this.unread = unread;
         eventLoop = request.vertx().getOrCreateContext();
+        connection().channel().config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, UNSENT_IN_KERNEL_BYTES);
         request.addEndHandler(_ -> close());
     }
 
@@ -80,13 +85,15 @@ final class HttpSubscriber implements Subscriber {
         eventLoop.runOnContext(_ -> {
             close();
             // Each public way to close first waits for the client to read what was written, and so would the kernel.
-            ChannelHandlerContext connection =
-                    ((ConnectionBase) request.request().connection()).channelHandlerContext();
-            if (connection.channel().isOpen()) {
-                connection.channel().config().setOption(ChannelOption.SO_LINGER, 0);
+            if (connection().channel().isOpen()) {
+                connection().channel().config().setOption(ChannelOption.SO_LINGER, 0);
             }
-            var _ = connection.close();
+            var _ = connection().close();
         });
+    }
+
+    private ChannelHandlerContext connection() {
+        return ((ConnectionBase) request.request().connection()).channelHandlerContext();
     }
 
     private void writeNext() {

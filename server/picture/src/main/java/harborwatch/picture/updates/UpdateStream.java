@@ -73,8 +73,12 @@ final class UpdateStream {
             }
             merge = new Merge(feeds, after);
         }
-        merge.poll(nowMs);
         long room = MAX_UNSENT_BYTES - subscriber.unsentBytes();
+        if (room <= 0 && !hasTurn) {
+            turns.leave(this);
+            return;
+        }
+        merge.poll(nowMs);
         boolean isBehind = merge.isBehind();
         boolean hadTurn = hasTurn;
         hasTurn = isBehind && turns.take(this, room > MAX_UNSENT_BYTES / 2, nowMs);

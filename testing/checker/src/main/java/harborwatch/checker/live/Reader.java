@@ -15,9 +15,11 @@ import tools.jackson.core.exc.JacksonIOException;
 import tools.jackson.core.exc.UnexpectedEndOfInputException;
 import tools.jackson.databind.json.JsonMapper;
 
-/** An officer at one node, who takes a snapshot of all tracks and then watches a view for a while. */
+/** An officer at one node, who watches a view for a while, takes a snapshot of all tracks and reads some by id. */
 final class Reader implements Watchers.Round {
     private static final long VIEW_MS = 8_000;
+    private static final int READS_BY_ID = 50;
+    private static final int NOT_FOUND = 404;
 
     private final String name;
     private final Line line;
@@ -48,6 +50,9 @@ final class Reader implements Watchers.Round {
         try {
             view();
             snapshot();
+            for (Long2LongMap.Entry seen : clerk.pickTracks(READS_BY_ID).long2LongEntrySet()) {
+                readById(TrackRows.idText(seen.getLongKey()), seen.getLongValue());
+            }
         } catch (JacksonIOException | UnexpectedEndOfInputException cutShort) {
             throw new IOException(cutShort);
         }
@@ -70,6 +75,23 @@ final class Reader implements Watchers.Round {
             }
         }
         clerk.read("a snapshot from " + name, seenBefore, shown, Extent.WORLD);
+    }
+
+    private void readById(String id, long seenVersion) throws IOException, InterruptedException {
+        try (InputStream body = line.open("/v1/tracks/" + id)) {
+            long version = JsonMapper.shared().readTree(body).path("version").asLong();
+            if (version < seenVersion) {
+                clerk.breach(
+                        Breach.STALE_READ,
+                        "%s gave track %s at version %d; version %d had been seen"
+                                .formatted(name, id, version, seenVersion));
+            }
+        } catch (Line.Declined declined) {
+            if (declined.status != NOT_FOUND) {
+                throw declined;
+            }
+            clerk.breach(Breach.STALE_READ, "%s does not know track %s, which had been seen live".formatted(name, id));
+        }
     }
 
     /** The first frame must be no older than what was seen before, and so must any frame dated after that. */

@@ -86,6 +86,11 @@ public final class Judge {
         versions.read(reader, seenBefore, shown, extent, nowMs);
     }
 
+    /** Some tracks that have been live, each with the newest version seen. A read by id must give no older one. */
+    public Long2LongMap pickTracks(int count) {
+        return versions.pickTracks(count);
+    }
+
     /** Records a breach that its observer could tell alone. */
     public void breach(Breach breach, String evidence, long nowMs) {
         findings.add(breach, () -> evidence + ", at " + moment(nowMs - startMs));

@@ -17,11 +17,18 @@ final class Versions {
     /** A missing track is excused by an update that hid or moved it, which the streams get this long to bring. */
     private static final long EXCUSE_DUE_MS = 70_000;
 
+    private static final int AWKWARD_TRACKS = 4_096;
+
     private final Long2ObjectOpenHashMap<History> tracks = new Long2ObjectOpenHashMap<>();
     private final List<Absence> absences = new ArrayList<>();
+    /** Tracks that were live, and have lately changed shard or left the picture. Reads by id go wrong with these. */
+    private final long[] awkward = new long[AWKWARD_TRACKS];
+
     private final Findings findings;
     private final Bbox harbor;
     private final long startMs;
+    private long awkwardCount;
+    private long pickedCount;
 
     private static final class History {
         final long[] versionByWitness = new long[Witness.MOST];
@@ -34,6 +41,8 @@ final class Versions {
         long finalVersion = Long.MAX_VALUE;
         long endedMs = Long.MAX_VALUE;
         int witnessed;
+        int shard;
+        boolean wasLive;
 
         /** Whether the streams show the track in a read's extent from this version on, as far as they have come. */
         boolean staysIn(Extent extent, long version) {
@@ -107,6 +116,20 @@ final class Versions {
         });
     }
 
+    /** Some tracks to read by id, each with the newest version that any client has seen. */
+    Long2LongMap pickTracks(int count) {
+        var picked = new Long2LongOpenHashMap();
+        for (int i = 0; i < count && awkwardCount > 0; i++) {
+            long id =
+                    awkward[Math.floorMod(HashCommon.mix(++pickedCount), (int) Math.min(awkwardCount, AWKWARD_TRACKS))];
+            History history = tracks.get(id);
+            if (history != null) {
+                picked.put(id, history.newest);
+            }
+        }
+        return picked;
+    }
+
     void forgetOld(long nowMs) {
         judgeAbsencesBefore(nowMs - EXCUSE_DUE_MS);
         tracks.values().removeIf(history -> history.endedMs < nowMs - ENDED_KEPT_MS);
@@ -146,6 +169,13 @@ final class Versions {
         history.versionByWitness[witness.number] = version;
         Status status = rows.status(row);
         if (version >= history.newest) {
+            if (history.wasLive
+                    && version > history.newest
+                    && (history.shard != updates.shard() || status != Status.LIVE)) {
+                awkward[(int) (awkwardCount++ % AWKWARD_TRACKS)] = rows.id(row);
+            }
+            history.wasLive |= status == Status.LIVE;
+            history.shard = updates.shard();
             history.newest = version;
             history.newestContent = content;
             history.newestIsLive = status == Status.LIVE;

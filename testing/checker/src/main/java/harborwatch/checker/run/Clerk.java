@@ -95,6 +95,11 @@ public final class Clerk {
         return judge.ask(Judge::seenSoFar);
     }
 
+    /** See {@link Judge#pickTracks}. */
+    public Long2LongMap pickTracks(int count) {
+        return judge.ask(judged -> judged.pickTracks(count));
+    }
+
     /** See {@link Judge#read}. */
     public void read(String reader, Long2LongMap seenBefore, Long2LongMap shown, Extent extent) {
         long nowMs = clock.millis();

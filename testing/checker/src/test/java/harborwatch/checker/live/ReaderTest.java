@@ -9,7 +9,12 @@ import harborwatch.checker.run.Clerk;
 import harborwatch.checker.run.Subject;
 import harborwatch.checker.run.Trial;
 import harborwatch.model.Bbox;
+import harborwatch.model.Kind;
+import harborwatch.model.Lineage;
 import harborwatch.model.Observations;
+import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
+import harborwatch.model.UpdateFrame.Updates;
 import harborwatch.model.Verdict;
 import harborwatch.simulator.scenario.Scenarios;
 import java.net.InetAddress;
@@ -32,7 +37,12 @@ class ReaderTest {
     private static final class Idle implements Subject {
         @Override
         public void watch(Clerk clerk) {
-            clerk.swearIn("idle", Clerk.Role.FREE);
+            var rows = new TrackRows();
+            rows.setHead(rows.add(0xb2), 3, Status.LIVE, Kind.VESSEL, 0);
+            TrackRows ended = rows.copy();
+            ended.setHead(0, 4, Status.ENDED, Kind.VESSEL, 0);
+            clerk.swearIn("idle", Clerk.Role.FREE)
+                    .heard(List.of(new Updates(0, 1, rows, new Lineage()), new Updates(1, 1, ended, new Lineage())));
         }
 
         @Override
@@ -46,20 +56,26 @@ class ReaderTest {
 
     @Test
     void acceptsRisingVersions() throws Exception {
-        assertThat(breachesOf(8, 9)).isEmpty();
+        assertThat(breachesOf(8, 9, 4)).isEmpty();
     }
 
     @Test
     void catchesAViewThatGoesBackAfterATrackWasGone() throws Exception {
-        assertThat(breachesOf(6, 9)).containsExactly(Breach.VERSION_NOT_HIGHER);
+        assertThat(breachesOf(6, 9, 4)).containsExactly(Breach.VERSION_NOT_HIGHER);
     }
 
     @Test
     void catchesASnapshotOlderThanAView() throws Exception {
-        assertThat(breachesOf(8, 6)).containsExactly(Breach.STALE_READ);
+        assertThat(breachesOf(8, 6, 4)).containsExactly(Breach.STALE_READ);
     }
 
-    private static Set<Breach> breachesOf(int secondViewVersion, int snapshotVersion) throws Exception {
+    @Test
+    void catchesAReadByIdOlderThanAStream() throws Exception {
+        assertThat(breachesOf(8, 9, 3)).containsExactly(Breach.STALE_READ);
+    }
+
+    private static Set<Breach> breachesOf(int secondViewVersion, int snapshotVersion, int versionById)
+            throws Exception {
         var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         serve(node, "/v1/view", """
             {"track":"a1","version":7,"status":"live","lat":1,"lon":2}
@@ -72,6 +88,7 @@ class ReaderTest {
             {"type":"FeatureCollection","features":[{"type":"Feature",
             "geometry":{"type":"Point","coordinates":[2,1]},"properties":{"track":"a1","version":%d}}]}
             """.formatted(snapshotVersion));
+        serve(node, "/v1/tracks/b2", "{\"version\":%d}".formatted(versionById));
         node.start();
         var address = URI.create("http://127.0.0.1:" + node.getAddress().getPort());
         InstantSource clock = InstantSource.system();
