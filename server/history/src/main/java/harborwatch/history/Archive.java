@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -171,6 +172,18 @@ final class Archive {
             }
         }
         return chunks;
+    }
+
+    /** The chunks of a track that were written last, for a shard whose minutes are not in the order of writing. */
+    List<Chunk> lastWrittenChunksOf(long id, int limit) {
+        return erasNewestFirst(0, Long.MAX_VALUE).stream()
+                .flatMap(era -> indexEntries(era, Table.TRACK, id, 0, Long.MAX_VALUE - 1).stream())
+                .sorted(Comparator.<byte[]>comparingLong(key -> MinuteWriter.generationOf(Keys.field(key, 2)))
+                        .thenComparingLong(key -> Keys.field(key, 1))
+                        .reversed())
+                .limit(limit)
+                .flatMap(key -> block(Keys.field(key, 1), Keys.field(key, 2), other -> other == id).stream())
+                .toList();
     }
 
     LongList mergedInto(long survivor, long first, long last) {

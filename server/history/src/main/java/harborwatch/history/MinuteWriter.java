@@ -43,6 +43,10 @@ final class MinuteWriter {
         LongArrays.radixSortIndirect(slotsAlongCurve, leaves, true);
     }
 
+    static long generationOf(long block) {
+        return block / MAX_BLOCKS;
+    }
+
     /** Writes up to a share of the blocks. True once all are written. */
     boolean writeUpTo(double share) {
         int blocks = Math.ceilDiv(slotsAlongCurve.length, TRACKS_PER_BLOCK);

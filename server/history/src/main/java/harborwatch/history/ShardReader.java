@@ -60,9 +60,13 @@ final class ShardReader {
         var paths = new Paths();
         long first = Minute.of(question.from());
         long last = Math.min(Minute.of(question.to()), view.lastArchivedMinute());
+        boolean seeksNewest = question.chunksEach() != Integer.MAX_VALUE && question.from() != Long.MAX_VALUE;
+        boolean timeSteppedBack = history.archive.oldestMinute() <= view.lastMinuteLeft();
         for (long id : question.ids()) {
             List<Chunk> chunks = recentChunks(id);
-            if (chunks.size() < question.chunksEach()) {
+            if (chunks.isEmpty() && seeksNewest && timeSteppedBack) {
+                chunks.addAll(history.archive.lastWrittenChunksOf(id, question.chunksEach()));
+            } else if (chunks.size() < question.chunksEach()) {
                 chunks.addAll(history.archive.chunksOf(id, first, last, question.chunksEach() - chunks.size()));
             }
             chunks.forEach(chunk -> paths.add(within(question.from(), question.to(), chunk)));
@@ -234,6 +238,8 @@ final class ShardReader {
 
     private Answer answer(long coveredTo, Paths paths) {
         long oldest = Math.min(history.archive.oldestMinute(), view.lastArchivedMinute() + 1) * Minute.LENGTH_MS;
-        return new Answer(oldest, history.archive.droppedBefore(), view.logTime(), coveredTo, paths.joined(), merged);
+        // A horizon that a wrong clock left in the future says nothing about the present's updates.
+        long droppedBefore = history.archive.droppedBefore() > view.logTime() ? 0 : history.archive.droppedBefore();
+        return new Answer(oldest, droppedBefore, view.logTime(), coveredTo, paths.joined(), merged);
     }
 }

@@ -62,6 +62,20 @@ final class TimeJumpTest {
                 .containsExactlyInAnyOrder(7L, 8L);
     }
 
+    @Test
+    void aTracksNewestVersionIsFoundInAnEarlierMinute() {
+        sail(7, 0, 600);
+        sail(7, 100, 110);
+        long newest = version;
+        sail(8, 110, 900);
+
+        assertThat(node.history
+                        .trail(7, OptionalLong.empty(), OptionalLong.empty())
+                        .join())
+                .map(trail -> trail.track().version())
+                .contains(newest);
+    }
+
     private void sail(long id, int fromSecond, int toSecond) {
         for (int second = fromSecond; second < toSecond; second++) {
             TrackRows rows = shard.updates;

@@ -62,9 +62,6 @@ final class TrackReader {
     }
 
     private void check(NodeProcess process, List<CompletableFuture<Long>> barriers, Map<Long, Long> versions) {
-        if (cluster.clocks.mayHaveMisledSince(Scheduler.START_MS)) {
-            return;
-        }
         History history = history(new AtOnce(barriers), process, barriers::get);
         versions.forEach((id, committed) -> {
             CompletableFuture<Optional<Trail>> reply = history.trail(id, OptionalLong.empty(), OptionalLong.empty());
