@@ -101,8 +101,7 @@ final class LateReports {
     void noteAtHead(Track track, Report report, double evidence) {
         track.isBehind = report.isLate() && (track.isBehind || report.timeMs >= track.timeMs);
         if (report.isLate()) {
-            // A live track's rows make its trail.
-            note(track, evidence, track.isLive() ? 0 : GAIN_IN_LULL);
+            note(track, evidence, GAIN_IN_LULL);
         }
     }
 

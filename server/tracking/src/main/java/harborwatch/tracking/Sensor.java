@@ -56,6 +56,7 @@ final class Sensor {
     private final SiteFinder siteFinder = new SiteFinder();
     private final Position site = new Position();
     private long progressMs;
+    private long progressedAtMs;
     private double usualDelayMs = Double.NaN;
     private long steadyDelayMs = Integer.MIN_VALUE;
     private long steadySinceMs;
@@ -79,10 +80,13 @@ final class Sensor {
                 flowingSinceMs = (long) (nowMs - usualDelayMs + SETTLING_MS);
             }
             watchedMs += (long) stepMs;
-            usualDelayMs += stepMs / DELAY_MEMORY_MS * (nowMs - timeMs - usualDelayMs);
+            // A backlog covers much of the sensor's time in little of ours, and says nothing of the usual delay.
+            double heldMs = Numbers.clamp((double) Math.min(timeMs - progressMs, nowMs - progressedAtMs), 0, DELAY_MEMORY_MS / 4);
+            usualDelayMs += heldMs / DELAY_MEMORY_MS * (nowMs - timeMs - usualDelayMs);
         }
         followSteadyDelay(nowMs - timeMs, nowMs);
         progressMs = timeMs;
+        progressedAtMs = nowMs;
     }
 
     /** By how much a report has overrun the sensor's usual delay, or zero if that is not enough to call it late. */
@@ -93,7 +97,7 @@ final class Sensor {
 
     /** A delay that holds is the link's own, such as a relay's. That of a backlog falls as the backlog is sent. */
     private void followSteadyDelay(long delayMs, long nowMs) {
-        if (Math.abs(delayMs - steadyDelayMs) > STEADY_WITHIN_MS) {
+        if (Math.abs(delayMs - steadyDelayMs) > Math.max(STEADY_WITHIN_MS, delayMs / 4)) {
             steadyDelayMs = delayMs;
             steadySinceMs = nowMs;
         } else if (nowMs - steadySinceMs > STEADY_FOR_MS && Math.abs(delayMs - usualDelayMs) > STEADY_WITHIN_MS) {

@@ -160,7 +160,8 @@ final class Trails {
                 point,
                 place.at(0, 0)
                         .spread(WAYPOINT_DOUBT * belief.xx, WAYPOINT_DOUBT * belief.xy, WAYPOINT_DOUBT * belief.yy));
-        if (track.isLive()) {
+        // A backlog can move a track many times in a step, and only the last of those has a row.
+        if (track.isLive() && !track.isBehind) {
             trail.markPublished(point);
         }
     }

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LateReportsTest {
     private static final int CORNER_S = 52;
@@ -62,6 +63,26 @@ class LateReportsTest {
 
         assertThat(desk.everLive).as("the buoy").hasSize(1);
         assertThat(desk.revisedTrails.values()).anySatisfy(trail -> assertFollowsTheCourse(trail, 42, 54));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aBacklogThatCarriesATrackOnInOneStepLeavesItsWayInTheTrail(boolean named) {
+        desk.play(0, 41, second -> reportEveryOther(second, named));
+        desk.play(41, 66, _ -> {});
+        IntStream.range(42, 66).forEach(second -> reportEveryOther(second, named));
+        desk.play(66, 72, second -> reportEveryOther(second, named));
+
+        assertThat(desk.revisedTrails.values()).singleElement().satisfies(trail -> assertFollowsTheCourse(trail, 45, 59));
+    }
+
+    @Test
+    void aBacklogIsNotTakenForItsSensorsUsualDelay() {
+        desk.play(0, 46, _ -> {});
+        IntStream.range(20, 39).forEach(second -> reportEveryOther(second, true));
+        desk.play(46, 55, _ -> {});
+
+        assertThat(desk.everLive).isEmpty();
     }
 
     @Test
