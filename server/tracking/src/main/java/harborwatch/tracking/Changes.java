@@ -111,6 +111,9 @@ final class Changes {
             }
             if (holder != null && Identities.succeeds(track, fix, holder)) {
                 boolean followsNothing = Identities.awaitsFix(holder, fix.timeMs);
+                if (followsNothing) {
+                    tracks.trails.absorb(track, holder, track.timeMs);
+                }
                 disown(holder, track);
                 if (followsNothing) {
                     finish(holder, Status.ENDED, 0);

@@ -27,7 +27,7 @@ final class LateReports {
     /** What a trail must gain to be refiltered, in waypoints' worth of information: at once, and in a lull. */
     private static final float GAIN_AT_ONCE = 8;
 
-    private static final float GAIN_IN_LULL = 1.5f;
+    static final float GAIN_IN_LULL = 1.5f;
     private static final long LULL_MS = 1_500;
     /** A report further off than this squared distance counts for less. */
     private static final double OUTLIER_SQUARED = 6;

@@ -81,7 +81,8 @@ final class Sensor {
             }
             watchedMs += (long) stepMs;
             // A backlog covers much of the sensor's time in little of ours, and says nothing of the usual delay.
-            double heldMs = Numbers.clamp((double) Math.min(timeMs - progressMs, nowMs - progressedAtMs), 0, DELAY_MEMORY_MS / 4);
+            double heldMs = Numbers.clamp(
+                    (double) Math.min(timeMs - progressMs, nowMs - progressedAtMs), 0, DELAY_MEMORY_MS / 4);
             usualDelayMs += heldMs / DELAY_MEMORY_MS * (nowMs - timeMs - usualDelayMs);
         }
         followSteadyDelay(nowMs - timeMs, nowMs);

@@ -73,7 +73,9 @@ class LateReportsTest {
         IntStream.range(42, 66).forEach(second -> reportEveryOther(second, named));
         desk.play(66, 72, second -> reportEveryOther(second, named));
 
-        assertThat(desk.revisedTrails.values()).singleElement().satisfies(trail -> assertFollowsTheCourse(trail, 45, 59));
+        assertThat(desk.revisedTrails.values())
+                .singleElement()
+                .satisfies(trail -> assertFollowsTheCourse(trail, 45, 59));
     }
 
     @Test
