@@ -12,6 +12,7 @@ import harborwatch.cli.access.ClientOptions;
 import harborwatch.node.link.Address;
 import harborwatch.simulator.LiveSimulation;
 import harborwatch.simulator.scenario.Scenario;
+import harborwatch.simulator.scenario.Storms;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.InetSocketAddress;
@@ -71,6 +72,18 @@ final class CheckCommand implements Callable<Integer> {
     @Option(names = "--part", paramLabel = "K", description = "Which of those this one is, from 1.")
     private int part = 1;
 
+    @Option(
+            names = "--at-flush",
+            paramLabel = "COMMAND",
+            description = "A shell command to run as the first storm's flush begins, such as one that kills a node.")
+    private @Nullable String atFlush;
+
+    @Option(
+            names = "--start-at",
+            paramLabel = "TIME",
+            description = "When to begin sending, in RFC 3339. Default: now.")
+    private @Nullable Instant startAt;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         List<Scenario> all = load.coasts();
@@ -78,6 +91,10 @@ final class CheckCommand implements Callable<Integer> {
         LoadOptions.require(seconds > 0, "--seconds must be at least 1");
         LoadOptions.require(part >= 1 && part <= parts, "--part must be the place of one of the --checkers");
         LoadOptions.require(parts <= all.size(), "each checker needs a coast; raise --coasts");
+        Storms storms = all.getFirst().storms();
+        LoadOptions.require(
+                atFlush == null || (!storms.equals(Storms.NONE) && storms.firstEndMs() < seconds * 1000L),
+                "--at-flush needs a scenario with a storm, and --seconds that reach its flush");
         BitSet unhealthy = outageSeconds();
         List<Scenario> own =
                 all.stream().filter(coast -> coast.coast() % parts == part - 1).toList();
@@ -85,11 +102,20 @@ final class CheckCommand implements Callable<Integer> {
         PrintWriter out = spec.commandLine().getOut();
         try (Subject subject = connect(all, own)) {
             long startMs = clock.millis() + LiveSimulation.SET_UP_MS * (checkers.isEmpty() ? 1 : 3);
+            if (startAt != null) {
+                LoadOptions.require(
+                        startAt.toEpochMilli() >= startMs, "--start-at must leave a few seconds to connect");
+                startMs = startAt.toEpochMilli();
+            }
             Path folder = spec.findOption("--data").getValue();
             try (var trial = new Trial(own, subject, watch.scored(), startMs, clock);
                     var usage = folder == null ? null : new NodeUsage(folder, trial::elapsedMs)) {
                 trial.readBackAtMost(watch.readBack());
                 out.println("Sending for " + seconds + " s from " + Instant.ofEpochMilli(startMs));
+                if (atFlush != null) {
+                    Thread.sleep(Math.max(0, all.getFirst().storms().firstEndMs() - trial.elapsedMs()));
+                    new ProcessBuilder("sh", "-c", atFlush).inheritIO().start();
+                }
                 Thread.sleep(Math.max(0, seconds * 1000L - trial.elapsedMs()));
                 Report report = trial.finish(second -> !unhealthy.get(second));
                 int fromSecond = Math.min(watch.warmUpS(), seconds / 2);

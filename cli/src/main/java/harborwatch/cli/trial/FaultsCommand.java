@@ -39,9 +39,9 @@ final class FaultsCommand implements Callable<Integer>, Installer {
     @Spec
     private CommandSpec spec;
 
-    @Parameters(paramLabel = "CASE", description = "Any of: ${COMPLETION-CANDIDATES}. Default: all but random.")
+    @Parameters(paramLabel = "CASE", description = "Any of: ${COMPLETION-CANDIDATES}. Default: all but the last three.")
     private List<FaultCase> cases = Arrays.stream(FaultCase.values())
-            .filter(one -> one != FaultCase.RANDOM)
+            .filter(one -> one.compareTo(FaultCase.WHOLE_BRIEF) < 0)
             .toList();
 
     @Mixin

@@ -19,7 +19,10 @@ final class WatchOptions {
                     + " cursor resumes, views and snapshots.")
     private Scrutiny scrutiny = Scrutiny.FULL;
 
-    @Option(names = "--officers", paramLabel = "N", description = "Further views, as load. Default: none.")
+    @Option(
+            names = "--officers",
+            paramLabel = "N",
+            description = "Views in the console's form, whose waits are timed. Default: none.")
     private int officers;
 
     @Option(names = "--no-score", description = "Do not score the picture, nor check for objects shown twice.")

@@ -1,5 +1,6 @@
 package harborwatch.client;
 
+import harborwatch.model.Bbox;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -77,6 +78,11 @@ public final class HarborClient implements AutoCloseable {
     /** Returns once the stream has begun, so every later update will reach the consumer. Close it before this client. */
     public UpdateReader updates(UpdateQuery query, Consumer<UpdateBatch> consumer) throws IOException {
         return new UpdateReader(nodes, query, consumer);
+    }
+
+    /** Follows the tracks in a box, as a screen does. Returns once the view has begun. Close it before this client. */
+    public Follower view(Bbox box, ViewListener listener) throws IOException {
+        return new Follower(nodes, new ViewSource(box, listener), ViewSource.PATIENCE);
     }
 
     /**

@@ -25,6 +25,7 @@ final class ImpatientStream extends InputStream implements Flow.Subscriber<List<
     private final Queue<ByteBuffer> unread = new ArrayDeque<>();
     private final CompletableFuture<Flow.Subscription> subscription = new CompletableFuture<>();
     private Duration patience;
+    private long waitedNanos;
 
     ImpatientStream(Duration patience) {
         this.patience = patience;
@@ -32,6 +33,13 @@ final class ImpatientStream extends InputStream implements Flow.Subscriber<List<
 
     void setPatience(Duration patience) {
         this.patience = patience;
+    }
+
+    /** How long reads have blocked since the last call. */
+    long takeWaitedMs() {
+        long waitedMs = TimeUnit.NANOSECONDS.toMillis(waitedNanos);
+        waitedNanos -= TimeUnit.MILLISECONDS.toNanos(waitedMs);
+        return waitedMs;
     }
 
     @Override
@@ -87,7 +95,9 @@ final class ImpatientStream extends InputStream implements Flow.Subscriber<List<
 
     private List<ByteBuffer> await() throws IOException {
         try {
+            long fromNanos = System.nanoTime();
             Arrival arrival = arrivals.poll(patience.toMillis(), TimeUnit.MILLISECONDS);
+            waitedNanos += System.nanoTime() - fromNanos;
             if (arrival == null) {
                 throw new HttpTimeoutException("silent for " + patience.toMillis() + " ms");
             }

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -43,9 +44,11 @@ final class JsonBatches implements UpdateReader.Batches {
                 var updates = new ArrayList<Updates>();
                 pieces.forEach(piece -> updates.addAll(piece.join()));
                 updates.addAll(last);
+                JsonNode cursor = JsonMapper.shared().readTree(takePiece());
                 return new UpdateBatch(
                         updates,
-                        JsonMapper.shared().readTree(takePiece()).path("cursor").asString());
+                        cursor.path("cursor").asString(),
+                        cursor.path("log_time").asLong(0));
             }
             lineStart = lineEnd;
             if (lineStart - pieceStart >= PIECE_BYTES) {

@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
@@ -24,6 +25,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes that a client knows, and which of them have failed it. Thread-safe. */
@@ -44,7 +46,10 @@ final class Nodes {
     private final String agent = "harbor-watch-client/" + UUID.randomUUID();
 
     private final CopyOnWriteArrayList<URI> known;
-    private final Set<URI> failed = ConcurrentHashMap.newKeySet();
+    /** Each with the number of its last failure. */
+    private final Map<URI, Long> failed = new ConcurrentHashMap<>();
+
+    private final AtomicLong failureCount = new AtomicLong();
     private final Set<URI> probing = ConcurrentHashMap.newKeySet();
     private final AtomicInteger turn = new AtomicInteger();
     private Set<URI> listed = new HashSet<>();
@@ -65,10 +70,11 @@ final class Nodes {
                 .header("User-Agent", agent);
     }
 
-    /** Tries each node once, those that have not failed first. A refusal ends the round. */
+    /** Tries each node once, those that failed longest ago or never first. A refusal ends the round. */
     <T> T firstToAnswer(Call<T> call) throws IOException {
         var failures = new ArrayList<String>();
-        Comparator<URI> failedLast = Comparator.comparing(Set.copyOf(failed)::contains);
+        Map<URI, Long> failedAt = Map.copyOf(failed);
+        Comparator<URI> failedLast = Comparator.comparing(node -> failedAt.getOrDefault(node, 0L));
         for (URI node : known.stream().sorted(failedLast).toList()) {
             try {
                 T answer = call.on(node);
@@ -144,24 +150,28 @@ final class Nodes {
             listed.removeAll(members);
             known.removeAll(listed);
             listed = new HashSet<>(members);
-            failed.retainAll(known);
+            failed.keySet().retainAll(known);
         }
     }
 
     /** The preferred node unless it has failed; else the first that has not; else each in turn. */
     URI choose(@Nullable URI preferred) {
-        if (preferred != null && !failed.contains(preferred)) {
+        if (preferred != null && !failed.containsKey(preferred)) {
             return preferred;
         }
         List<URI> all = List.copyOf(known);
         return all.stream()
-                .filter(node -> !failed.contains(node))
+                .filter(node -> !failed.containsKey(node))
                 .findFirst()
                 .orElseGet(() -> all.get(Math.floorMod(turn.getAndIncrement(), all.size())));
     }
 
+    boolean hasSeveral() {
+        return known.size() > 1;
+    }
+
     void onFailure(URI node) {
-        failed.add(node);
+        failed.put(node, failureCount.incrementAndGet());
     }
 
     void onSuccess(URI node) {
@@ -170,7 +180,7 @@ final class Nodes {
 
     /** Asks failed nodes whether they are back, so that no observation has to wait to find out. */
     void probeFailed() {
-        failed.forEach(node -> probe(node, () -> onSuccess(node)));
+        failed.keySet().forEach(node -> probe(node, () -> onSuccess(node)));
     }
 
     /** Asks whether a node can save observations, unless that is being asked, or was a moment ago. */

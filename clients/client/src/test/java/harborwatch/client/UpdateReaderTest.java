@@ -118,7 +118,7 @@ class UpdateReaderTest {
         var updates = new UpdateFrame.Updates(4, 9, rows, lineage);
         return format == Format.BINARY
                 ? updates.toBytes()
-                : text(new UpdateBatch(List.of(updates), "")).getBytes(UTF_8);
+                : text(new UpdateBatch(List.of(updates), "", 0)).getBytes(UTF_8);
     }
 
     private static byte[] cursor(Format format, String text) {

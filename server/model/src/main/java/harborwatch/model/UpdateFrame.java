@@ -58,6 +58,11 @@ public sealed interface UpdateFrame {
 
     /** Blocks for the next frame. The stream is endless, so any end throws {@link java.io.EOFException}. */
     static UpdateFrame read(InputStream stream) throws IOException {
+        return decode(readBody(stream));
+    }
+
+    /** The bytes that follow the next length. A view's frames are sent in the same way. */
+    static ByteBuffer readBody(InputStream stream) throws IOException {
         var in = new DataInputStream(stream);
         int length = Integer.reverseBytes(in.readInt());
         if (length < 0 || length > 1 << 26) {
@@ -65,6 +70,6 @@ public sealed interface UpdateFrame {
         }
         byte[] body = new byte[length];
         in.readFully(body);
-        return decode(ByteBuffer.wrap(body));
+        return ByteBuffer.wrap(body);
     }
 }

@@ -47,6 +47,10 @@ public final class ViewReader {
         return tracks.values();
     }
 
+    public boolean has(long id) {
+        return tracks.containsKey(id);
+    }
+
     /** Reads the bytes that follow a frame's length, and reports each track that it changes. */
     public Frame read(ByteBuffer body, Consumer<Track> onChange) {
         var in = new ByteReader(body).expectVersion("a view's frame", 1);

@@ -311,7 +311,9 @@ class UpdateStreamTest {
         cluster.node(1).picture.subscribe(new UpdateQuery(false, true, new TreeSet<>(), client.cursor), connection);
         cluster.run(3_000);
 
-        assertThat(cursors).anyMatch(line -> line.matches("\\{\"cursor\":\"[^\"]+\",\"behind_ms\":[1-8]\\d{3}}"));
+        assertThat(cursors)
+                .anyMatch(
+                        line -> line.matches("\\{\"cursor\":\"[^\"]+\",\"log_time\":\\d+,\"behind_ms\":[1-8]\\d{3}}"));
         assertThat(cursors.getLast()).startsWith("{\"cursor\":").doesNotContain("behind_ms");
     }
 
@@ -322,7 +324,7 @@ class UpdateStreamTest {
         cluster.run(3_000);
 
         assertThat(client.applied.cardinality()).isZero();
-        assertThat(connection.writes).isBetween(10, 13);
+        assertThat(connection.writes).isBetween(26, 31);
     }
 
     @Test

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 final class UpdateEncoder {
     private static final long CACHE_BYTES = 8 << 20;
     private static final byte[] CURSOR = JsonBytes.literal("{\"cursor\":");
+    private static final byte[] LOG_TIME = JsonBytes.literal(",\"log_time\":");
     private static final byte[] BEHIND = JsonBytes.literal(",\"behind_ms\":");
     private static final long LEAST_TOLD_LAG_MS = 1_000;
     private static final ByteBuffer NO_LINEAGE = new Lineage().encode();
@@ -48,7 +49,7 @@ final class UpdateEncoder {
         if (query.binary()) {
             return new UpdateFrame.Cursor(cursor.text()).toBytes();
         }
-        json.put(CURSOR).putString(cursor.text());
+        json.put(CURSOR).putString(cursor.text()).put(LOG_TIME).putNumber(cursor.logTime());
         if (behindMs >= LEAST_TOLD_LAG_MS) {
             json.put(BEHIND).putNumber(behindMs);
         }

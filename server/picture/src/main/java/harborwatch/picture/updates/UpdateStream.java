@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** One subscriber's update stream. Its whole state is a cursor, so a slow subscriber only falls behind. */
 final class UpdateStream {
     private static final long MAX_UNSENT_BYTES = 2 << 20;
-    private static final long CURSOR_INTERVAL_MS = 250;
+    private static final long CURSOR_INTERVAL_MS = 100;
     /** How long the first line waits to learn whether the cursor can be served, which only a status can tell. */
     private static final long PROBE_MS = 1_000;
     /** No log is meant to reach this far back, so a replica that is away is not worth waiting for. */

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The cores that this process may run on, which under {@code taskset} or in a container need not start at 0. */
@@ -13,6 +14,20 @@ final class Cores {
     private static final Pattern RANGE = Pattern.compile("([0-9]+)(?:-([0-9]+))?");
 
     private Cores() {}
+
+    static String text(List<Integer> cores) {
+        return cores.stream().map(String::valueOf).collect(Collectors.joining(","));
+    }
+
+    static void holdThisProcessTo(List<Integer> cores) throws IOException {
+        // A thread that ends meanwhile makes taskset fail, although all others have been moved.
+        Shell.run(
+                "sh",
+                "-c",
+                "taskset -a -p -c \"$0\" \"$1\" || true",
+                text(cores),
+                Long.toString(ProcessHandle.current().pid()));
+    }
 
     static List<Integer> allowed() throws IOException {
         return Files.readAllLines(Path.of("/proc/self/status")).stream()

@@ -1,6 +1,9 @@
 package harborwatch.checker.fault;
 
 import harborwatch.checker.fault.Rig.Gear;
+import harborwatch.checker.live.LiveCluster.Audience;
+import harborwatch.checker.live.LiveCluster.Scrutiny;
+import harborwatch.checker.live.Officers;
 import harborwatch.simulator.scenario.HotSpot;
 import harborwatch.simulator.scenario.Scenario;
 import harborwatch.simulator.scenario.Storms;
@@ -40,6 +43,8 @@ public enum FaultCase {
     AMID_CHECKPOINTS((stage, _) -> Faults.killAmidCheckpoints(stage)),
     AMID_STORM((stage, _) -> Faults.killAmidFlush(stage)),
     OVERLOAD((stage, _) -> Faults.overload(stage), Gear.ONE_CORE),
+    WHOLE_BRIEF((stage, _) -> Faults.killAsFlushBegins(stage), Gear.TWO_CORES),
+    FREEZE_AT_PEAK((stage, _) -> Faults.freezeAsFlushBegins(stage)),
     RANDOM((stage, _) -> drawFaults(stage), Gear.NETWORK, Gear.DISKS);
 
     @SuppressWarnings("ImmutableEnumChecker") // Lambdas without state.
@@ -75,8 +80,21 @@ public enum FaultCase {
         return switch (this) {
             case AMID_MOVES -> scenario.with(new HotSpot(0, scenario.traffic().lengthM() * 0.6, 12_000));
             case AMID_STORM, RANDOM -> scenario.with(Storms.USUAL.firstEndingAt(Faults.STORM_ENDS_MS));
+            case WHOLE_BRIEF, FREEZE_AT_PEAK ->
+                scenario.storms().equals(Storms.NONE) ? scenario.with(Storms.USUAL) : scenario;
             default -> scenario;
         };
+    }
+
+    /** Who reads in this case. The whole brief has 200 officers unless others were asked for, and nothing else but a stream. */
+    Audience adapt(Audience audience, List<Scenario> coasts) {
+        return this == WHOLE_BRIEF
+                ? new Audience(
+                        audience.format(),
+                        Scrutiny.STREAM,
+                        audience.checkedView(),
+                        audience.officers().isEmpty() ? Officers.boxes(coasts, 200) : audience.officers())
+                : audience;
     }
 
     void play(Stage stage) throws IOException, InterruptedException {

@@ -32,12 +32,20 @@ public final class FaultSuite {
      * @param worstP99Ms those clients' p99 in their worst ten seconds
      */
     public record Outcome(FaultCase faultCase, Report report, long stallMs, long worstP99Ms) {
-        public static final String HEADING = "case                  longest stall, ms  worst 10 s p99, ms  verdict";
+        public static final String HEADING =
+                "case                  longest stall, ms  worst 10 s p99, ms   unsaved  verdict";
 
         public String summary() {
             String verdict =
                     report.passed() ? "passed" : "FAILED " + report.findings().breaches();
-            return String.format(Locale.ROOT, "%-21s %,17d %,19d  %s", faultCase, stallMs, worstP99Ms, verdict);
+            return String.format(
+                    Locale.ROOT,
+                    "%-21s %,17d %,19d %8.3f%%  %s",
+                    faultCase,
+                    stallMs,
+                    worstP99Ms,
+                    100 * report.tally().timelyUnsavedShare(),
+                    verdict);
         }
     }
 
@@ -64,7 +72,7 @@ public final class FaultSuite {
         InstantSource clock = InstantSource.system();
         var coasts = plan.coasts().stream().map(faultCase::adapt).toList();
         long startMs = clock.millis() + LiveSimulation.SET_UP_MS;
-        try (var cluster = new LiveCluster(rig.access(), plan.audience());
+        try (var cluster = new LiveCluster(rig.access(), faultCase.adapt(plan.audience(), coasts));
                 var trial = new Trial(coasts, cluster, plan.scored(), startMs, clock);
                 var usage = new NodeUsage(folder, trial::elapsedMs)) {
             trial.readBackAtMost(plan.readBack());
@@ -94,7 +102,7 @@ public final class FaultSuite {
             Stage.awaitReady(stage.rig, stage.rig.nodes());
             faultCase.play(stage);
             stage.hold();
-            Stage.awaitReady(stage.rig, stage.rig.nodes());
+            Stage.awaitReady(stage.rig, stage.nodesInUse());
         } catch (Stage.Stuck stuck) {
             stage.fail(String.valueOf(stuck.getMessage()));
         }

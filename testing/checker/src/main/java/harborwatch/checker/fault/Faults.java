@@ -253,6 +253,27 @@ final class Faults {
         kill(stage, stage.busiest());
     }
 
+    /** The node stays away. */
+    static void killAsFlushBegins(Stage stage) throws IOException, InterruptedException {
+        Storms storms =
+                FaultCase.WHOLE_BRIEF.adapt(stage.plan.coasts().getFirst()).storms();
+        stage.sleepUntil(storms.firstEndMs() - 500);
+        int node = stage.busiest();
+        stage.sleepUntil(storms.firstEndMs());
+        stage.abandon(node);
+        stage.sleepUntil(storms.firstEndMs() + 25_000);
+    }
+
+    /** The first node is the one that the checker's stream reads. */
+    static void freezeAsFlushBegins(Stage stage) throws IOException, InterruptedException {
+        stage.sleepUntil(FaultCase.FREEZE_AT_PEAK
+                        .adapt(stage.plan.coasts().getFirst())
+                        .storms()
+                        .firstEndMs()
+                + 1_000);
+        pause(stage, 1, 15_000);
+    }
+
     /** Another coast's sensors flood the cluster. The first coast's must not suffer for it. */
     static void overload(Stage stage) throws IOException, InterruptedException {
         Scenario first = stage.plan.coasts().getFirst();

@@ -30,13 +30,14 @@ final class Rig implements AutoCloseable {
     private final int size;
     private final int basePort;
     private final Installer installer;
+    private final List<Integer> cores = Cores.allowed();
     private final Map<Integer, Process> processes = new ConcurrentHashMap<>();
     private final Map<Integer, LoopDisk> disks = new HashMap<>();
     private final List<Line> lines = new ArrayList<>();
     private final Thread onExit = new Thread(this::dismantle);
     private @Nullable Namespaces network;
     private @Nullable Access access;
-    private boolean oneCoreEach;
+    private int coresEach;
     private boolean dismantled;
 
     /** What a case needs beyond plain processes. */
@@ -44,7 +45,9 @@ final class Rig implements AutoCloseable {
         NETWORK,
         DISKS,
         /** Each node is held to one core, so that the cluster's capacity is within the checker's reach. */
-        ONE_CORE
+        ONE_CORE,
+        /** Each node is held to two cores, and the checker to the others. */
+        TWO_CORES
     }
 
     /** Where {@code harbor-watch init} puts the ports that nodes call each other on. */
@@ -59,7 +62,7 @@ final class Rig implements AutoCloseable {
         }
     }
 
-    Rig(Path folder, int size, int basePort, Installer installer) {
+    Rig(Path folder, int size, int basePort, Installer installer) throws IOException {
         this.folder = folder;
         this.size = size;
         this.basePort = basePort;
@@ -69,7 +72,10 @@ final class Rig implements AutoCloseable {
 
     void install(Set<Gear> gear) throws IOException {
         network = gear.contains(Gear.NETWORK) ? new Namespaces(basePort) : null;
-        oneCoreEach = gear.contains(Gear.ONE_CORE);
+        coresEach = gear.contains(Gear.TWO_CORES) ? 2 : gear.contains(Gear.ONE_CORE) ? 1 : 0;
+        if (coresEach == 2 && cores.size() > 2 * size) {
+            Cores.holdThisProcessTo(cores.subList(0, cores.size() - 2 * size));
+        }
         var hosts = new ArrayList<String>();
         for (int node : nodes()) {
             hosts.add(network == null ? "127.0.0.1" : network.add(node));
@@ -117,10 +123,11 @@ final class Rig implements AutoCloseable {
             throw new IllegalStateException("node " + node + " cannot be started now");
         }
         var command = new ArrayList<>(network == null ? List.<String>of() : network.enter(node));
-        if (oneCoreEach) {
-            List<Integer> cores = Cores.allowed();
-            int core = cores.get(Math.floorMod(-node, cores.size()));
-            command.addAll(List.of("taskset", "--cpu-list", Integer.toString(core)));
+        if (coresEach > 0) {
+            List<Integer> own = IntStream.range(0, coresEach)
+                    .mapToObj(core -> cores.get(Math.floorMod(core - node * coresEach, cores.size())))
+                    .toList();
+            command.addAll(List.of("taskset", "--cpu-list", Cores.text(own)));
         }
         command.addAll(wrapper);
         command.addAll(installer.nodeCommand(nodeFile(node)));
@@ -216,6 +223,9 @@ final class Rig implements AutoCloseable {
                 disk.setFrozen(false);
             }
             kill(nodes());
+            if (coresEach == 2) {
+                Cores.holdThisProcessTo(cores);
+            }
             lines.forEach(Line::close);
             for (LoopDisk disk : disks.values()) {
                 disk.close();

@@ -34,6 +34,7 @@ final class Stage {
     private final NodeUsage usage;
     private final BitSet outageSeconds = new BitSet();
     private final Set<Integer> victims = new TreeSet<>();
+    private final Set<Integer> abandoned = new TreeSet<>();
     private Runnable afterReport = () -> {};
     private boolean refusalsExpected;
 
@@ -130,6 +131,16 @@ final class Stage {
     void kill(List<Integer> nodes) {
         nodes.forEach(node -> hurt(node, "is killed"));
         rig.kill(nodes);
+    }
+
+    /** Kills a node for the rest of the case. */
+    void abandon(int node) {
+        abandoned.add(node);
+        kill(List.of(node));
+    }
+
+    List<Integer> nodesInUse() {
+        return rig.nodes().stream().filter(node -> !abandoned.contains(node)).toList();
     }
 
     void start(int node, String... wrapper) throws IOException {

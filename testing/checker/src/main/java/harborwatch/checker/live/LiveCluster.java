@@ -6,24 +6,25 @@ import harborwatch.checker.promise.Witness;
 import harborwatch.checker.run.Clerk;
 import harborwatch.checker.run.Inlet;
 import harborwatch.checker.run.Subject;
+import harborwatch.client.Follower;
 import harborwatch.client.Format;
 import harborwatch.client.HarborClient;
 import harborwatch.client.Sender;
 import harborwatch.client.UpdateQuery;
 import harborwatch.client.UpdateReader;
+import harborwatch.client.ViewListener;
 import harborwatch.model.Bbox;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackedObservations;
 import harborwatch.model.UpdateFrame.Updates;
 import harborwatch.model.Verdict;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -54,7 +55,7 @@ public final class LiveCluster implements Subject {
      *
      * @param format of what is sent, and of the first stream
      * @param checkedView the box of the views that are checked
-     * @param officers the boxes of further views, which only add load
+     * @param officers the boxes of further views, whose waits are timed
      */
     public record Audience(Format format, Scrutiny scrutiny, Bbox checkedView, List<Bbox> officers) {}
 
@@ -129,17 +130,22 @@ public final class LiveCluster implements Subject {
         });
     }
 
+    /** Each starts on the next node, and moves as the console does. */
     void seatOfficers(Clerk clerk) {
-        List<Line> lines = IntStream.range(
+        List<HarborClient> clients = IntStream.range(
                         0, Math.min(audience.officers().size(), access.nodes().size()))
-                .mapToObj(this::lineTo)
+                .mapToObj(access::clientFrom)
                 .toList();
+        clients.forEach(client -> closers.push(client::close));
         for (int officer = 0; officer < audience.officers().size(); officer++) {
-            Line line = lines.get(officer % lines.size());
-            String path = Reader.viewPath(audience.officers().get(officer));
+            HarborClient client = clients.get(officer % clients.size());
+            Bbox box = audience.officers().get(officer);
+            ViewListener screen = clerk.newScreen(Officers.watchesWholeCoast(officer));
             watchers.start("officer", clerk, () -> {
-                try (InputStream view = line.open(path)) {
-                    view.transferTo(OutputStream.nullOutputStream());
+                try (Follower view = client.view(box, screen)) {
+                    view.done().get();
+                } catch (ExecutionException e) {
+                    throw new IllegalStateException(e.getCause());
                 }
             });
         }

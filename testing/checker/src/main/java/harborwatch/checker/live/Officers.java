@@ -21,9 +21,13 @@ public final class Officers {
                 .toList();
     }
 
+    public static boolean watchesWholeCoast(int officer) {
+        return officer % 10 == 9;
+    }
+
     private static Bbox box(Scenario coast, int officer) {
         double lengthM = coast.traffic().lengthM();
-        boolean wholeCoast = officer % 10 == 9;
+        boolean wholeCoast = watchesWholeCoast(officer);
         double x = wholeCoast ? 0 : (officer * GOLDEN % 1 - 0.5) * lengthM;
         Plane plane = Simulation.planeOf(coast);
         double middleY = (Coast.NEAR_SIDE_Y + Coast.FAR_SIDE_Y) / 2;

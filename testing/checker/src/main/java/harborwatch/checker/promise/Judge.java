@@ -24,6 +24,7 @@ public final class Judge {
     private final Findings findings = new Findings();
     private final List<Witness> witnesses = new ArrayList<>();
     private final ReadBack readBack;
+    private final ScreenWaits screens = new ScreenWaits();
     private final Ledger ledger;
     private final Versions versions;
 
@@ -31,7 +32,7 @@ public final class Judge {
     public Judge(long startMs, Bbox harbor) {
         this.startMs = startMs;
         readBack = new ReadBack(findings, startMs);
-        ledger = new Ledger(witnesses, findings, readBack, harbor, startMs);
+        ledger = new Ledger(witnesses, findings, readBack, screens, harbor, startMs);
         versions = new Versions(findings, harbor, startMs);
     }
 
@@ -91,6 +92,15 @@ public final class Judge {
         return versions.pickTracks(count);
     }
 
+    public ScreenWaits screens() {
+        return screens;
+    }
+
+    /** {@code changes} has the id, the version before and the version now of each sampled track that changed. */
+    public void shown(boolean isWholeCoast, long[] changes, int bytes, long nowMs) {
+        screens.onFrame(isWholeCoast, changes, bytes, nowMs - startMs);
+    }
+
     /** Records a breach that its observer could tell alone. */
     public void breach(Breach breach, String evidence, long nowMs) {
         findings.add(breach, () -> evidence + ", at " + moment(nowMs - startMs));
@@ -100,6 +110,7 @@ public final class Judge {
     public void tidy(long nowMs) {
         ledger.closeOldAccounts(nowMs);
         versions.forgetOld(nowMs);
+        screens.countUpTo(nowMs - startMs);
     }
 
     public ReadBack readBack() {
@@ -118,6 +129,7 @@ public final class Judge {
     public Findings finish(IntPredicate healthy) {
         ledger.closeAllAccounts();
         readBack.judge();
+        screens.countUpTo(Long.MAX_VALUE);
         versions.judgeAbsencesBefore(Long.MAX_VALUE);
         Histogram latency = witnesses.getFirst().latency().during(healthy);
         if (latency.getValueAtPercentile(99) > PROMISED_MS) {

@@ -50,14 +50,22 @@ final class Ledger {
     private final List<Witness> witnesses;
     private final Findings findings;
     private final ReadBack readBack;
+    private final ScreenWaits screens;
     private final Bbox harbor;
     private final long startMs;
     private final long[] savedButUnseen = new long[Witness.MOST];
 
-    Ledger(List<Witness> witnesses, Findings findings, ReadBack readBack, Bbox harbor, long startMs) {
+    Ledger(
+            List<Witness> witnesses,
+            Findings findings,
+            ReadBack readBack,
+            ScreenWaits screens,
+            Bbox harbor,
+            long startMs) {
         this.witnesses = witnesses;
         this.findings = findings;
         this.readBack = readBack;
+        this.screens = screens;
         this.harbor = harbor;
         this.startMs = startMs;
     }
@@ -107,6 +115,7 @@ final class Ledger {
             if (breach == null) {
                 if ((word & SEEN) == 0) {
                     readBack.listed(sensor, seq, track);
+                    screens.onApplied(track, updates.tracks().version(lineage.trackRow(entry)), word & SENT_MS);
                 }
                 words.put(sensor, seq, word | seenBy(witness) | hashOf(track), nowMs);
                 savedButUnseen[witness.number] -= (word & SAVED) != 0 && isOwed(witness, word) ? 1 : 0;

@@ -4,6 +4,7 @@ import harborwatch.checker.promise.Breach;
 import harborwatch.checker.promise.Extent;
 import harborwatch.checker.promise.Judge;
 import harborwatch.checker.promise.Witness;
+import harborwatch.client.ViewListener;
 import harborwatch.model.UpdateFrame.Updates;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.time.InstantSource;
@@ -88,6 +89,10 @@ public final class Clerk {
             testimony.excuseUntil(Long.MAX_VALUE);
         }
         return testimony;
+    }
+
+    public ViewListener newScreen(boolean isWholeCoast) {
+        return new Screen(judge, clock, isWholeCoast);
     }
 
     /** See {@link Judge#seenSoFar}. */

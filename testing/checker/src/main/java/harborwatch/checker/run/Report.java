@@ -3,6 +3,7 @@ package harborwatch.checker.run;
 import com.google.errorprone.annotations.FormatMethod;
 import harborwatch.checker.promise.Findings;
 import harborwatch.checker.promise.Latency;
+import harborwatch.checker.promise.ScreenWaits;
 import harborwatch.checker.promise.Tally;
 import harborwatch.checker.promise.Witness;
 import harborwatch.checker.score.Score;
@@ -26,6 +27,7 @@ public record Report(
         Findings findings,
         Tally tally,
         List<Witness> witnesses,
+        ScreenWaits screens,
         long reads,
         long readBack,
         List<Score> scores,
@@ -55,7 +57,17 @@ public record Report(
         text.append(format(
                 "%-16s %8s %8s %8s %8s %14s %14s\n",
                 "stream", "p50", "p99", "p99.9", "max", "worst 10 s p99", "longest stall"));
-        witnesses.forEach(witness -> text.append(latencyLine(witness, second -> second >= fromSecond)));
+        witnesses.forEach(witness -> text.append(latencyLine(witness.name(), witness.latency(), fromSecond)));
+        text.append(latencyLine("local views", screens.local.latency(), fromSecond));
+        text.append(latencyLine("whole coast", screens.wholeCoast.latency(), fromSecond));
+        if (screens.wholeCoast.screens() > 0) {
+            text.append(format(
+                    "Each of %d local views took %,d bytes a second, and each of %d whole coasts %,d.\n",
+                    screens.local.screens(),
+                    bytesPerSecond(screens.local),
+                    screens.wholeCoast.screens(),
+                    bytesPerSecond(screens.wholeCoast)));
+        }
         witnesses.stream()
                 .filter(witness -> witness.excusedMs() > 0 && witness.latency().seconds() > 0)
                 .forEach(witness -> text.append(format(
@@ -90,19 +102,25 @@ public record Report(
         return text.append('\n').toString();
     }
 
-    private static String latencyLine(Witness witness, IntPredicate seconds) {
-        Histogram all = witness.latency().during(seconds);
+    private long bytesPerSecond(ScreenWaits.Kind kind) {
+        return kind.bytes() * 1000 / kind.screens() / lengthMs;
+    }
+
+    private static String latencyLine(String name, Latency latency, int fromSecond) {
+        IntPredicate seconds = second -> second >= fromSecond;
+        Histogram all = latency.during(seconds);
+        long stallMs = latency.longestStallMs(seconds);
         return all.getTotalCount() == 0
                 ? ""
                 : format(
-                        "%-16s %,8d %,8d %,8d %,8d %,14d %,14d\n",
-                        witness.name(),
+                        "%-16s %,8d %,8d %,8d %,8d %,14d %14s\n",
+                        name,
                         all.getValueAtPercentile(50),
                         all.getValueAtPercentile(99),
                         all.getValueAtPercentile(99.9),
                         all.getMaxValue(),
-                        witness.latency().worstWindowP99(seconds),
-                        witness.latency().longestStallMs(seconds));
+                        latency.worstWindowP99(seconds),
+                        stallMs == 0 ? "" : format("%,d", stallMs));
     }
 
     @FormatMethod

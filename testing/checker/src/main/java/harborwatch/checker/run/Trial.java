@@ -121,6 +121,7 @@ public final class Trial implements AutoCloseable {
                 judged.finish(healthy),
                 tally,
                 judged.witnesses(),
+                judged.screens(),
                 clerk.reads(),
                 judged.readBack().compared(),
                 scores,

@@ -1,0 +1,126 @@
+package harborwatch.client;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.http.HttpTimeoutException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Reads an endless reply on a thread of its own, and moves to another node when one fails, falls silent or lags. */
+public final class Follower implements AutoCloseable {
+    /** A new reply waits for every shard, which can take an election. */
+    private static final Duration OPENING_PATIENCE = Duration.ofSeconds(5);
+
+    private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+
+    /** What is followed. */
+    interface Source {
+        /** For the next connection. */
+        String path();
+
+        Messages read(InputStream stream);
+    }
+
+    interface Messages {
+        Message next() throws IOException;
+    }
+
+    /** @param logTime how far the reply has come, or 0 if that says nothing about the node */
+    record Message(long logTime, Runnable delivery) {}
+
+    private record Connection(URI node, Nodes.Endless reply, Messages messages, Message first) {}
+
+    private final Nodes nodes;
+    private final Source source;
+    private final Patience patience;
+    private final LagWatch lag = new LagWatch();
+    private final CompletableFuture<Void> done = new CompletableFuture<>();
+    private final Thread thread;
+
+    Follower(Nodes nodes, Source source, Duration leastPatience) throws IOException {
+        this.nodes = nodes;
+        this.source = source;
+        patience = new Patience(leastPatience.toMillis());
+        Connection first = nodes.firstToAnswer(this::connect);
+        thread = Thread.ofPlatform().name("harbor-follower").daemon().start(() -> run(first));
+    }
+
+    /**
+     * Completes on {@link #close}. Fails with what the consumer threw, or with a {@link RefusedException} if the
+     * token is revoked or the cursor has expired. While no node can be reached, it keeps trying.
+     */
+    public CompletableFuture<Void> done() {
+        return done;
+    }
+
+    /** Returns once the consumer has had its last call. */
+    @Override
+    public void close() {
+        done.complete(null);
+        if (!thread.equals(Thread.currentThread())) {
+            thread.interrupt();
+            try {
+                thread.join();
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+            }
+        }
+    }
+
+    private void run(Connection first) {
+        try {
+            follow(first);
+            while (!done.isDone()) {
+                reconnect();
+            }
+        } catch (RefusedException | InterruptedException | RuntimeException | Error e) {
+            done.completeExceptionally(e);
+        }
+    }
+
+    private void reconnect() throws RefusedException, InterruptedException {
+        try {
+            follow(nodes.firstToAnswer(this::connect));
+        } catch (RefusedException e) {
+            throw e;
+        } catch (IOException e) {
+            Thread.sleep(RETRY_DELAY);
+        }
+    }
+
+    private void follow(Connection connection) {
+        ImpatientStream wire = connection.reply.wire();
+        try (InputStream _ = connection.reply.body()) {
+            for (Message message = connection.first; !done.isDone(); message = connection.messages.next()) {
+                message.delivery.run();
+                long nowMs = nowMs();
+                if (lag.shouldLeave(message.logTime, wire.takeWaitedMs(), nowMs) && nodes.hasSeveral()) {
+                    break;
+                }
+                wire.setPatience(Duration.ofMillis(nodes.hasSeveral() ? patience.ms(nowMs) : Patience.LONGEST_MS));
+            }
+        } catch (IOException e) {
+            if (e instanceof HttpTimeoutException) {
+                patience.onRanOut(nowMs());
+            }
+        }
+        nodes.onFailure(connection.node);
+    }
+
+    private Connection connect(URI node) throws IOException, InterruptedException {
+        Nodes.Endless reply = nodes.open(node, source.path(), OPENING_PATIENCE);
+        try {
+            Messages messages = source.read(reply.body());
+            return new Connection(node, reply, messages, messages.next());
+        } catch (IOException | RuntimeException e) {
+            reply.body().close();
+            throw e;
+        }
+    }
+
+    private static long nowMs() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    }
+}

@@ -1,0 +1,31 @@
+package harborwatch.client;
+
+import harborwatch.model.Bbox;
+import harborwatch.model.UpdateFrame;
+import harborwatch.model.ViewReader;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+
+/** A binary view of a box, as the console asks for it. */
+record ViewSource(Bbox box, ViewListener listener) implements Follower.Source {
+    /** Three of a busy node's frames. */
+    static final Duration PATIENCE = Duration.ofMillis(750);
+
+    @Override
+    public String path() {
+        return "/v1/view?format=binary&unconfirmed=true&bbox=" + box.text();
+    }
+
+    @Override
+    public Follower.Messages read(InputStream stream) {
+        var view = new ViewReader();
+        return () -> {
+            ByteBuffer body = UpdateFrame.readBody(stream);
+            ViewReader.Frame frame = view.read(body, listener::onChange);
+            return new Follower.Message(
+                    frame.staleShards().isEmpty() ? frame.logTime() : 0,
+                    () -> listener.onFrame(view, frame, Integer.BYTES + body.capacity()));
+        };
+    }
+}

@@ -1,0 +1,47 @@
+package harborwatch.checker.run;
+
+import harborwatch.checker.promise.Judge;
+import harborwatch.checker.promise.ScreenWaits;
+import harborwatch.client.ViewListener;
+import harborwatch.model.ViewReader;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.time.InstantSource;
+
+/** One officer's screen, which tells the judge when the sampled tracks on it change. */
+final class Screen implements ViewListener {
+    private final Desk<Judge> judge;
+    private final InstantSource clock;
+    private final boolean isWholeCoast;
+    private final Long2LongOpenHashMap versions = new Long2LongOpenHashMap();
+    private final LongArrayList changes = new LongArrayList();
+
+    Screen(Desk<Judge> judge, InstantSource clock, boolean isWholeCoast) {
+        this.judge = judge;
+        this.clock = clock;
+        this.isWholeCoast = isWholeCoast;
+        judge.post(judged -> judged.screens().addScreen(isWholeCoast));
+    }
+
+    @Override
+    public void onChange(ViewReader.Track track) {
+        if (ScreenWaits.isSampled(track.id)) {
+            long before = versions.put(track.id, track.version);
+            if (before > 0) {
+                changes.addElements(changes.size(), new long[] {track.id, before, track.version});
+            }
+        }
+    }
+
+    @Override
+    public void onFrame(ViewReader view, ViewReader.Frame frame, int bytes) {
+        long nowMs = clock.millis();
+        long[] changed = changes.toLongArray();
+        changes.clear();
+        judge.post(judged -> judged.shown(isWholeCoast, changed, bytes, nowMs));
+        if (frame.hasPicture() && frame.staleShards().isEmpty()) {
+            // A track's time away from the screen is not a wait.
+            versions.keySet().removeIf((long id) -> !view.has(id));
+        }
+    }
+}
