@@ -66,6 +66,7 @@ final class OneNode implements Peers, AutoCloseable {
             ByteBuffer none = ByteBuffer.allocate(0);
             log.add(new Commit(
                     id,
+                    position.sequence() - 1,
                     position,
                     1,
                     logTime,

@@ -190,6 +190,7 @@ final class World {
         var ledger = new Ledger(0, new IdSet(), List.of(), ShardCounters.ZERO, ShardCounters.ZERO, null, new byte[0]);
         return new Commit.Draft(
                 1,
+                sequence - 1,
                 sequence,
                 logTime,
                 shard.dependencies,

@@ -3,6 +3,7 @@ package harborwatch.clustersim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -17,13 +18,22 @@ class ClusterSimulationTest {
     void keepsEveryPromiseUnderSeededFaults() {
         List<Run> runs = LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
                 .parallel()
-                .mapToObj(ClusterSimulationTest::run)
+                .mapToObj(seed -> run(seed, SimulatedCluster::runSmall))
                 .toList();
 
         assertThat(runs.stream().filter(run -> !run.brokenPromise().isEmpty())).isEmpty();
         assertThat(runs).allMatch(run -> run.applied() > 500);
         assertThat(runs.stream().mapToLong(Run::handoffs).sum()).isGreaterThan(SEEDS);
         assertThat(runs.stream().mapToLong(Run::cellMoves).sum()).isGreaterThan(SEEDS);
+    }
+
+    @Test
+    void recoversFromARewoundShard() {
+        assertThat(LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS / 5)
+                        .parallel()
+                        .mapToObj(seed -> run(seed, RewoundShard::run))
+                        .filter(run -> !run.brokenPromise().isEmpty()))
+                .isEmpty();
     }
 
     @Test
@@ -39,9 +49,9 @@ class ClusterSimulationTest {
                 .isPositive();
     }
 
-    private static Run run(long seed) {
+    private static Run run(long seed, LongFunction<CommitRecord> simulation) {
         try {
-            CommitRecord record = SimulatedCluster.runSmall(seed);
+            CommitRecord record = simulation.apply(seed);
             return new Run(seed, "", record.applied.size(), record.handoffs(), record.cellMoves());
         } catch (AssertionError | RuntimeException broken) {
             return new Run(seed, broken + " at " + broken.getStackTrace()[0], 0, 0, 0);

@@ -15,11 +15,14 @@ import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.Ledger;
 import harborwatch.stream.commit.Transfer;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -43,6 +46,8 @@ final class CommitRecord {
     private final Map<Long, Release> inTransit = new HashMap<>();
     private final PictureScorer scorer;
     private final WrongClocks clocks;
+    private final Set<Long> mayComeBack = new HashSet<>();
+    private final CellMap foundingCells;
     private CellMap cells;
     private int handoffs;
     private int cellMoves;
@@ -51,6 +56,7 @@ final class CommitRecord {
     CommitRecord(int shards, CellMap foundingCells, PictureScorer scorer, WrongClocks clocks) {
         this.clocks = clocks;
         this.scorer = scorer;
+        this.foundingCells = foundingCells;
         cells = foundingCells;
         for (int shard = 0; shard < shards; shard++) {
             commits.add(new ArrayList<>());
@@ -61,10 +67,16 @@ final class CommitRecord {
     void onCommit(Commit commit) {
         List<Commit> earlier = commits.get(commit.shard());
         long sequence = commit.position().sequence();
-        if (sequence <= earlier.size()) {
-            Commit first = earlier.get((int) sequence - 1);
+        long last = earlier.isEmpty() ? 0 : earlier.getLast().position().sequence();
+        if (sequence <= last) {
+            int found = Collections.binarySearch(
+                    earlier,
+                    commit,
+                    Comparator.comparingLong(any -> any.position().sequence()));
             require(
-                    first.position().equals(commit.position()) && first.entry().equals(commit.entry()),
+                    found >= 0
+                            && earlier.get(found).position().equals(commit.position())
+                            && earlier.get(found).entry().equals(commit.entry()),
                     Promise.DURABLE,
                     "shard %d has two commits numbered %d",
                     commit.shard(),
@@ -74,7 +86,7 @@ final class CommitRecord {
         boolean follows =
                 earlier.isEmpty() || commit.epoch() >= earlier.getLast().epoch();
         require(
-                follows && sequence == earlier.size() + 1,
+                follows && commit.previous() == last,
                 Promise.FENCED,
                 "commit %d of shard %d does not follow the one before",
                 sequence,
@@ -86,6 +98,27 @@ final class CommitRecord {
         checkTracks(commit);
         scorer.published(commit.tracks(), commit.lineage(), Math.min(commit.logTime(), clocks.trueTimeMs()));
         noteLedger(commit.shard(), commit.ledger());
+    }
+
+    /** The shard has lost its entries from this index on. Tracks that ended in them may come back, with higher versions. */
+    void rewind(int shard, long firstLostIndex) {
+        List<Commit> log = commits.get(shard);
+        while (!log.isEmpty() && log.getLast().position().index() >= firstLostIndex) {
+            log.removeLast();
+        }
+        ownership.set(shard, foundingCells);
+        for (Commit kept : log) {
+            ownership.set(shard, Objects.requireNonNullElse(kept.ledger().ownership(), ownership.get(shard)));
+        }
+        TrackRows rows = tracks.rows();
+        for (int row = 0; row < rows.size(); row++) {
+            long id = rows.id(row);
+            if (rows.status(row).isFinal() || owners.getOrDefault(id, shard) == shard || inTransit.containsKey(id)) {
+                mayComeBack.add(id);
+                owners.remove(id);
+                inTransit.remove(id);
+            }
+        }
     }
 
     boolean isSaved(Observations batch, int row) {
@@ -146,7 +179,8 @@ final class CommitRecord {
             require(
                     known == TrackTable.ABSENT
                             || (rows.version(row) > tracks.rows().version(known)
-                                    && !tracks.rows().status(known).isFinal()),
+                                    && (mayComeBack.remove(id)
+                                            || !tracks.rows().status(known).isFinal())),
                     Promise.VERSIONS_RISE,
                     "track %x has version %d after a later or final one",
                     id,
@@ -158,6 +192,10 @@ final class CommitRecord {
             }
         }
         for (long id : commit.released()) {
+            if (commit.ledger().transfers().isEmpty() && !mayComeBack.isEmpty()) {
+                // A rewound shard gives up a track that is with another.
+                continue;
+            }
             checkOwner(commit, id);
             owners.remove(id);
             everReleased.add(id);

@@ -4,6 +4,7 @@ import harborwatch.picture.port.PictureException;
 import harborwatch.picture.port.Subscriber;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A client's end of an endless reply. It sometimes reads slowly, and gives up on a node that goes silent. */
 final class Connection implements Subscriber {
@@ -14,6 +15,7 @@ final class Connection implements Subscriber {
     private long heardAtMs;
     private long slowUntilMs;
     private boolean closed;
+    private @Nullable Runnable onGone;
 
     Connection(SimulatedCluster cluster, Consumer<byte[]> reader) {
         this.cluster = cluster;
@@ -26,6 +28,10 @@ final class Connection implements Subscriber {
         int draw = cluster.random.nextInt(40);
         closed |= draw == 0;
         slowUntilMs = draw == 1 ? cluster.scheduler.nowMs() + 1_000 : slowUntilMs;
+    }
+
+    void allowGone(@Nullable Runnable action) {
+        onGone = action;
     }
 
     @Override
@@ -49,11 +55,15 @@ final class Connection implements Subscriber {
 
     @Override
     public void end(PictureException reason) {
+        closed = true;
+        if (onGone != null && reason.reason() == PictureException.Reason.GONE) {
+            onGone.run();
+            return;
+        }
         Promise.require(
                 reason.reason() == PictureException.Reason.UNAVAILABLE,
                 Promise.TRUE_ANSWERS,
                 "a stream was refused: %s",
                 reason);
-        closed = true;
     }
 }

@@ -29,10 +29,18 @@ final class Faults {
     private boolean clocksAreBusy;
 
     Faults(SimulatedCluster cluster) {
+        this(cluster, 1_500);
+    }
+
+    private Faults(SimulatedCluster cluster, long firstFaultMs) {
         this.cluster = cluster;
         random = cluster.random.split();
-        cluster.scheduler.after(1_500, this::strike);
+        cluster.scheduler.after(firstFaultMs, this::strike);
         cluster.scheduler.every(400, this::moveCell);
+    }
+
+    static Faults onlyCellMoves(SimulatedCluster cluster) {
+        return new Faults(cluster, Integer.MAX_VALUE);
     }
 
     void endAll() {

@@ -2,6 +2,7 @@ package harborwatch.clustersim;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,15 @@ final class Host {
     void wipeDisks() {
         reboot();
         disks = new HashMap<>();
+    }
+
+    Disk disk(int shard) {
+        return Objects.requireNonNull(disks.get(shard));
+    }
+
+    void replaceDisk(int shard, Disk disk) {
+        reboot();
+        disks.put(shard, disk);
     }
 
     void backUpDisks() {

@@ -177,6 +177,11 @@ final class NodeProcess implements Directory, LocalShards {
         }
     }
 
+    /** As gossip does once nobody claims the epoch. */
+    void forgetLeader(int shard) {
+        leaders.remove(shard);
+    }
+
     void pause() {
         paused = true;
     }

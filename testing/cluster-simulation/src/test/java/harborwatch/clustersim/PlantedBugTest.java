@@ -30,6 +30,34 @@ class PlantedBugTest {
 
     static final List<Bug> BUGS = List.of(
             new Bug(
+                    "counters carry on from where a rewound log ends",
+                    "stream/shard/Resumption.java",
+                    "outageMs < SHORTEST_OUTAGE_MS ? 0 : outageMs",
+                    "0",
+                    "VERSIONS_RISE|ONE_OWNER|RECOVERS",
+                    "runRewound"),
+            new Bug(
+                    "a receiver waits for transfers that it has forgotten",
+                    "stream/shard/TransferSender.java",
+                    "long follows = 0;",
+                    "long follows = confirmed;",
+                    "EXACTLY_ONCE|ONE_OWNER|RECOVERS",
+                    "runRewound"),
+            new Bug(
+                    "a rewound shard keeps tracks that it had handed over",
+                    "stream/shard/Resumption.java",
+                    "> query.sequence()",
+                    "< 0",
+                    "ONE_OWNER|VERSIONS_RISE",
+                    "runRewound"),
+            new Bug(
+                    "nobody checks who owns the cells",
+                    "stream/shard/Composer.java",
+                    "territory.replace(correction.corrected());",
+                    "",
+                    "ONE_OWNER|RECOVERS",
+                    "runRewound"),
+            new Bug(
                     "an open minute is taken to have a track's newest update",
                     "history/NewestUpdates.java",
                     "following(recent)",
@@ -73,8 +101,8 @@ class PlantedBugTest {
             new Bug(
                     "no outbox deduplication",
                     "stream/shard/TransferReceiver.java",
-                    "number == queued.get(sender) + 1",
-                    "number <= queued.get(sender) + 1",
+                    "number <= queued.get(sender)",
+                    "false",
                     "EXACTLY_ONCE|VERSIONS_RISE|ONE_OWNER"),
             new Bug(
                     "acknowledging before the commit",

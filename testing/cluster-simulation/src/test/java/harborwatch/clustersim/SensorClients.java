@@ -35,6 +35,7 @@ final class SensorClients {
     private final Map<ObservationId, Long> firstSentAtMs = new HashMap<>();
     private final List<AssertionError> failures = new ArrayList<>();
     private Predicate<Host> mustAnswer = _ -> false;
+    private final Set<ObservationId> neverAgain = new HashSet<>();
     private boolean sending = true;
     private int unanswered;
 
@@ -51,6 +52,13 @@ final class SensorClients {
 
     void stop() {
         sending = false;
+    }
+
+    /** After data was lost, earlier acknowledgements no longer count, and a repeat would rightly be applied again. */
+    void startAgain() {
+        sending = true;
+        acknowledged.clear();
+        neverAgain.addAll(firstSentAtMs.keySet());
     }
 
     /** To be called once the cluster is healthy and has gone quiet. */
@@ -78,7 +86,12 @@ final class SensorClients {
                     cluster.scheduler.nowMs(),
                     packet -> {
                         cluster.scorer.sent(packet);
-                        batch.addAll(packet.rows());
+                        Observations rows = packet.rows();
+                        for (int row = 0; row < rows.size(); row++) {
+                            if (!neverAgain.contains(new ObservationId(rows.sensor[row], rows.seq[row]))) {
+                                batch.add(rows, row);
+                            }
+                        }
                     },
                     cluster.scorer::sample);
         }

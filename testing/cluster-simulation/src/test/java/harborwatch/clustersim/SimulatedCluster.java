@@ -71,6 +71,10 @@ final class SimulatedCluster {
         return new SimulatedCluster(seed, 3, 4, 400).run();
     }
 
+    static CommitRecord runRewound(long seed) {
+        return RewoundShard.run(seed);
+    }
+
     /** Runs faults, then a recovery. Throws {@link AssertionError} at the first broken promise. */
     CommitRecord run() {
         hosts.forEach(Host::start);
@@ -102,11 +106,15 @@ final class SimulatedCluster {
                     .count();
             require(healthySeconds <= 10, Promise.SHOWN_ONCE, "%s", spell);
         }
+        checkOwners();
+        return record;
+    }
+
+    void checkOwners() {
         for (long leaf : sensors.leaves) {
             List<Integer> owners = record.ownersOf(leaf);
             require(owners.size() == 1, Promise.ONE_OWNER, "cell %x belongs to shards %s", leaf, owners);
         }
-        return record;
     }
 
     /** With no other fault, the other nodes must serve as usual. */

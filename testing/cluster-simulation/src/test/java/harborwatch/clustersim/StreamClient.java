@@ -26,7 +26,8 @@ final class StreamClient {
     private final SimulatedCluster cluster;
     private final SortedSet<Integer> shards;
     private final Map<Integer, Long> epochs = new HashMap<>();
-    private Cursor cursor = new Cursor(true, new TreeMap<>());
+    private @Nullable Runnable onGone;
+    private @Nullable Cursor cursor = new Cursor(true, new TreeMap<>());
     private @Nullable Connection connection;
 
     /** With no shards named, it follows all. */
@@ -34,6 +35,19 @@ final class StreamClient {
         this.cluster = cluster;
         this.shards = new TreeSet<>(shards);
         cluster.scheduler.every(100, this::stayConnected);
+    }
+
+    /** Its cursor lies in a part of a log that is lost. When it is told so, it subscribes anew. */
+    void expectToLoseItsPlace() {
+        if (connection != null) {
+            connection.allowGone(this::startAgain);
+        }
+        onGone = this::startAgain;
+    }
+
+    private void startAgain() {
+        cursor = null;
+        epochs.clear();
     }
 
     private void stayConnected() {
@@ -44,6 +58,7 @@ final class StreamClient {
         cluster.anyHost().run(process -> {
             if (connection == null || connection.isClosed()) {
                 connection = new Connection(cluster, this::read);
+                connection.allowGone(onGone);
                 process.picture.subscribe(new UpdateQuery(true, true, shards, cursor), connection);
             }
         });

@@ -44,6 +44,7 @@ class PromiseWatchTest {
         ByteBuffer none = ByteBuffer.allocate(0);
         watch.onCommit(new Commit(
                 0,
+                0,
                 LogPosition.START,
                 epoch,
                 logTime,

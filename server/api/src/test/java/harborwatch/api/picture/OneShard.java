@@ -123,6 +123,7 @@ final class OneShard implements LocalShards, Peers, AutoCloseable {
         var ledger = new Ledger(0, new IdSet(), List.of(), ShardCounters.ZERO, ShardCounters.ZERO, null, new byte[0]);
         ByteBuffer entry = new Commit.Draft(
                         1,
+                        sequence - 1,
                         sequence,
                         now,
                         ShardCounters.ZERO,

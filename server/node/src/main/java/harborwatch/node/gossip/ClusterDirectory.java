@@ -24,6 +24,10 @@ public final class ClusterDirectory implements Directory {
                         .equals(heard);
     }
 
+    void forget(int group, Leader leader) {
+        leaders.remove(group, leader);
+    }
+
     List<Heartbeat.Reading> ledBy(int node) {
         return leaders.entrySet().stream()
                 .filter(entry -> entry.getValue().node() == node)

@@ -68,7 +68,7 @@ public final class Gossip {
 
     /** A replica here has seen an election. If it won, all nodes hear at once: routers are waiting for that. */
     public void onElected(int group, int node, long epoch) {
-        if (directory.note(group, node, epoch) && node == peers.self()) {
+        if (noteLeader(group, node, epoch) && node == peers.self()) {
             beat();
             log.info("leading group={} epoch={}", group, epoch);
         }
@@ -160,16 +160,30 @@ public final class Gossip {
         if (from != peers.self()) {
             clock.hear(from, heartbeat.clock());
         }
-        heartbeat.claims().forEach(claim -> directory.note(claim.of(), from, claim.value()));
+        Heard last = heard.get(from);
+        long upSinceMs =
+                last != null && isUp(from) && !last.heartbeat().condition().standingBy() ? last.upSinceMs() : nowMs;
+        heard.put(from, new Heard(heartbeat, nowMs, upSinceMs));
+        heartbeat.claims().forEach(claim -> noteLeader(claim.of(), from, claim.value()));
         for (GroupReport report : heartbeat.condition().reports()) {
             if (report.epoch() >= directory.leader(report.group()).epoch()) {
                 reported.put(report.group(), new Reported(report, nowMs));
             }
         }
-        Heard last = heard.get(from);
-        long upSinceMs =
-                last != null && isUp(from) && !last.heartbeat().condition().standingBy() ? last.upSinceMs() : nowMs;
-        heard.put(from, new Heard(heartbeat, nowMs, upSinceMs));
         copy.onPeerAt(from, heartbeat.stateVersion());
+    }
+
+    /** A log that was rewound starts again from a lower epoch, which counts once nobody claims the higher one. */
+    private boolean noteLeader(int group, int node, long epoch) {
+        var known = directory.leader(group);
+        if (epoch <= known.epoch()
+                && known.node() != peers.self()
+                && (node != known.node() || epoch != known.epoch())
+                && current(known.node())
+                        .filter(beat -> beat.claims().contains(new Heartbeat.Reading(group, known.epoch())))
+                        .isEmpty()) {
+            directory.forget(group, known);
+        }
+        return directory.note(group, node, epoch);
     }
 }

@@ -47,6 +47,20 @@ final class GossipTest {
     }
 
     @Test
+    void theLeaderOfARewoundLogIsBelievedOnceNobodyClaimsAHigherEpoch() {
+        NODES.forEach(this::start);
+        lead(1, 40);
+        pass(1000);
+
+        start(1);
+        start(2);
+        pass(1000);
+        lead(2, 1);
+
+        assertThat(node(3).directory().leader(0)).isEqualTo(new Leader(2, 1));
+    }
+
+    @Test
     void aStoppingNodeIsUpButTakesNoWork() {
         NODES.forEach(this::start);
         NODES.forEach(node -> node(node).describe(new Condition(node == 2, "", List.of())));

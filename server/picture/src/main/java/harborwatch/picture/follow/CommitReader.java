@@ -73,6 +73,10 @@ public final class CommitReader {
 
     /** The next commit, or null if it is not here yet. */
     public @Nullable Commit peek() {
+        if (tail.hasDropped(fetchedSequence() + 1) && tail.oldest().index() <= position.index()) {
+            // A later commit at no later index: the log was rewound to before this reader's place.
+            reach = Reach.BEYOND;
+        }
         if (reach == Reach.WITHIN
                 && fetched.size() <= lastPageSize
                 && tail.hasDropped(fetchedSequence() + 1)
@@ -122,6 +126,6 @@ public final class CommitReader {
     }
 
     private long fetchedSequence() {
-        return position.sequence() + fetched.size();
+        return (fetched.isEmpty() ? position : fetched.getLast().position()).sequence();
     }
 }

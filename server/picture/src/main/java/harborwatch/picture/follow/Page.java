@@ -25,7 +25,11 @@ record Page(boolean isCut, long follows, List<Entry> entries) {
     List<Commit> commits(int shard, long previousSequence) {
         var commits = new ArrayList<Commit>();
         for (Entry entry : entries) {
-            var previous = new LogPosition(entry.index() - 1, previousSequence + commits.size());
+            var previous = new LogPosition(
+                    entry.index() - 1,
+                    commits.isEmpty()
+                            ? previousSequence
+                            : commits.getLast().position().sequence());
             Commit commit = Commit.accept(shard, previous, entry.index(), entry.term(), entry.bytes());
             if (commit != null) {
                 commits.add(commit);

@@ -73,10 +73,10 @@ public final class Relay {
         if (tail.sequence() <= after && loop.nowMs() < asker.untilMs()) {
             return false;
         }
-        long follows = tail.hasDropped(after + 1) ? tail.sequence() - 1 : after;
         var entries = new ArrayList<LogReader.Entry>();
         int bytes = 0;
-        Commit commit = tail.at(follows + 1);
+        Commit commit = tail.at(tail.hasDropped(after + 1) ? tail.sequence() : after + 1);
+        long follows = commit == null ? after : commit.previous();
         while (commit != null && bytes < NEWS_PAGE_BYTES) {
             entries.add(new LogReader.Entry(commit.position().index(), commit.epoch(), commit.entry()));
             bytes += commit.entry().remaining();

@@ -40,6 +40,10 @@ public sealed interface Cargo {
         return out.toBytes();
     }
 
+    static boolean isCell(byte[] encoded) {
+        return encoded[0] == 'C';
+    }
+
     static Cargo decode(byte[] bytes) {
         var in = new ByteReader(bytes);
         int type = in.getByte();

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * A record that is committed and has passed the fence. Nothing leaves a shard except from one of these. Immutable
  * by agreement, so any thread may read it.
  *
+ * @param previous the sequence of the commit before, which after an outage is more than one less
  * @param entry the log entry that this was read from, for passing on to a reader on another node
  * @param dependencies for each other shard, the sequence of its newest commit that must be published before this
  *     one. Complete and transitive.
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Commit(
         int shard,
+        long previous,
         LogPosition position,
         long epoch,
         long logTime,
@@ -38,6 +40,7 @@ public record Commit(
     /** A record as the worker composes it, before the log has had its say. */
     public record Draft(
             long epoch,
+            long previous,
             long sequence,
             long logTime,
             ShardCounters dependencies,
@@ -51,7 +54,8 @@ public record Commit(
         /** Composes the entry in {@code scratch}, whose earlier content is lost. */
         public ByteBuffer toEntry(ByteWriter scratch) {
             scratch.clear();
-            scratch.putByte(VERSION).putVarint(epoch).putVarint(sequence).putLong(logTime);
+            scratch.putByte(VERSION).putVarint(epoch).putVarint(previous + 1);
+            scratch.putVarint(sequence - previous - 1).putLong(logTime);
             dependencies.write(scratch);
             tracks.write(scratch);
             scratch.putVarint(released.length).putLongs(released, released.length);
@@ -80,6 +84,7 @@ public record Commit(
         if (epoch != term || sequence != previous.sequence() + 1) {
             return null;
         }
+        long skipped = version == WITHOUT_OBSERVATIONS ? 0 : in.getVarint();
         long logTime = in.getLong();
         ShardCounters dependencies = ShardCounters.read(in);
         TrackRows tracks = TrackRows.read(in);
@@ -89,9 +94,10 @@ public record Commit(
         ByteBuffer observations = in.take(version == WITHOUT_OBSERVATIONS ? 0 : in.getCount());
         Revisions revisions = version == WITHOUT_OBSERVATIONS ? new Revisions() : Revisions.read(in);
         ByteBuffer ledger = in.take(in.remaining());
-        var position = new LogPosition(index, sequence);
+        var position = new LogPosition(index, sequence + skipped);
         return new Commit(
                 shard,
+                previous.sequence(),
                 position,
                 epoch,
                 logTime,

@@ -6,7 +6,7 @@ import harborwatch.model.ByteWriter;
 /**
  * One entry of an outbox: part of the sender's commit, and resent until the receiver has committed it.
  *
- * @param number counts from 1 for each pair of shards
+ * @param number rises for each pair of shards, with gaps. It follows the record's sequence, so a rewound log reuses none.
  * @param cargo an encoded {@link Cargo}, which standbys store without reading
  */
 public record Transfer(int toShard, long number, byte[] cargo) {

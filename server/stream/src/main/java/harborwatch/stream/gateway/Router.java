@@ -134,7 +134,9 @@ public final class Router {
     private void inquire(long now) {
         var idsByShard = new TreeMap<Integer, LongArrayList>();
         attempts.forEach((id, attempt) -> {
-            if (attempt.sent() && now - attempt.sinceMs() >= INQUIRE_AFTER_MS) {
+            if (attempt.sent()
+                    && now - attempt.sinceMs() >= INQUIRE_AFTER_MS
+                    && directory.leader(attempt.part().shard()).node() != Leader.UNKNOWN.node()) {
                 idsByShard
                         .computeIfAbsent(attempt.part().shard(), _ -> new LongArrayList())
                         .add((long) id);

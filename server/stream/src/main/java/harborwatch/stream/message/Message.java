@@ -1,5 +1,6 @@
 package harborwatch.stream.message;
 
+import harborwatch.model.CellMap;
 import harborwatch.model.Observations;
 import harborwatch.stream.commit.Transfer;
 
@@ -56,8 +57,8 @@ public sealed interface Message {
     /** No answer will come. If {@code appended}, the observations may be saved all the same. */
     record Dropped(long requestId, boolean appended) implements ToRouter {}
 
-    /** A committed transfer. */
-    record Delivery(int fromShard, Transfer transfer) implements ToShard {
+    /** A committed transfer, which {@code follows} another that is not known to have arrived, or else 0. */
+    record Delivery(int fromShard, long follows, Transfer transfer) implements ToShard {
         @Override
         public int shard() {
             return transfer.toShard();
@@ -69,4 +70,24 @@ public sealed interface Message {
 
     /** Ghosts as of the sender's commit {@code sequence}. */
     record Ghosts(int shard, int fromShard, long sequence, byte[] ghosts) implements ToShard {}
+
+    /** Asks which tracks may have come from commits of {@code fromShard} after {@code sequence}, its last. */
+    record TrackQuery(int shard, int fromShard, long sequence) implements ToShard {}
+
+    record HeldTracks(int shard, int fromShard, long[] ids) implements ToShard {}
+
+    record ClaimQuery(int shard, int fromShard, long round) implements ToShard {}
+
+    /**
+     * A shard's map, as of a commit that was appended after the query came.
+     *
+     * @param revision changes whenever the map does
+     * @param releasing whether a cell that it gave away may still be on its way
+     * @param stateTime the log time that its worker started from, while that is checking ownership too
+     */
+    record Claims(
+            int shard, int fromShard, long round, long revision, boolean releasing, long stateTime, CellMap ownership)
+            implements ToShard {
+        public static final long NOT_CHECKING = Long.MAX_VALUE;
+    }
 }

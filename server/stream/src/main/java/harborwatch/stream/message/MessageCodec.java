@@ -2,17 +2,22 @@ package harborwatch.stream.message;
 
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.CellMap;
 import harborwatch.model.FormatException;
 import harborwatch.model.ObservationCodec;
 import harborwatch.model.Observations;
 import harborwatch.stream.commit.Transfer;
 import harborwatch.stream.message.Message.Answered;
+import harborwatch.stream.message.Message.ClaimQuery;
+import harborwatch.stream.message.Message.Claims;
 import harborwatch.stream.message.Message.Delivery;
 import harborwatch.stream.message.Message.Dropped;
 import harborwatch.stream.message.Message.Ghosts;
+import harborwatch.stream.message.Message.HeldTracks;
 import harborwatch.stream.message.Message.Inquiry;
 import harborwatch.stream.message.Message.Receipt;
 import harborwatch.stream.message.Message.Submit;
+import harborwatch.stream.message.Message.TrackQuery;
 import java.nio.ByteBuffer;
 
 /** The form that messages take between nodes. */
@@ -43,12 +48,26 @@ public final class MessageCodec {
                 out.putInts(m.answers(), m.rows().length);
             }
             case Dropped m -> out.putByte('D').putLong(m.requestId()).putByte(m.appended() ? 1 : 0);
-            case Delivery m -> m.transfer().write(out.putByte('M').putVarint(m.fromShard()));
+            case Delivery m ->
+                m.transfer().write(out.putByte('M').putVarint(m.fromShard()).putVarint(m.follows()));
             case Receipt m ->
                 out.putByte('R').putVarint(m.shard()).putVarint(m.fromShard()).putVarint(m.number());
             case Ghosts m -> {
                 out.putByte('G').putVarint(m.shard()).putVarint(m.fromShard());
                 out.putVarint(m.sequence()).putBlob(m.ghosts());
+            }
+            case TrackQuery m ->
+                out.putByte('t').putVarint(m.shard()).putVarint(m.fromShard()).putVarint(m.sequence());
+            case HeldTracks m -> {
+                out.putByte('T').putVarint(m.shard()).putVarint(m.fromShard());
+                out.putVarint(m.ids().length).putLongs(m.ids(), m.ids().length);
+            }
+            case ClaimQuery m ->
+                out.putByte('c').putVarint(m.shard()).putVarint(m.fromShard()).putLong(m.round());
+            case Claims m -> {
+                out.putByte('C').putVarint(m.shard()).putVarint(m.fromShard()).putLong(m.round());
+                out.putVarint(m.revision()).putByte(m.releasing() ? 1 : 0).putLong(m.stateTime());
+                m.ownership().write(out);
             }
         }
         return out.view();
@@ -59,12 +78,24 @@ public final class MessageCodec {
         int type = in.getByte();
         return switch (type) {
             case 'S' -> readSubmit(in);
-            case 'I' -> readInquiry(in);
+            case 'I' -> new Inquiry(in.getVarintAsInt(), in.getVarintAsInt(), readLongs(in));
             case 'A' -> readAnswered(in);
             case 'D' -> new Dropped(in.getLong(), in.getByte() != 0);
-            case 'M' -> new Delivery(in.getVarintAsInt(), Transfer.read(in));
+            case 'M' -> new Delivery(in.getVarintAsInt(), in.getVarint(), Transfer.read(in));
             case 'R' -> new Receipt(in.getVarintAsInt(), in.getVarintAsInt(), in.getVarint());
             case 'G' -> new Ghosts(in.getVarintAsInt(), in.getVarintAsInt(), in.getVarint(), in.getBlob());
+            case 't' -> new TrackQuery(in.getVarintAsInt(), in.getVarintAsInt(), in.getVarint());
+            case 'T' -> new HeldTracks(in.getVarintAsInt(), in.getVarintAsInt(), readLongs(in));
+            case 'c' -> new ClaimQuery(in.getVarintAsInt(), in.getVarintAsInt(), in.getLong());
+            case 'C' ->
+                new Claims(
+                        in.getVarintAsInt(),
+                        in.getVarintAsInt(),
+                        in.getLong(),
+                        in.getVarint(),
+                        in.getByte() != 0,
+                        in.getLong(),
+                        CellMap.read(in));
             default -> throw new FormatException("a message between nodes has the unknown type " + type);
         };
     }
@@ -76,17 +107,13 @@ public final class MessageCodec {
         Observations observations = ObservationCodec.read(in);
         long[] leaves = new long[observations.size()];
         in.getLongs(leaves, leaves.length);
-        // During an upgrade, the older nodes neither write nor read the sender.
-        int sender = in.remaining() > 0 ? in.getInt() : Submit.UNKNOWN_SENDER;
-        return new Submit(shard, replyNode, requestId, sender, observations, leaves);
+        return new Submit(shard, replyNode, requestId, in.getInt(), observations, leaves);
     }
 
-    private static Inquiry readInquiry(ByteReader in) {
-        int shard = in.getVarintAsInt();
-        int replyNode = in.getVarintAsInt();
-        long[] requestIds = new long[in.getCount()];
-        in.getLongs(requestIds, requestIds.length);
-        return new Inquiry(shard, replyNode, requestIds);
+    private static long[] readLongs(ByteReader in) {
+        long[] values = new long[in.getCount()];
+        in.getLongs(values, values.length);
+        return values;
     }
 
     private static Answered readAnswered(ByteReader in) {

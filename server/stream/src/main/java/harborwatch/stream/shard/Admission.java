@@ -55,8 +55,7 @@ final class Admission {
             long leaf = submit.leaves()[row];
             int owner = ownership.ownerOf(leaf);
             int answer = owner == shard
-                    ? judge(submit.observations(), row, leaf, batch.shed().get(row))
-                            .code()
+                    ? judge(submit.observations(), row, leaf, batch).code()
                     : Answered.redirectTo(owner);
             if (answer != Verdict.SAVED.code()) {
                 rows.add(row);
@@ -66,7 +65,7 @@ final class Admission {
         return new Answered(submit.requestId(), sequence, logTime, rows.toIntArray(), answers.toIntArray());
     }
 
-    private Verdict judge(Observations batch, int row, long leaf, boolean shed) {
+    private Verdict judge(Observations batch, int row, long leaf, Waiting marks) {
         long time = batch.time[row];
         if (time > logTime + Verdict.FUTURE_AFTER_MS) {
             return Verdict.FUTURE;
@@ -82,7 +81,10 @@ final class Admission {
             return Verdict.LATE;
         }
         meter.noteOffered(leaf);
-        if (shed) {
+        if (marks.poisonous().get(row)) {
+            return Verdict.INVALID;
+        }
+        if (marks.shed().get(row)) {
             return Verdict.OVERLOAD;
         }
         recordIds.addNew(group, batch.seq[row]);

@@ -31,8 +31,12 @@ final class Backlog {
     private static final long HOPELESS_AFTER_MS = 2_200;
     private static final int COMMITS_TO_PUBLISH = 5;
 
-    /** A batch, and which of its rows there is no room for. */
-    record Waiting(Submit submit, long arrivedAtMs, BitSet shed) {
+    /** A batch, which of its rows there is no room for, and which would make the tracker fail. */
+    record Waiting(Submit submit, long arrivedAtMs, BitSet shed, BitSet poisonous) {
+        int rows() {
+            return submit.observations().size();
+        }
+
         int keptRows() {
             return submit.observations().size() - shed.cardinality();
         }
@@ -50,7 +54,7 @@ final class Backlog {
         }
         sendersInTurn
                 .computeIfAbsent(submit.sender(), _ -> new SenderQueue())
-                .add(new Waiting(submit, nowMs, new BitSet(0)));
+                .add(new Waiting(submit, nowMs, new BitSet(0), new BitSet(0)));
     }
 
     boolean isEmpty() {

@@ -2,7 +2,11 @@ package harborwatch.stream.shard;
 
 import harborwatch.model.ByteWriter;
 import harborwatch.model.CellMap;
+import harborwatch.model.Lineage;
 import harborwatch.model.Observations;
+import harborwatch.model.Revisions;
+import harborwatch.model.Status;
+import harborwatch.model.TrackedObservations;
 import harborwatch.stream.cluster.ClusterTime;
 import harborwatch.stream.commit.Cargo;
 import harborwatch.stream.commit.Commit;
@@ -11,7 +15,6 @@ import harborwatch.stream.commit.Ledger;
 import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.message.Message.Delivery;
 import harborwatch.stream.message.Message.Ghosts;
-import harborwatch.stream.message.Message.Receipt;
 import harborwatch.stream.segment.SegmentEncoder;
 import harborwatch.stream.shard.Backlog.Waiting;
 import harborwatch.tracking.Parcel;
@@ -19,8 +22,10 @@ import harborwatch.tracking.SensorEstimate;
 import harborwatch.tracking.Step;
 import harborwatch.tracking.Tracking;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongSets;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,35 +33,35 @@ import org.jspecify.annotations.Nullable;
  * state runs ahead of the log, and nothing here sends anything.
  */
 final class Composer {
+    /** More births a millisecond than a worker sustains. */
+    private static final long IDS_PER_SKIPPED_RECORD = 256;
+
     private final int shard;
     private final long epoch;
     private final ShardContext context;
-    private final TransferReceiver incoming;
+    private final ShardState state;
     private final TransferSender outgoing;
     private final LoadMeter meter;
     private final ShardTerritory territory;
-    private final Tracking tracker;
     private final Observations admitted = new Observations();
     private final SegmentEncoder observations = new SegmentEncoder();
     private final ByteWriter scratch = new ByteWriter();
+    private @Nullable Tracking tracker;
+    private ShardCounters received;
+    private CellMap recordedOwnership;
     private long logTime;
     private long tracksBorn;
     private ShardCounters dependencies;
     private @Nullable CellMove move;
     private boolean published;
+    private boolean forgetsSensors;
 
-    Composer(
-            int shard,
-            long epoch,
-            ShardState state,
-            ShardContext context,
-            TransferReceiver incoming,
-            TransferSender outgoing,
-            LoadMeter meter) {
+    Composer(int shard, long epoch, ShardState state, ShardContext context, TransferSender outgoing, LoadMeter meter) {
+
         this.shard = shard;
         this.epoch = epoch;
         this.context = context;
-        this.incoming = incoming;
+        this.state = state;
         this.outgoing = outgoing;
         this.meter = meter;
         logTime = context.time().disproves(state.logTime) ? context.time().nowMs() : state.logTime;
@@ -64,52 +69,65 @@ final class Composer {
         dependencies = state.dependencies;
         territory = new ShardTerritory(shard, state.ownership, outgoing::isReachable);
         territory.useHint(context.directory().cells());
-        tracker = context.trackers().apply(territory, () -> ++tracksBorn << ShardConfig.SHARD_BITS | shard);
-        tracker.restore(state.tracks(), state.lessons, logTime);
+        received = state.received;
+        recordedOwnership = state.ownership;
+        outgoing.rollBack();
+    }
+
+    /** The tracker is restored from committed state at the first step, so no record may be pending then. */
+    boolean hasTracker() {
+        return tracker != null;
+    }
+
+    /** The log entry of a record that has no step. Only before the first step. */
+    ByteBuffer compose(Pending record, long clusterTimeMs, Rewrite rewrite) {
+        begin(record, clusterTimeMs);
+        Step step = new Step(
+                rewrite.rows(),
+                new Lineage(),
+                new Revisions(),
+                new TrackedObservations(),
+                new TreeMap<>(),
+                new TreeMap<>(),
+                new byte[0]);
+        return encode(record, step, rewrite.released().toLongArray(), null);
     }
 
     /**
-     * Fills in {@code record}, and returns its log entry.
+     * Fills in {@code record}, and returns its log entry. If it throws, this composer is of no more use.
      *
      * @param earlierIds every id that was saved before this record
      */
-    ByteBuffer compose(Pending record, long majorityTimeMs, Backlog backlog, List<IdSet> earlierIds) {
-        logTime = Math.max(logTime, majorityTimeMs);
-        CellMap ownershipBefore = territory.ownership();
+    ByteBuffer compose(Pending record, long clusterTimeMs, StepInput input, List<IdSet> earlierIds) {
+        Tracking tracking = tracker();
+        begin(record, clusterTimeMs);
         territory.useHint(context.directory().cells());
-
-        readIncoming(record);
-        admit(record, backlog.takeStep(logTime, context.monotonicMs()), earlierIds);
-        tracker.observe(admitted, logTime);
+        readIncoming(record, input);
+        admit(record, input.batches(), earlierIds);
+        tracking.observe(admitted, logTime);
         CellMove releasing = advanceMove(record);
-        Step step = tracker.finishStep(logTime);
+        Step step = tracking.finishStep(logTime);
         long[] released = writeToNeighbours(record, step);
         if (releasing != null) {
             record.transfers.add(releasing.release(outgoing, logTime));
         }
-
         published = step.changes().size() > 0;
-        CellMap ownership = territory.ownership().equals(ownershipBefore) ? null : territory.ownership();
-        var ledger = new Ledger(
-                tracksBorn,
-                record.savedIds,
-                record.transfers,
-                incoming.consumed(),
-                outgoing.delivered(),
-                ownership,
-                step.lessons());
-        return new Commit.Draft(
-                        epoch,
-                        record.sequence,
-                        logTime,
-                        dependencies,
-                        step.changes(),
-                        released,
-                        step.lineage(),
-                        observations.encode(step.observations(), logTime),
-                        step.revisions(),
-                        ledger)
-                .toEntry(scratch);
+        CellMap ownership = territory.ownership().equals(recordedOwnership) ? null : territory.ownership();
+        recordedOwnership = territory.ownership();
+        return encode(record, step, released, ownership);
+    }
+
+    /** For state that no tracker can be restored from. */
+    List<Rewrite> startFromNothing() {
+        forgetsSensors = true;
+        return Rewrite.of(state.tracks(), LongSets.emptySet(), 1, _ -> Status.ENDED);
+    }
+
+    /** Does nothing if the map has changed since, or is about to. */
+    void correct(OwnershipCheck.Correction correction) {
+        if (move == null && territory.ownership().equals(correction.replaces())) {
+            territory.replace(correction.corrected());
+        }
     }
 
     /** How many observations the last record admitted. */
@@ -126,6 +144,11 @@ final class Composer {
         return logTime;
     }
 
+    /** By sender, the last transfer that a record has consumed. */
+    ShardCounters received() {
+        return received;
+    }
+
     boolean owns(long cell) {
         return territory.ownership().ownerOfWhole(cell) == shard;
     }
@@ -139,18 +162,57 @@ final class Composer {
     }
 
     List<SensorEstimate> sensorEstimates() {
-        return tracker.sensorEstimates();
+        return tracker == null ? List.of() : tracker.sensorEstimates();
     }
 
-    private void readIncoming(Pending record) {
-        for (Ghosts update : incoming.takeGhosts()) {
-            tracker.acceptGhosts(update.fromShard(), update.ghosts(), logTime);
+    private Tracking tracker() {
+        if (tracker == null) {
+            tracker = context.trackers().apply(territory, () -> ++tracksBorn << ShardConfig.SHARD_BITS | shard);
+            tracker.restore(state.tracks(), forgetsSensors ? new byte[0] : state.lessons, logTime);
         }
-        for (Delivery delivery : incoming.takeTransfers()) {
+        return tracker;
+    }
+
+    private void begin(Pending record, long clusterTimeMs) {
+        logTime = Math.max(logTime, clusterTimeMs);
+        tracksBorn += (record.sequence - record.previous - 1) * IDS_PER_SKIPPED_RECORD;
+        outgoing.beginRecord(record.sequence);
+    }
+
+    private ByteBuffer encode(Pending record, Step step, long[] released, @Nullable CellMap ownership) {
+        var ledger = new Ledger(
+                tracksBorn,
+                record.savedIds,
+                record.transfers,
+                received,
+                outgoing.delivered(),
+                ownership,
+                step.lessons());
+        return new Commit.Draft(
+                        epoch,
+                        record.previous,
+                        record.sequence,
+                        logTime,
+                        dependencies,
+                        step.changes(),
+                        released,
+                        step.lineage(),
+                        observations.encode(step.observations(), logTime),
+                        step.revisions(),
+                        ledger)
+                .toEntry(scratch);
+    }
+
+    private void readIncoming(Pending record, StepInput input) {
+        for (Ghosts update : input.ghosts()) {
+            tracker().acceptGhosts(update.fromShard(), update.ghosts(), logTime);
+        }
+        for (Delivery delivery : input.deliveries()) {
+            received = received.raise(delivery.fromShard(), delivery.transfer().number());
             switch (Cargo.decode(delivery.transfer().cargo())) {
                 case Cargo.Tracks(Parcel parcel, ShardCounters causes) -> {
                     dependencies = dependencies.raise(causes);
-                    tracker.acceptParcel(delivery.fromShard(), parcel, logTime);
+                    tracker().acceptParcel(delivery.fromShard(), parcel, logTime);
                 }
                 case Cargo.Ids(IdSet savedIds) -> record.savedIds.addAll(savedIds);
                 case Cargo.Cell(long cell, IdSet newestIds, long releasedAt) -> {
@@ -162,9 +224,6 @@ final class Composer {
                     territory.assign(cell, shard);
                 }
             }
-        }
-        for (int sender : incoming.takeOwedReceipts()) {
-            record.notices.add(new Receipt(sender, shard, incoming.consumed().get(sender)));
         }
     }
 
@@ -194,7 +253,7 @@ final class Composer {
         }
         move = null;
         territory.assign(current.cell, current.receiver);
-        tracker.releaseCell(current.cell, current.receiver, logTime);
+        tracker().releaseCell(current.cell, current.receiver, logTime);
         return current;
     }
 

@@ -15,11 +15,6 @@ final class Outbox {
     private ShardCounters delivered = ShardCounters.ZERO;
 
     void add(Transfer transfer) {
-        long expected = lastNumber(transfer.toShard()) + 1;
-        if (transfer.number() != expected) {
-            throw new IllegalStateException("transfer %d to shard %d should be number %d"
-                    .formatted(transfer.number(), transfer.toShard(), expected));
-        }
         byReceiver.computeIfAbsent(transfer.toShard(), _ -> new ArrayDeque<>()).add(transfer);
     }
 
@@ -37,7 +32,11 @@ final class Outbox {
     }
 
     long lastNumber(int receiver) {
-        return delivered.get(receiver) + transfersTo(receiver).size();
+        Deque<Transfer> transfers = byReceiver.get(receiver);
+        long last = transfers == null || transfers.isEmpty()
+                ? 0
+                : transfers.getLast().number();
+        return Math.max(delivered.get(receiver), last);
     }
 
     Collection<Transfer> transfersTo(int receiver) {

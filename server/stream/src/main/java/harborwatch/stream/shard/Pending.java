@@ -3,6 +3,7 @@ package harborwatch.stream.shard;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.Transfer;
 import harborwatch.stream.message.Message.Answered;
+import harborwatch.stream.message.Message.ClaimQuery;
 import harborwatch.stream.message.Message.ToShard;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,14 +13,17 @@ final class Pending {
     /** An answer, and the node whose router waits for it. */
     record Reply(int node, Answered answer, long arrivedAtMs) {}
 
+    final long previous;
     final long sequence;
     final IdSet savedIds = new IdSet();
     final List<Transfer> transfers = new ArrayList<>();
     final List<Reply> replies = new ArrayList<>();
     final List<ToShard> notices = new ArrayList<>();
+    final List<ClaimQuery> claimQueries = new ArrayList<>();
     long appendedAtMs;
 
-    Pending(long sequence) {
+    Pending(long previous, long sequence) {
+        this.previous = previous;
         this.sequence = sequence;
     }
 }

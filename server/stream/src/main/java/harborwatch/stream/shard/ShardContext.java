@@ -2,6 +2,7 @@ package harborwatch.stream.shard;
 
 import harborwatch.stream.cluster.ClusterTime;
 import harborwatch.stream.cluster.Directory;
+import harborwatch.stream.message.Message;
 import harborwatch.stream.message.Network;
 import harborwatch.tracking.Territory;
 import harborwatch.tracking.Tracking;
@@ -24,5 +25,13 @@ public record ShardContext(
 
     long monotonicMs() {
         return TimeUnit.NANOSECONDS.toMillis(nanoTime.getAsLong());
+    }
+
+    /** To the shard's worker, if one is known. */
+    void send(Message.ToShard message) {
+        int node = directory.leader(message.shard()).node();
+        if (node != Directory.Leader.UNKNOWN.node()) {
+            network.send(node, message);
+        }
     }
 }

@@ -34,6 +34,9 @@ final class ShardState {
     ShardCounters dependencies = ShardCounters.ZERO;
     ShardCounters received = ShardCounters.ZERO;
     CellMap ownership;
+    /** A sequence at which the map was as it is now. */
+    long ownershipRevision;
+
     byte[] lessons = {};
 
     ShardState(CellMap foundingCells) {
@@ -42,7 +45,11 @@ final class ShardState {
 
     void apply(Commit commit) {
         unapplied.add(commit);
-        applyLedger(commit.ledger());
+        Ledger ledger = commit.ledger();
+        applyLedger(ledger);
+        ownershipRevision = ledger.ownership() == null
+                ? ownershipRevision
+                : commit.position().sequence();
         savedIds.expire(logTime, commit.logTime());
         position = commit.position();
         epoch = commit.epoch();
@@ -94,6 +101,7 @@ final class ShardState {
         ByteReader in = new ByteReader(checkpoint).expectVersion("a shard's checkpoint", VERSION);
         var state = new ShardState(foundingCells);
         state.position = new LogPosition(in.getLong(), in.getVarint());
+        state.ownershipRevision = state.position.sequence();
         state.epoch = in.getVarint();
         state.logTime = in.getLong();
         state.dependencies = ShardCounters.read(in);

@@ -26,7 +26,11 @@ final class ShardTerritory implements Territory {
     }
 
     void assign(long cell, int owner) {
-        ownership = ownership.assign(cell, owner);
+        replace(ownership.assign(cell, owner));
+    }
+
+    void replace(CellMap corrected) {
+        ownership = corrected;
         revision++;
     }
 

@@ -19,23 +19,21 @@ final class TransferReceiver {
     private final List<Ghosts> ghosts = new ArrayList<>();
     private final SortedSet<Integer> owedReceipts = new TreeSet<>();
     private ShardCounters queued;
-    private ShardCounters consumed;
     private ShardCounters ghostSequences = ShardCounters.ZERO;
 
     TransferReceiver(ShardCounters received) {
         queued = received;
-        consumed = received;
     }
 
     /** Takes only the next transfer in line. The sender repeats any that came too early. */
     void add(Delivery delivery) {
         int sender = delivery.fromShard();
         long number = delivery.transfer().number();
-        if (number == queued.get(sender) + 1) {
+        if (number <= queued.get(sender)) {
+            owedReceipts.add(sender);
+        } else if (delivery.follows() <= queued.get(sender)) {
             queued = queued.raise(sender, number);
             transfers.add(delivery);
-        } else if (number <= consumed.get(sender)) {
-            owedReceipts.add(sender);
         }
     }
 
@@ -58,7 +56,6 @@ final class TransferReceiver {
         while (!transfers.isEmpty() && bytes < MAX_TRANSFER_BYTES_PER_STEP) {
             Delivery delivery = transfers.remove();
             bytes += delivery.transfer().cargo().length;
-            consumed = consumed.raise(delivery.fromShard(), delivery.transfer().number());
             owedReceipts.add(delivery.fromShard());
             taken.add(delivery);
         }
@@ -71,14 +68,10 @@ final class TransferReceiver {
         return taken;
     }
 
-    /** The senders to tell, once this step is committed, how far it has {@link #consumed}. */
+    /** The senders to tell, once this step is committed, how far it has come. */
     List<Integer> takeOwedReceipts() {
         var taken = List.copyOf(owedReceipts);
         owedReceipts.clear();
         return taken;
-    }
-
-    ShardCounters consumed() {
-        return consumed;
     }
 }

@@ -15,6 +15,7 @@ final class TransferSender {
     private static final long RESEND_AFTER_MS = 400;
     private static final long UNREACHABLE_AFTER_MS = 1_000;
     private static final int MAX_UNCONFIRMED_TRANSFERS = 64;
+    private static final int NUMBERS_PER_RECORD = 4;
 
     /** The state of the line to one receiver. */
     private static final class Line {
@@ -31,6 +32,7 @@ final class TransferSender {
     private final Map<Integer, Line> lines = new TreeMap<>();
     private final BitSet unreachable = new BitSet();
     private ShardCounters delivered;
+    private long lowestNumber;
 
     TransferSender(int shard, Outbox outbox, ShardContext context) {
         this.shard = shard;
@@ -40,13 +42,23 @@ final class TransferSender {
         outbox.transfers().forEach(transfer -> lineTo(transfer.toShard()));
     }
 
+    void beginRecord(long sequence) {
+        lowestNumber = sequence * NUMBERS_PER_RECORD;
+    }
+
+    /** Forgets the numbers of transfers that were composed but will not be appended. */
+    void rollBack() {
+        lines.forEach((receiver, line) -> line.numbered = outbox.lastNumber(receiver));
+    }
+
     /** The next transfer to a shard. It leaves only once it is in the committed outbox. */
     Transfer compose(int receiver, Cargo cargo) {
         Line line = lineTo(receiver);
-        if (line.numbered == delivered.get(receiver)) {
+        if (line.numbered <= delivered.get(receiver)) {
             noteProgress(line);
         }
-        return new Transfer(receiver, ++line.numbered, cargo.encode());
+        line.numbered = Math.max(Math.max(line.numbered, delivered.get(receiver)) + 1, lowestNumber);
+        return new Transfer(receiver, line.numbered, cargo.encode());
     }
 
     void onReceipt(Receipt receipt) {
@@ -70,7 +82,7 @@ final class TransferSender {
         lines.forEach((receiver, line) -> {
             long confirmed = delivered.get(receiver);
             unreachable.set(receiver, line.numbered > confirmed && nowMs - line.progressAtMs >= UNREACHABLE_AFTER_MS);
-            if (line.numbered == confirmed) {
+            if (line.numbered <= confirmed) {
                 return;
             }
             Leader leader = context.directory().leader(receiver);
@@ -82,16 +94,29 @@ final class TransferSender {
                 line.receiverEpoch = leader.epoch();
                 line.resendAtMs = nowMs + RESEND_AFTER_MS;
             }
-            long limit = Math.min(outbox.lastNumber(receiver), confirmed + MAX_UNCONFIRMED_TRANSFERS);
-            if (line.sent < limit) {
-                for (Transfer transfer : outbox.transfersTo(receiver)) {
-                    if (transfer.number() > Math.max(line.sent, confirmed) && transfer.number() <= limit) {
-                        context.network().send(leader.node(), new Delivery(shard, transfer));
-                    }
-                }
-                line.sent = limit;
+            if (line.sent < outbox.lastNumber(receiver)) {
+                sendAfter(confirmed, receiver, line, leader.node());
             }
         });
+    }
+
+    /** The first transfer follows none, so a receiver that has forgotten earlier ones does not wait for them. */
+    private void sendAfter(long confirmed, int receiver, Line line, int node) {
+        long follows = 0;
+        int unconfirmed = 0;
+        for (Transfer transfer : outbox.transfersTo(receiver)) {
+            if (transfer.number() <= confirmed) {
+                continue;
+            }
+            if (++unconfirmed > MAX_UNCONFIRMED_TRANSFERS) {
+                return;
+            }
+            if (transfer.number() > line.sent) {
+                context.network().send(node, new Delivery(shard, follows, transfer));
+                line.sent = transfer.number();
+            }
+            follows = transfer.number();
+        }
     }
 
     private Line lineTo(int receiver) {

@@ -2,29 +2,44 @@ package harborwatch.stream.shard;
 
 import harborwatch.model.Cells;
 import harborwatch.model.TrackRows;
-import harborwatch.stream.cluster.Directory.Leader;
+import harborwatch.stream.commit.Cargo;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.log.ReplicatedLog;
 import harborwatch.stream.message.Message;
+import harborwatch.stream.message.Message.ClaimQuery;
+import harborwatch.stream.message.Message.Claims;
 import harborwatch.stream.message.Message.Delivery;
 import harborwatch.stream.message.Message.Dropped;
 import harborwatch.stream.message.Message.Ghosts;
+import harborwatch.stream.message.Message.HeldTracks;
 import harborwatch.stream.message.Message.Inquiry;
 import harborwatch.stream.message.Message.Receipt;
 import harborwatch.stream.message.Message.Submit;
+import harborwatch.stream.message.Message.TrackQuery;
+import harborwatch.stream.shard.Backlog.Waiting;
+import harborwatch.stream.shard.Quarantine.Trial;
 import harborwatch.tracking.SensorEstimate;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A shard's leader for one epoch. It decides when to cut a record, and holds back every answer, transfer and ghost
  * until that record is committed and has passed the fence. It is thrown away whole when the epoch ends.
  */
 final class Worker {
+    private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
     // A shard with no tracks only marks time. A reader who wants it sooner asks for a barrier.
     private static final long RESTING_TICK_MS = 2_000;
     private static final long REST_AFTER_MS = 10_000;
@@ -41,12 +56,22 @@ final class Worker {
     private final ReplicatedLog log;
     private final ShardContext context;
     private final Backlog backlog = new Backlog();
-    private final TransferReceiver incoming;
     private final TransferSender outgoing;
     private final LoadMeter meter;
-    private final Composer composer;
     private final Tick tick;
     private final Deque<Pending> pending = new ArrayDeque<>();
+    private final Quarantine quarantine;
+    private final OwnershipCheck ownershipCheck;
+    private final Map<Integer, ClaimQuery> claimQueries = new TreeMap<>();
+    private final Deque<Rewrite> rewrites = new ArrayDeque<>();
+    private final List<Waiting> retried = new ArrayList<>();
+    private TransferReceiver incoming;
+    private Composer composer;
+    private @Nullable Resumption resumption;
+    private @Nullable StepInput failedInput;
+    private boolean hasStarted;
+    private long skip;
+    private long resumesByMs = Long.MIN_VALUE;
     private long lastRecordAtMs;
     private long lastMessageAtMs;
     private long lastStepEndNanos;
@@ -62,7 +87,9 @@ final class Worker {
         incoming = new TransferReceiver(state.received);
         outgoing = new TransferSender(config.shard(), state.outbox, context);
         meter = new LoadMeter(context.monotonicMs());
-        composer = new Composer(config.shard(), epoch, state, context, incoming, outgoing, meter);
+        quarantine = new Quarantine(config.shard());
+        ownershipCheck = new OwnershipCheck(config.shard(), state.logTime, epoch << Integer.SIZE, context);
+        composer = newComposer();
         lastRecordAtMs = context.monotonicMs() - Tick.IDLE_MS;
         lastMessageAtMs = context.monotonicMs();
     }
@@ -76,6 +103,19 @@ final class Worker {
             case Delivery delivery -> incoming.add(delivery);
             case Ghosts ghosts -> incoming.add(ghosts);
             case Receipt receipt -> outgoing.onReceipt(receipt);
+            case TrackQuery query -> context.send(Resumption.answer(query, state));
+            case HeldTracks held -> {
+                if (resumption != null) {
+                    resumption.receive(held);
+                }
+            }
+            case ClaimQuery query -> claimQueries.put(query.fromShard(), query);
+            case Claims claims -> {
+                OwnershipCheck.Correction correction = ownershipCheck.receive(claims);
+                if (correction != null) {
+                    composer.correct(correction);
+                }
+            }
         }
     }
 
@@ -83,12 +123,13 @@ final class Worker {
     long poll() {
         long now = context.monotonicMs();
         outgoing.send(now);
-        if (pending.size() >= MAX_PENDING_RECORDS) {
+        ownershipCheck.poll(now);
+        if (pending.size() >= (composer.hasTracker() ? MAX_PENDING_RECORDS : 1)) {
             return Tick.IDLE_MS;
         }
         if (now >= nextRecordAtMs()) {
             long majorityTime = context.time().nowMs();
-            if (majorityTime == 0) {
+            if (majorityTime == 0 || !isReady(majorityTime, now)) {
                 return config.tickMs();
             }
             appendRecord(majorityTime);
@@ -119,11 +160,17 @@ final class Worker {
             context.network().send(reply.node(), reply.answer());
         }
         outgoing.send(progressAtMs);
-        for (Message.ToShard notice : record.notices) {
-            int node = context.directory().leader(notice.shard()).node();
-            if (node != Leader.UNKNOWN.node()) {
-                context.network().send(node, notice);
-            }
+        record.notices.forEach(context::send);
+        for (ClaimQuery query : record.claimQueries) {
+            boolean releasing = state.outbox.transfers().stream().anyMatch(sent -> Cargo.isCell(sent.cargo()));
+            context.send(new Claims(
+                    query.fromShard(),
+                    config.shard(),
+                    query.round(),
+                    state.ownershipRevision,
+                    releasing,
+                    ownershipCheck.stateTime(),
+                    state.ownership));
         }
     }
 
@@ -134,7 +181,7 @@ final class Worker {
                 context.network().send(reply.node(), new Dropped(reply.answer().requestId(), true));
             }
         }
-        backlog.waiting().forEach(submit -> context.network().send(submit.replyNode(), submit.declined()));
+        waiting().forEach(submit -> context.network().send(submit.replyNode(), submit.declined()));
     }
 
     boolean moveCell(long cell, int receiver) {
@@ -161,7 +208,7 @@ final class Worker {
     /** A request that is not here never came, or its answer was lost. The worker cannot tell which. */
     private void reportLost(Inquiry inquiry) {
         var lost = new LongLinkedOpenHashSet(inquiry.requestIds());
-        backlog.waiting()
+        waiting()
                 .filter(submit -> submit.replyNode() == inquiry.replyNode())
                 .forEach(submit -> lost.remove(submit.requestId()));
         pending.stream()
@@ -172,10 +219,15 @@ final class Worker {
     }
 
     private long nextRecordAtMs() {
-        if (backlog.isBehind()) {
+        if (backlog.isBehind() || !rewrites.isEmpty()) {
             return lastRecordAtMs;
         }
-        if (!backlog.isEmpty() || incoming.hasWork() || composer.wantsRecord()) {
+        if (!backlog.isEmpty()
+                || failedInput != null
+                || !retried.isEmpty()
+                || incoming.hasWork()
+                || !claimQueries.isEmpty()
+                || composer.wantsRecord()) {
             return lastRecordAtMs + tick.lengthMs();
         }
         return lastRecordAtMs + (mayRest() ? RESTING_TICK_MS : Tick.IDLE_MS);
@@ -189,6 +241,102 @@ final class Worker {
                 && state.outbox.transfers().isEmpty();
     }
 
+    private Stream<Submit> waiting() {
+        List<Waiting> held = failedInput == null ? retried : failedInput.batches();
+        return Stream.concat(held.stream().map(Waiting::submit), backlog.waiting());
+    }
+
+    /** False while other shards are being asked about the tracks, after an outage. */
+    private boolean isReady(long clusterTime, long now) {
+        if (!hasStarted) {
+            hasStarted = true;
+            skip = Resumption.skipAfter(state.logTime, clusterTime);
+            resumesByMs = skip > 0 ? now + Resumption.LONGEST_WAIT_MS : resumesByMs;
+            if (skip > 0 && state.tracks().size() > 0) {
+                resumption = new Resumption(config.shard(), state, context, skip);
+            }
+        }
+        if (resumption != null && resumption.poll(now)) {
+            rewrites.addAll(resumption.rewrites());
+            resumption = null;
+        }
+        return resumption == null;
+    }
+
+    /** After an outage its cells may be another's, which would then apply a resent report again. */
+    private boolean awaitsOwnership() {
+        return context.monotonicMs() < resumesByMs && ownershipCheck.stateTime() != Claims.NOT_CHECKING;
+    }
+
+    private Composer newComposer() {
+        return new Composer(config.shard(), epoch, state, context, outgoing, meter);
+    }
+
+    private Pending newRecord() {
+        long previous = pending.isEmpty() ? state.position.sequence() : pending.getLast().sequence;
+        return new Pending(previous, previous + 1 + skip);
+    }
+
+    /** Null if the step failed. All that it computed is then dropped, and its input is kept for a closer look. */
+    private @Nullable ByteBuffer step(Pending record, long clusterTime) {
+        List<Waiting> batches = new ArrayList<>(retried);
+        retried.clear();
+        if (batches.isEmpty() && !awaitsOwnership()) {
+            batches = backlog.takeStep(Math.max(composer.logTime(), clusterTime), context.monotonicMs());
+        }
+        quarantine.screen(batches, context.monotonicMs());
+        if (!log.hasRoom()) {
+            batches.forEach(batch -> batch.shed().set(0, batch.rows()));
+        }
+        var input = new StepInput(incoming.takeGhosts(), incoming.takeTransfers(), batches);
+        var earlierIds = new ArrayList<IdSet>(List.of(state.savedIds));
+        pending.forEach(earlier -> earlierIds.add(earlier.savedIds));
+        try {
+            ByteBuffer entry = composer.compose(record, clusterTime, input, earlierIds);
+            if (entry.remaining() <= ReplicatedLog.MAX_ENTRY_BYTES) {
+                for (int sender : incoming.takeOwedReceipts()) {
+                    record.notices.add(new Receipt(
+                            sender, config.shard(), composer.received().get(sender)));
+                }
+                return entry;
+            }
+            LOG.error("record-too-large shard={} bytes={}", config.shard(), entry.remaining());
+        } catch (RuntimeException | StackOverflowError failure) {
+            LOG.error("step-failed shard={}", config.shard(), failure);
+        }
+        failedInput = input;
+        composer = newComposer();
+        return null;
+    }
+
+    /** Transfers that are left out come again, since they get no receipt. */
+    private void isolate(StepInput input, long clusterTime) {
+        StepInput sound = quarantine.isolate(input, tried -> trial(tried, clusterTime), context.monotonicMs());
+        composer = newComposer();
+        incoming = new TransferReceiver(state.received);
+        retried.addAll(Objects.requireNonNullElse(sound, input).batches());
+        if (sound == null) {
+            LOG.error(
+                    "ending-all-tracks shard={} tracks={}",
+                    config.shard(),
+                    state.tracks().size());
+            rewrites.addAll(composer.startFromNothing());
+        } else {
+            sound.deliveries().forEach(incoming::add);
+        }
+    }
+
+    private Trial trial(StepInput input, long clusterTime) {
+        try {
+            int bytes = newComposer()
+                    .compose(newRecord(), clusterTime, input, List.of(state.savedIds))
+                    .remaining();
+            return bytes <= ReplicatedLog.MAX_ENTRY_BYTES ? Trial.PASSED : Trial.TOO_LARGE;
+        } catch (RuntimeException | StackOverflowError failure) {
+            return Trial.THREW;
+        }
+    }
+
     private void appendRecord(long majorityTime) {
         long startNanos = context.nanoTime().getAsLong();
         // While there is a backlog, time spent waiting for the log slows the worker just as computing does.
@@ -196,10 +344,20 @@ final class Worker {
         long sinceLastMs = context.monotonicMs() - lastRecordAtMs;
         lastRecordAtMs += sinceLastMs;
 
-        var earlierIds = new ArrayList<IdSet>(List.of(state.savedIds));
-        pending.forEach(earlier -> earlierIds.add(earlier.savedIds));
-        var record = new Pending(state.position.sequence() + pending.size() + 1);
-        var entry = composer.compose(record, majorityTime, backlog, earlierIds);
+        if (failedInput != null) {
+            isolate(failedInput, majorityTime);
+            failedInput = null;
+        }
+        Pending record = newRecord();
+        ByteBuffer entry = rewrites.isEmpty()
+                ? step(record, majorityTime)
+                : composer.compose(record, majorityTime, rewrites.remove());
+        if (entry == null) {
+            return;
+        }
+        skip = 0;
+        record.claimQueries.addAll(claimQueries.values());
+        claimQueries.clear();
         if (pending.isEmpty()) {
             progressAtMs = context.monotonicMs();
         }

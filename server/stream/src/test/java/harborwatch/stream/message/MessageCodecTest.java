@@ -14,12 +14,4 @@ class MessageCodecTest {
     void aSubmitNamesItsSender() {
         assertThat(((Submit) MessageCodec.decode(bytes)).sender()).isEqualTo(-42);
     }
-
-    @Test
-    void aSubmitFromAnOlderNodeHasNone() {
-        var submit = (Submit) MessageCodec.decode(bytes.limit(bytes.limit() - Integer.BYTES));
-
-        assertThat(submit.requestId()).isEqualTo(9);
-        assertThat(submit.sender()).isEqualTo(Submit.UNKNOWN_SENDER);
-    }
 }

@@ -10,13 +10,17 @@ import harborwatch.stream.log.ReplicatedLog;
 import harborwatch.stream.message.Message;
 import harborwatch.stream.message.Message.Answered;
 import harborwatch.stream.message.Message.Submit;
+import harborwatch.tracking.Territory;
 import harborwatch.tracking.Tracker;
+import harborwatch.tracking.Tracking;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /** The only shard of a cluster, with a clock and a log that the test works by hand. */
@@ -34,12 +38,16 @@ final class ShardRig implements ReplicatedLog {
     private long nextIndex;
 
     ShardRig() {
+        this(Tracker::new);
+    }
+
+    ShardRig(BiFunction<Territory, LongSupplier, Tracking> trackers) {
         var context = new ShardContext(
                 () -> nowMs * 1_000_000,
                 () -> nowMs + clockErrorMs,
                 (_, message) -> sent.add(message),
                 new SoleNodeDirectory(CELLS, 1),
-                Tracker::new);
+                trackers);
         replica = new ShardReplica(new ShardConfig(0, CELLS, 25), this, context, commits::add);
     }
 

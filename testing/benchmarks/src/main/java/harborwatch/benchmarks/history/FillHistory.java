@@ -102,6 +102,7 @@ public final class FillHistory implements Callable<Integer> {
         ByteBuffer none = ByteBuffer.allocate(0);
         return new Commit(
                 0,
+                0,
                 LogPosition.START,
                 1,
                 logTime,

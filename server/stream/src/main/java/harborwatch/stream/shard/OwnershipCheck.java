@@ -1,0 +1,155 @@
+package harborwatch.stream.shard;
+
+import com.google.common.geometry.S2CellId;
+import harborwatch.model.CellMap;
+import harborwatch.model.Cells;
+import harborwatch.stream.message.Message.ClaimQuery;
+import harborwatch.stream.message.Message.Claims;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Each new worker checks that every cell has one owner, since a rewound log forgets the cells that it gave and got. It
+ * collects all shards' maps. Only if two rounds agree, with no cell on its way, are they the maps of one moment, and only
+ * then does it correct its own. The checking shard with the oldest state yields disputed cells and takes orphans.
+ */
+final class OwnershipCheck {
+    private static final long FIRST_PAUSE_MS = 40;
+    /** Every shard may be asking every other, so a large cluster asks less often. */
+    private static final long PAUSE_PER_SHARD_MS = 10;
+
+    private static final int LONGEST_BACKOFF = 30;
+
+    /** A new map for this shard, valid only while its own is still {@code replaces}. */
+    record Correction(CellMap replaces, CellMap corrected) {}
+
+    private final int shard;
+    private final ShardContext context;
+    private final SortedMap<Integer, Claims> answers = new TreeMap<>();
+    private Map<Integer, Long> lastRevisions = Map.of();
+    private long stateTime;
+    private long round;
+    private long askAtMs = Long.MIN_VALUE;
+    private double backoff = 1;
+
+    /** {@code firstRound} is above any that an earlier worker used. */
+    OwnershipCheck(int shard, long stateTime, long firstRound, ShardContext context) {
+        this.shard = shard;
+        this.context = context;
+        this.stateTime = context.directory().shardCount() > 1 ? stateTime : Claims.NOT_CHECKING;
+        round = firstRound;
+    }
+
+    static long pauseMs(ShardContext context) {
+        return Math.max(FIRST_PAUSE_MS, PAUSE_PER_SHARD_MS * context.directory().shardCount());
+    }
+
+    /** The log time that this worker started from, or {@link Claims#NOT_CHECKING} once all is well. */
+    long stateTime() {
+        return stateTime;
+    }
+
+    void poll(long nowMs) {
+        if (stateTime != Claims.NOT_CHECKING && nowMs >= askAtMs) {
+            askAtMs = nowMs + Math.round(backoff * pauseMs(context));
+            backoff = Math.min(1.25 * backoff, LONGEST_BACKOFF);
+            missing().forEach(other -> context.send(new ClaimQuery(other, shard, round)));
+        }
+    }
+
+    @Nullable
+    Correction receive(Claims claims) {
+        if (claims.round() != round) {
+            return null;
+        }
+        answers.put(claims.fromShard(), claims);
+        if (answers.size() < context.directory().shardCount()
+                || missing().findAny().isPresent()) {
+            return null;
+        }
+        var revisions = new TreeMap<Integer, Long>();
+        answers.forEach((other, answer) -> revisions.put(other, answer.revision()));
+        boolean isOneMoment =
+                revisions.equals(lastRevisions) && answers.values().stream().noneMatch(Claims::releasing);
+        var judgement = new Judgement(shard, List.copyOf(answers.values()));
+        lastRevisions = revisions;
+        answers.clear();
+        round++;
+        if (judgement.isSound) {
+            stateTime = Claims.NOT_CHECKING;
+        }
+        return isOneMoment && !judgement.corrected.equals(judgement.own)
+                ? new Correction(judgement.own, judgement.corrected)
+                : null;
+    }
+
+    /** A map can name a shard that this node has not heard of yet. */
+    private IntStream missing() {
+        int named = answers.values().stream()
+                .flatMapToInt(answer -> answer.ownership().moved().values().intStream())
+                .max()
+                .orElse(0);
+        return IntStream.range(0, Math.max(context.directory().shardCount(), named + 1))
+                .filter(other -> !answers.containsKey(other));
+    }
+
+    private static final class Judgement {
+        private static final Comparator<Claims> OLDEST_FIRST =
+                Comparator.comparingLong(Claims::stateTime).thenComparingInt(Claims::fromShard);
+
+        private final int shard;
+        private final List<Claims> byShard;
+        private final CellMap own;
+        private CellMap corrected;
+        private boolean isSound = true;
+
+        Judgement(int shard, List<Claims> byShard) {
+            this.shard = shard;
+            this.byShard = byShard;
+            own = byShard.get(shard).ownership();
+            corrected = own;
+            byShard.stream()
+                    .flatMapToLong(claims -> claims.ownership().moved().keySet().longStream())
+                    .map(cell -> Cells.parent(cell, own.baseLevel()))
+                    .distinct()
+                    .forEach(cell -> judge(new S2CellId(cell)));
+        }
+
+        private void judge(S2CellId cell) {
+            int[] pointers = byShard.stream()
+                    .mapToInt(claims -> claims.ownership().ownerOfWhole(cell.id()))
+                    .toArray();
+            if (IntStream.of(pointers).anyMatch(pointer -> pointer == CellMap.MIXED)) {
+                cell.children().forEach(this::judge);
+                return;
+            }
+            List<Claims> claimants = byShard.stream()
+                    .filter(claims -> pointers[claims.fromShard()] == claims.fromShard())
+                    .toList();
+            if (claimants.size() == 1 && leadsToAClaimant(pointers)) {
+                return;
+            }
+            isSound = false;
+            if (!claimants.isEmpty()) {
+                corrected = corrected.assign(
+                        cell.id(), Collections.max(claimants, OLDEST_FIRST).fromShard());
+            } else if (Collections.min(byShard, OLDEST_FIRST).fromShard() == shard) {
+                corrected = corrected.assign(cell.id(), shard);
+            }
+        }
+
+        private boolean leadsToAClaimant(int[] pointers) {
+            int at = shard;
+            for (int hops = 0; hops < pointers.length && pointers[at] != at; hops++) {
+                at = pointers[at];
+            }
+            return pointers[at] == at;
+        }
+    }
+}

@@ -1,0 +1,155 @@
+package harborwatch.stream.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.model.Observations;
+import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
+import harborwatch.model.Verdict;
+import harborwatch.stream.commit.Cargo;
+import harborwatch.stream.commit.ShardCounters;
+import harborwatch.stream.commit.Transfer;
+import harborwatch.stream.log.ReplicatedLog;
+import harborwatch.stream.message.Message.Delivery;
+import harborwatch.tracking.Parcel;
+import harborwatch.tracking.Step;
+import harborwatch.tracking.Tracker;
+import harborwatch.tracking.Tracking;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class QuarantineTest {
+    private static final long POISON = 777;
+
+    /** Sees each call of the real tracker, by its name and first argument, and may throw. */
+    private BiConsumer<String, Object> bug = (call, argument) -> {
+        if (call.equals("observe")
+                && argument instanceof Observations rows
+                && IntStream.range(0, rows.size()).anyMatch(row -> rows.seq[row] % 1_000 == POISON)) {
+            throw new ArithmeticException("planted");
+        }
+    };
+
+    private int bytesPerRow;
+    private final ShardRig rig = new ShardRig((territory, ids) -> faulty(new Tracker(territory, ids)));
+
+    @Test
+    void aPoisonousRowIsRefusedAndTheOthersAreAppliedOnce() {
+        rig.replica.onLeader(1);
+        rig.submit(1, rig.reports("ais", 0, 100, 0));
+        rig.tick();
+        rig.submit(2, rig.reports("radar", 700, 100, 0));
+        rig.submit(3, rig.reports("ais", 100, 100, 0));
+        rig.tick();
+
+        List<Verdict> verdicts = rig.verdicts(1, 2, 100);
+        assertThat(verdicts.get(77)).isEqualTo(Verdict.INVALID);
+        assertThat(verdicts).filteredOn(Verdict.SAVED::equals).hasSize(99);
+        assertThat(rig.verdicts(1, 1, 100)).containsOnly(Verdict.SAVED);
+        assertThat(rig.verdicts(1, 3, 100)).containsOnly(Verdict.SAVED);
+        assertThat(rig.appliedObservations()).isEqualTo(299);
+        assertThat(rig.resigned).isEmpty();
+    }
+
+    @Test
+    void aSensorThatOffendsAgainIsBarredForAMinute() {
+        rig.replica.onLeader(1);
+        for (int request = 1; request <= 2; request++) {
+            rig.submit(request, rig.reports("radar", request * 1_000L + POISON, 1, 0));
+            assertThat(rig.verdicts(1, request, 1)).containsOnly(Verdict.INVALID);
+        }
+        rig.submit(3, rig.reports("radar", 1, 1, 0));
+        rig.submit(4, rig.reports("ais", 1, 1, 0));
+        assertThat(rig.verdicts(1, 3, 1)).containsOnly(Verdict.INVALID);
+        assertThat(rig.verdicts(1, 4, 1)).containsOnly(Verdict.SAVED);
+
+        rig.nowMs += 61_000;
+        rig.commitAppended(1);
+        rig.submit(5, rig.reports("radar", 1, 1, 0));
+        assertThat(rig.verdicts(1, 5, 1)).containsOnly(Verdict.SAVED);
+    }
+
+    @Test
+    void aTransferThatCannotBeReadDoesNotHoldUpTheNext() {
+        rig.replica.onLeader(1);
+        byte[] garbled = new Cargo.Tracks(new Parcel(new TrackRows(), new byte[] {99}), ShardCounters.ZERO).encode();
+        rig.replica.receive(new Delivery(1, 0, new Transfer(0, 5, garbled)));
+        rig.submit(1, rig.reports("ais", 0, 10, 0));
+
+        assertThat(rig.verdicts(1, 1, 10)).containsOnly(Verdict.SAVED);
+        assertThat(rig.replica.snapshot().received().get(1)).isEqualTo(5);
+    }
+
+    @Test
+    void tracksThatNoTrackerCanRestoreAreEnded() {
+        rig.replica.onLeader(1);
+        rig.submit(1, rig.reports("ais", 0, 10, 0));
+        rig.verdicts(1, 1, 10);
+        bug = (_, argument) -> {
+            if (argument instanceof TrackRows rows && rows.size() > 0) {
+                throw new IllegalStateException("planted");
+            }
+        };
+        rig.replica.onLeader(2);
+        rig.submit(2, rig.reports("ais", 10, 5, 0));
+
+        assertThat(rig.verdicts(2, 2, 5)).containsOnly(Verdict.SAVED);
+        assertThat(rig.replica.snapshot().tracks().size()).isEqualTo(5);
+        assertThat(rig.commits)
+                .anyMatch(commit ->
+                        commit.tracks().size() == 10 && commit.tracks().status(9) == Status.ENDED);
+    }
+
+    @Test
+    void aRecordOverTheLimitIsCutBeforeItIsAppended() {
+        bytesPerRow = 9 << 20;
+        rig.replica.onLeader(1);
+        rig.submit(1, rig.reports("ais", 0, 4, 0));
+
+        assertThat(rig.verdicts(1, 1, 4))
+                .containsExactly(Verdict.SAVED, Verdict.SAVED, Verdict.SAVED, Verdict.OVERLOAD);
+        assertThat(rig.commits).allMatch(commit -> commit.entry().remaining() <= ReplicatedLog.MAX_ENTRY_BYTES);
+    }
+
+    @Test
+    void aNewWorkerSpreadsAFloodOfPlotsOverSeveralRecords() {
+        rig.replica.onLeader(1);
+        for (int request = 0; request < 40; request++) {
+            var plots = new Observations();
+            for (int seq = request * 10_000; plots.size() < 10_000; seq++) {
+                plots.add("feed", seq * 1_000L, rig.nowMs - 10_000, seq % 700 * 400_000, seq / 700 * 500_000);
+            }
+            rig.submit(request, plots);
+            rig.verdicts(1, request, 10_000);
+        }
+        assertThat(rig.replica.snapshot().tracks().size()).isEqualTo(400_000);
+        rig.nowMs += 4_000;
+        rig.replica.onLeader(2);
+        rig.submit(99, rig.reports("ais", 0, 1, 0));
+
+        assertThat(rig.verdicts(2, 99, 1)).containsOnly(Verdict.SAVED);
+        assertThat(rig.commits).allMatch(commit -> commit.entry().remaining() <= ReplicatedLog.MAX_ENTRY_BYTES);
+    }
+
+    private Tracking faulty(Tracking real) {
+        return (Tracking) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Tracking.class}, (_, method, arguments) -> {
+                    bug.accept(method.getName(), arguments == null ? "" : arguments[0]);
+                    try {
+                        Object result = method.invoke(real, arguments);
+                        return result instanceof Step step && bytesPerRow > 0 ? padded(step) : result;
+                    } catch (java.lang.reflect.InvocationTargetException failure) {
+                        throw failure.getCause();
+                    }
+                });
+    }
+
+    private Step padded(Step step) {
+        step.parcels()
+                .put(1, new Parcel(new TrackRows(), new byte[step.lineage().size() * bytesPerRow]));
+        return step;
+    }
+}

@@ -1,0 +1,77 @@
+package harborwatch.clustersim;
+
+import static harborwatch.clustersim.Promise.require;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Every copy of one shard is wiped or put back to an old state, after it has exchanged tracks and cells with the others.
+ * What it lost stays lost, but every promise must hold for what comes after.
+ */
+final class RewoundShard {
+    private static final long OUTAGE_MS = 4_000;
+    private static final long QUIET_MS = 7_000;
+
+    private RewoundShard() {}
+
+    static CommitRecord run(long seed) {
+        var cluster = new SimulatedCluster(seed, seed % 3 == 0 ? 4 : 3, 4, 30);
+        int shard = cluster.random.nextInt(cluster.shards);
+        List<Host> holders =
+                cluster.replicasOf(shard).stream().map(cluster::host).toList();
+        cluster.hosts.forEach(Host::start);
+        Faults moves = Faults.onlyCellMoves(cluster);
+        var stream = new StreamClient(cluster, Set.of());
+
+        cluster.scheduler.runFor(cluster.random.nextInt(3_000, 8_000));
+        Disk old = seed % 4 == 0
+                ? new Disk()
+                : holders.stream()
+                        .map(host -> host.disk(shard).copy())
+                        .max(Comparator.comparingInt(disk -> disk.log.size()))
+                        .orElseThrow();
+        cluster.scheduler.runFor(cluster.random.nextInt(3_000, 10_000));
+        // A transfer that the shard has taken but not yet confirmed would come again, which is a documented limit.
+        cluster.sensors.stop();
+        moves.endAll();
+        cluster.scheduler.runFor(3_000);
+
+        holders.forEach(host -> host.replaceDisk(shard, old.copy()));
+        cluster.scheduler.runFor(OUTAGE_MS);
+        cluster.record.rewind(shard, old.log.size());
+        cluster.sensors.startAgain();
+        stream.expectToLoseItsPlace();
+        cluster.hosts.forEach(host -> host.run(process -> process.forgetLeader(shard)));
+        holders.forEach(Host::start);
+        moves = Faults.onlyCellMoves(cluster);
+
+        cluster.scheduler.runFor(12_000);
+        moves.endAll();
+        cluster.scheduler.runFor(3_000);
+        var appliedEarlier = Set.copyOf(cluster.record.applied);
+        cluster.scheduler.runFor(5_000);
+        cluster.sensors.stop();
+        cluster.scheduler.runFor(QUIET_MS);
+
+        cluster.sensors.checkAccounts();
+        cluster.checkOwners();
+        require(
+                cluster.record.applied.stream()
+                        .allMatch(id -> appliedEarlier.contains(id) || stream.applied.contains(id)),
+                Promise.RECOVERS,
+                "the stream stands still");
+        for (Host host : cluster.hosts) {
+            for (SimulatedLog log : Objects.requireNonNull(host.process()).logs.values()) {
+                require(
+                        log.machine.snapshot().inTransit().size() < 5,
+                        Promise.RECOVERS,
+                        "an outbox is stuck in %s",
+                        log);
+            }
+        }
+        return cluster.record;
+    }
+}
