@@ -16,6 +16,15 @@ final class Associator {
     /** By the time that a late plot comes, its object most likely has a track. */
     private static final double LATE_BIRTH_COST = 20;
 
+    /** The log odds that a look detects an object. */
+    private static final double HEAVY_CLUTTER_MARGIN = 2.5;
+    /** How often a track's best plot is not its own, because its object was missed or lay further off. */
+    private static final double WRONG_PLOT_ODDS = 0.4;
+
+    /** A track that needs a coarse plot gets it, unless a sharp one fits this much better. */
+    private static final double COARSE_MARGIN = 2;
+
+    private static final double GOOD_FIT_SQUARED = 8;
     private static final int PLOTS_AT_ONCE = 64;
     private static final int MOST_EDGES = 8;
     /** A plot this close to a track shows that the sensor covers the track. */
@@ -35,7 +44,9 @@ final class Associator {
     private final Edges edges;
     private final Updater updater;
     private final Births births;
+    private final Calibration calibration;
     private final Gate gate;
+    private final CoarsePlots coarsePlots;
     private final FixAssociator fixes;
     private final Jumps jumps;
     private final Contest contest = new Contest();
@@ -49,13 +60,15 @@ final class Associator {
     private final int[] firstCandidate = new int[PLOTS_AT_ONCE + 1];
     private double[] worth = new double[0];
 
-    Associator(Tracks tracks, Edges edges, Updater updater, Births births) {
+    Associator(Tracks tracks, Edges edges, Updater updater, Births births, Calibration calibration) {
+        this.calibration = calibration;
         this.tracks = tracks;
         this.edges = edges;
         this.updater = updater;
         this.births = births;
         gate = new Gate(tracks);
         jumps = new Jumps(tracks);
+        coarsePlots = new CoarsePlots(tracks, edges);
         fixes = new FixAssociator(tracks, edges, updater, births);
     }
 
@@ -75,7 +88,9 @@ final class Associator {
     }
 
     private void assignPlots() {
-        tracks.radarCover.notePlot();
+        if (!plots.getFirst().isCoarse()) {
+            tracks.radarCover.notePlot();
+        }
         assignment.clear();
         for (int from = 0; from < plots.size(); from += PLOTS_AT_ONCE) {
             addRows(from, Math.min(from + PLOTS_AT_ONCE, plots.size()));
@@ -83,12 +98,16 @@ final class Associator {
         assignment.solve(columns.size());
         tracks.prefetch.forUpdate(columns);
         weighTracks();
+        learnOfSensor();
         for (int row = 0; row < plots.size(); row++) {
             countRivals(row);
             int chosen = assignment.chosenEdge(row);
             Track winner = chosen == Assignment.NONE ? null : columns.get(assignment.column(chosen));
             tracks.census.note(plots.get(row), winner);
-            if (winner == null) {
+            Track explanation = plots.get(row).explainedBy;
+            if (winner == null && explanation != null) {
+                updater.list(explanation, plots.get(row));
+            } else if (winner == null) {
                 applyStray(plots.get(row));
             } else {
                 applyChoice(row, chosen, winner);
@@ -109,6 +128,22 @@ final class Associator {
         }
     }
 
+    private void learnOfSensor() {
+        for (int row = 0; row < plots.size(); row++) {
+            Report plot = plots.get(row);
+            int chosen = assignment.chosenEdge(row);
+            Track winner = chosen == Assignment.NONE ? null : columns.get(assignment.column(chosen));
+            if (!plot.isCoarse()) {
+                plot.patch.heavyClutter.count(plot, winner != null && winner.isLive());
+            }
+            calibration.watchForJump(
+                    plot,
+                    winner != null
+                            && winner.wasEverLive
+                            && assignment.cost(chosen) < plot.error.cost(GOOD_FIT_SQUARED));
+        }
+    }
+
     /** Each stage fetches for many plots at once, so that their waits for memory overlap. */
     private void addRows(int from, int to) {
         tracks.prefetch.forSearch(plots, from, to);
@@ -126,16 +161,19 @@ final class Associator {
 
     private void addRow(Report plot, int from, int to) {
         int count = 0;
-        double newTrackCost = newTrackCost(plot);
+        double newTrackCost = Math.min(newTrackCost(plot), coarsePlots.explain(plot, GATE_SQUARED) + COARSE_MARGIN);
         for (int i = from; i < to; i++) {
             Track track = tracks.at(candidates.getInt(i));
-            if (track == null) {
+            if (track == null || plot.addsNothingTo(track)) {
                 continue;
             }
             double cost = gate.cost(track, plot, GATE_SQUARED) + Score.doubt(track) + WEAVING_COST * track.weaving();
             if (cost < newTrackCost && edges.mayTake(track, plot) && !tracks.looks.isTaken(track, plot)) {
                 count = keepIfAmongNearest(count, track, cost);
             }
+        }
+        if (plot.patch.heavyClutter.isSuspected()) {
+            count = keepSeniorsIfAny(plot, count);
         }
         assignment.addRow(newTrackCost);
         for (int i = 0; i < count; i++) {
@@ -148,9 +186,25 @@ final class Associator {
         }
     }
 
+    /** In rain there are more false tracks than real ones, and they must not push those off their plots. */
+    private int keepSeniorsIfAny(Report plot, int count) {
+        int kept = 0;
+        for (int i = 0; i < count; i++) {
+            Track track = nearest[i];
+            if (track.isLive() && (plot.heavyClutterPerM2 > 0 || !plot.patch.heavyClutter.isSuspect(track))) {
+                nearest[kept] = track;
+                nearestCosts[kept++] = nearestCosts[i];
+            }
+        }
+        return kept > 0 ? kept : count;
+    }
+
     /** However vague a report is, one that lies on a track must cost less there than as a new track. */
     private double newTrackCost(Report report) {
-        double inThisClutter = Math.max(NEW_TRACK_COST, CLUTTER_MARGIN - Numbers.roughLog(report.patch.clutterPerM2()));
+        if (report.heavyClutterPerM2 > 0) {
+            return report.clutterCost() + HEAVY_CLUTTER_MARGIN;
+        }
+        double inThisClutter = Math.max(NEW_TRACK_COST, CLUTTER_MARGIN - Numbers.roughLog(report.clutterPerM2()));
         return Math.max(
                 report.isLate() && !report.hasIdentity() ? LATE_BIRTH_COST : inThisClutter,
                 report.error.cost(GATE_SQUARED / 2));
@@ -184,7 +238,7 @@ final class Associator {
             int chosen = assignment.chosenEdge(row);
             if (chosen != Assignment.NONE) {
                 Report plot = plots.get(row);
-                double asClutter = Math.max(plot.patch.clutterCost(), plot.error.cost(8));
+                double asClutter = Math.max(plot.clutterCost(), plot.heavyClutterPerM2 > 0 ? 0 : plot.error.cost(8));
                 worth[assignment.column(chosen)] = asClutter - assignment.cost(chosen);
                 if (assignment.firstEdge(row + 1) - assignment.firstEdge(row) > 1) {
                     contested.add(row);
@@ -222,6 +276,7 @@ final class Associator {
 
     private void applyChoice(int row, int chosen, Track track) {
         Report plot = plots.get(row);
+        double rainPerM2 = track.isLive() ? plot.patch.heavyClutter.suspectedPerM2(plot.position) : 0;
         double odds = 1;
         for (int edge = assignment.firstEdge(row); edge < assignment.firstEdge(row + 1); edge++) {
             if (edge == chosen) {
@@ -235,6 +290,9 @@ final class Associator {
         }
         contest.evidence = worth[assignment.column(chosen)] + Score.doubt(track) - WEAVING_EVIDENCE * track.weaving();
         contest.certainty = Math.max(1 / odds, LEAST_CERTAINTY);
+        if (rainPerM2 > 0) {
+            contest.certainty /= 1 + WRONG_PLOT_ODDS * rainPerM2 * Math.exp(assignment.cost(chosen));
+        }
         if (edges.wasForwarded(plot)) {
             contest.allowForForwarding();
         }

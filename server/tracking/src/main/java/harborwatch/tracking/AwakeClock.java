@@ -6,10 +6,28 @@ final class AwakeClock {
 
     private long nowMs;
     private long awakeMs;
+    private long downtimeMs;
+    private long resumedAwakeMs;
 
     void advanceTo(long timeMs) {
-        awakeMs += Math.clamp(timeMs - nowMs, 0, LONGEST_TICK_MS);
+        if (nowMs != 0 && timeMs - nowMs > LONGEST_TICK_MS) {
+            awakeMs += LONGEST_TICK_MS;
+            noteDowntime(timeMs - nowMs);
+        } else {
+            awakeMs += Math.clamp(timeMs - nowMs, 0, LONGEST_TICK_MS);
+        }
         nowMs = timeMs;
+    }
+
+    /** No tracker has run for this long, up to now. */
+    void noteDowntime(long lengthMs) {
+        downtimeMs = lengthMs;
+        resumedAwakeMs = awakeMs;
+    }
+
+    /** The length of the last downtime, if that has ended since a moment. */
+    long downtimeSince(long thenAwakeMs) {
+        return thenAwakeMs <= resumedAwakeMs ? downtimeMs : 0;
     }
 
     long nowMs() {

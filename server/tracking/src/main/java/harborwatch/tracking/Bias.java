@@ -7,13 +7,15 @@ import harborwatch.model.ByteWriter;
 final class Bias {
     private final double priorVariance;
     private final double driftPerSecond;
+    private final double largest;
     private double value;
     private double variance;
     private double information;
     private double pull;
 
     /** The drift keeps the estimate moving while the tracks, which share the error at first, shed it. */
-    Bias(double priorVariance, double driftPerSecond) {
+    Bias(double priorVariance, double driftPerSecond, double largest) {
+        this.largest = largest;
         this.priorVariance = priorVariance;
         this.driftPerSecond = driftPerSecond;
         variance = priorVariance;
@@ -47,8 +49,13 @@ final class Bias {
     }
 
     void add(double amount) {
-        double largest = 6 * Math.sqrt(priorVariance);
         value = Numbers.clamp(value + amount, -largest, largest);
+    }
+
+    /** A jump is measured roughly, so the rest is learnt afresh. */
+    void jump(double amount) {
+        add(amount);
+        variance = Math.max(variance, priorVariance / 16);
     }
 
     void age(double seconds) {

@@ -3,6 +3,8 @@ package harborwatch.tracking;
 import static harborwatch.tracking.Numbers.square;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Learns a sensor's clock, bias and scatter, and the traffic under it, from how its reports lie against tracks. */
 final class Calibration {
@@ -12,12 +14,22 @@ final class Calibration {
     private static final double SURE = 0.9;
     private static final double SAME_SIDE = 0.9;
     private static final double STRAY_REACH_M = 400;
+    private static final double LEAST_JUMP_REACH_M = 50;
+    /** Where tracks lie so thick that any shift finds one, a plot says nothing. */
+    private static final double LEAST_CONTRAST = 8;
+
+    private static final long ESTABLISHED_MS = 10_000;
+    private static final long FRESH_MS = 8_000;
 
     private final Tracks tracks;
     private final Gate strayGate;
     private final Measurement reach = new Measurement().spread(square(STRAY_REACH_M), 0, square(STRAY_REACH_M));
+    private final Measurement jumpReach = new Measurement();
+    private final AwakeClock clock;
+    private long nearestId;
 
-    Calibration(Tracks tracks) {
+    Calibration(Tracks tracks, AwakeClock clock) {
+        this.clock = clock;
         this.tracks = tracks;
         strayGate = new Gate(tracks);
     }
@@ -58,6 +70,63 @@ final class Calibration {
                 plot.patch.learnScatter(plot, strayGate.residual);
             }
         }
+    }
+
+    /** Call it for each plot, with whether it fits an established track well. */
+    void watchForJump(Report plot, boolean fitsWell) {
+        ErrorModel model = plot.errorModel();
+        BiasJump.Known known = plot.sensor.radar == null ? plot.sensor.lastJump : null;
+        if (plot.isCoarse()
+                || plot.heavyClutterPerM2 > 0
+                || plot.isLate()
+                || Earth.isPolar(plot.position.latE7)
+                || !model.jump().wants(fitsWell, plot.sensor.radar != null, known, clock.awakeMs())) {
+            return;
+        }
+        ErrorModel.Axes axes = model.axesAt(plot);
+        jumpReach.spread(square(LEAST_JUMP_REACH_M), 0, square(LEAST_JUMP_REACH_M));
+        for (ErrorModel.Axis axis : List.of(axes.first(), axes.second())) {
+            jumpReach.widenAlong(axis.east(), axis.north(), square(axis.reach()));
+        }
+        List<Measurement> residuals = residualsWithinJump(plot);
+        if (!residuals.isEmpty()) {
+            double tracksPerM2 = residuals.size() / (Math.PI * Math.sqrt(jumpReach.determinant()));
+            if (Math.exp(-residuals.getFirst().cost(0)) < LEAST_CONTRAST * tracksPerM2) {
+                return;
+            }
+            BiasJump.Shift shift = model.jump()
+                    .offer(new BiasJump.Sample(axes, residuals, tracksPerM2, nearestId), known, clock.awakeMs());
+            if (shift != null) {
+                model.shift(shift, clock.awakeMs());
+            }
+        }
+    }
+
+    /** Against the tracks whose places are beyond doubt. Sets {@link #nearestId}. */
+    private List<Measurement> residualsWithinJump(Report plot) {
+        var residuals = new ArrayList<Measurement>();
+        double nearestM = Double.MAX_VALUE;
+        IntArrayList slots = tracks.index.near(plot.position, plot.timeMs, jumpReach, 1);
+        // A search that was cut short may lack the plot's own track.
+        for (int i = 0; i < slots.size() && slots.size() < SweepGrid.MOST_FOUND; i++) {
+            Track track = tracks.at(slots.getInt(i));
+            if (track != null
+                    && track.wasEverLive
+                    && !track.isFlying()
+                    && track.spanMs() > ESTABLISHED_MS
+                    && Math.abs(plot.timeMs - track.timeMs) < FRESH_MS) {
+                strayGate.compare(track, plot);
+                Measurement residual = strayGate.residual;
+                if (jumpReach.weigh(residual.east, residual.north, residual.east, residual.north) < 1) {
+                    nearestId = residual.length() < nearestM ? track.id : nearestId;
+                    nearestM = Math.min(nearestM, residual.length());
+                    residuals.add(new Measurement()
+                            .at(residual.east, residual.north)
+                            .spread(residual.ee, residual.en, residual.nn));
+                }
+            }
+        }
+        return residuals;
     }
 
     /** Plots that fall on one side of a young track, time after time, show a fast object and not a noisy sensor. */

@@ -84,6 +84,7 @@ final class Changes {
 
     /** Takes in what a report says of its object, besides where it is. */
     void describe(Track track, Report report) {
+        track.lastErrorM = report.errorM;
         track.lastSensorKey = report.sensor.key;
         if (report.kind != Kind.UNKNOWN && (track.kind == Kind.UNKNOWN || report.hasIdentity())) {
             track.kind = report.kind;
@@ -225,6 +226,9 @@ final class Changes {
         survivor.kind = survivor.kind == Kind.UNKNOWN ? merged.kind : survivor.kind;
         survivor.score = Math.max(survivor.score, merged.score);
         survivor.heardAwakeMs = Math.max(survivor.heardAwakeMs, merged.heardAwakeMs);
+        if (!survivor.isPublishedLive() && (merged.isLive() || merged.isUnconfirmed)) {
+            survivor.isUnconfirmed = merged.isUnconfirmed;
+        }
         survivor.status = merged.isLive() ? Status.LIVE : survivor.status;
         touch(survivor);
         tracks.index.follow(survivor);

@@ -158,6 +158,7 @@ final class Edges {
     void sendToMerge(Track track, Track ghost) {
         if (track.isLive()) {
             track.status = Status.TENTATIVE;
+            track.isUnconfirmed = true;
             changes.touch(track);
         }
         if (handoffs < MOST_HANDOFFS_PER_STEP && territory.isReachable(ghost.ghostOf)) {

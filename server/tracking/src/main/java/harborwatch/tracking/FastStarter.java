@@ -53,7 +53,7 @@ final class FastStarter {
         }
         gather(plot);
         remember(plot, started);
-        return bestLine(plot, varianceOf(plot), plot.patch.clutterCost());
+        return bestLine(plot, varianceOf(plot), plot.clutterCost());
     }
 
     /** Notes a plot that its track does not explain well. */

@@ -37,6 +37,8 @@ final class Filters {
     static final double LOOSE_MPS = 4;
     private static final double LOOSE_STILLNESS = 0.45;
     private static final double UNKNOWN_MPS = 4;
+    private static final float SHARE_IN_CLUTTER = 0.05f;
+    private static final double STILL_IN_CLUTTER = 0.95;
     private static final double POOR_FIT_SQUARED = 10;
     private static final double LEAST_WEIGHT = 1e-3;
     private static final double LEAST_STILLNESS = 1e-5;
@@ -91,6 +93,15 @@ final class Filters {
         steady.v = northMps;
         steady.store(states, at + STEADY);
         steady.store(states, at + AGILE);
+    }
+
+    /** Heavy clutter offers plots for any turn or stop, so there the steady model must be presumed. */
+    void presumeSteady(Track track) {
+        int at = track.slot * STRIDE;
+        states[at + AGILITY] = Math.min(states[at + AGILITY], SHARE_IN_CLUTTER);
+        if (states[at + STILLNESS] < STILL_IN_CLUTTER) {
+            states[at + STILLNESS] = Math.min(states[at + STILLNESS], SHARE_IN_CLUTTER);
+        }
     }
 
     /** Gives one track the motion of another. */

@@ -18,12 +18,17 @@ final class Lifecycle {
 
     private static final int ROUTINE_REVIEWS = 5;
     private static final double SURE_OF_ITS_PLOTS = 0.95;
+    private static final long OUTAGE_MS = 5_000;
+    /** Time enough for a ship at rest to get under way, which its filter does not foresee. */
+    private static final long LONG_OUTAGE_MS = 30_000;
+
     private static final long PAST_FINDING_MS = 2_000;
     private static final long LOST_TRANSPONDER_MS = 30_000;
     private static final double LOST_SHIP_M = 80;
     private static final double LOST_FLIGHT_M = 120;
     private static final int SETTLED_HITS = 8;
     private static final int MISSES_TO_HIDE = 4;
+    private static final int MISSES_TO_LEAVE_SCREEN = 8;
     private static final long QUIET_TO_HIDE_MS = 5_000;
     private static final long QUIET_TO_COAST_MS = 8_000;
     private static final long VOUCHING_MS = 12_000;
@@ -86,6 +91,8 @@ final class Lifecycle {
         if (!track.isLive()) {
             edges.announce(track);
             ready.add(track);
+        } else if (track.isUnconfirmed) {
+            classify(track);
         }
     }
 
@@ -115,6 +122,9 @@ final class Lifecycle {
         if (edges.hearsReportsOf(track)) {
             Score.charge(track, tracks.looks.chargeMisses(track, sensors, clock.nowMs()));
         }
+        if (track.patch != null && track.patch.heavyClutter.discredits(track, clock.nowMs())) {
+            Score.discredit(track);
+        }
         long quietMs = clock.awakeMs() - track.heardAwakeMs;
         boolean vouchedFor = isVouchedFor(track, quietMs);
         if (vouchedFor && track.wasEverLive) {
@@ -136,6 +146,65 @@ final class Lifecycle {
         } else if (track.isLoneFix() && quietMs > NAMESAKE_ANSWER_MS && quietMs < LONE_FIX_CHANCE_MS) {
             ready.add(track);
         }
+        if (tracks.holds(track) && !track.isGhost() && !track.isCandidate()) {
+            classify(track);
+        }
+    }
+
+    /** Decides whether a track is published as unconfirmed. */
+    private void classify(Track track) {
+        long quietMs = clock.awakeMs() - track.heardAwakeMs;
+        boolean unconfirmed =
+                track.isLive() ? suspicion.doubts(track) || wasLostInAnOutage(track) : isProbablyReal(track, quietMs);
+        if (unconfirmed != track.isUnconfirmed) {
+            track.isUnconfirmed = unconfirmed;
+            changes.touch(track);
+            edges.announce(track);
+        }
+    }
+
+    /** Downtime is not silence, so it ends no track. But the object has gone on, unwatched. */
+    boolean wasLostInAnOutage(Track track) {
+        long downtimeMs = clock.downtimeSince(track.heardAwakeMs);
+        return downtimeMs > OUTAGE_MS
+                && clock.nowMs() - track.timeMs > track.overdueMs()
+                && !(track.speedMps() < Motion.ANCHORED_MPS && Identities.isFresh(track, clock.nowMs()))
+                && (downtimeMs > LONG_OUTAGE_MS || isVague(track));
+    }
+
+    /** After an outage a track's gate holds much else, so one report far from its course proves nothing. */
+    void noteFoundAgain(Track track, double offCourseM) {
+        if (offCourseM > (track.isFlying() ? LOST_FLIGHT_M : LOST_SHIP_M)) {
+            track.score = (float) Math.min(track.score, Score.TO_LEAVE_SCREEN / 2);
+            track.lastFixWasFarOff = true;
+            if (track.isLive()) {
+                setStatus(track, Status.TENTATIVE);
+            }
+        }
+    }
+
+    private boolean isVague(Track track) {
+        return tracks.filters.predict(track, clock.nowMs(), belief).spreadM()
+                > (track.isFlying() ? LOST_FLIGHT_M : LOST_SHIP_M);
+    }
+
+    /** A track that has been live stays on the screen until the evidence is against it. Another must nearly be proven. */
+    private boolean isProbablyReal(Track track, long quietMs) {
+        if (track.isUnconfirmed) {
+            long longestQuietMs = track.wasEverLive ? longestShownQuietMs(track) : track.overdueMs() + QUIET_TO_HIDE_MS;
+            return quietMs <= longestQuietMs
+                    && !track.isLoneFix()
+                    && track.score > Score.TO_LEAVE_SCREEN
+                    && track.missesInARow < MISSES_TO_LEAVE_SCREEN;
+        }
+        return !track.wasEverLive
+                && track.score >= Score.TO_SHOW
+                && track.hits > HITS_TO_SHOW
+                && track.repeats > 0
+                && !track.isFlying()
+                && !track.isOverdue(clock.awakeMs())
+                && !(track.patch != null && track.patch.heavyClutter.isSuspected())
+                && !wildFixes.mayExplain(track);
     }
 
     private void reviewLive(Track track, long quietMs, boolean vouchedFor) {
@@ -175,9 +244,7 @@ final class Lifecycle {
         boolean missed = track.isFlying()
                 ? track.identityTimeMs < track.timeMs || tracks.looks.hasAny(track) || quietMs > LOST_TRANSPONDER_MS
                 : track.missesInARow > 0;
-        return missed
-                && tracks.filters.predict(track, clock.nowMs(), belief).spreadM()
-                        > (track.isFlying() ? LOST_FLIGHT_M : LOST_SHIP_M);
+        return missed && isVague(track);
     }
 
     private boolean isProven(Track track) {
@@ -265,7 +332,11 @@ final class Lifecycle {
     }
 
     private void setStatus(Track track, Status status) {
+        if (status == Status.TENTATIVE) {
+            track.isUnconfirmed = true;
+        }
         track.status = status;
+        classify(track);
         changes.touch(track);
         edges.announce(track);
     }

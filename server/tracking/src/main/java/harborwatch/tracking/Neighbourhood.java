@@ -68,6 +68,10 @@ final class Neighbourhood {
             if (distanceM < RADIUS_M && !other.isGhost()) {
                 include(other);
             }
+            // Of a doubtful pair, only one need be demoted.
+            if (other.isUnconfirmed) {
+                continue;
+            }
             if (distanceM < gapM) {
                 secondGapM = rival == null ? secondGapM : gapM;
                 gapM = distanceM;

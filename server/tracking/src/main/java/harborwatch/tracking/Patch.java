@@ -14,6 +14,8 @@ final class Patch implements ErrorModel {
     private static final double BIAS_PRIOR_WEIGHT = 15;
     private static final double BIAS_MEMORY = 300;
     private static final double BIAS_SHRINKAGE = 0.1;
+    private static final double MOST_SHRINKAGE_M = 3;
+    private static final Axes AXES = new Axes(new Axis(1, 0, 900), new Axis(0, 1, 900));
     private static final double UNSTATED_ERROR_M = 25;
     private static final double LEAST_ERROR_M2 = 4;
     private static final double ERROR_PRIOR_WEIGHT = 10;
@@ -30,6 +32,9 @@ final class Patch implements ErrorModel {
     private static final double MOST_CLUTTER_PER_M2 = 2e-5;
     private static final double AREA_M2 = Numbers.square(TILING.sideM());
 
+    final ClutterMap heavyClutter = new ClutterMap();
+
+    private final BiasJump jump = new BiasJump();
     private double biasEast;
     private double biasNorth;
     /** What was taken off the plots of the look in hand, which are all corrected before any is learnt from. */
@@ -83,11 +88,36 @@ final class Patch implements ErrorModel {
         // A fast camera carries its tracks along, so at a full gain they and its bias would chase each other away.
         double weight = fedByOthers ? Numbers.square(plot.sensor.rhythm.lookWeight()) : 0;
         double gain = weight / Math.min(samples + BIAS_PRIOR_WEIGHT, BIAS_MEMORY);
-        biasEast += gain * (appliedEast + residual.east - (1 + BIAS_SHRINKAGE) * biasEast);
-        biasNorth += gain * (appliedNorth + residual.north - (1 + BIAS_SHRINKAGE) * biasNorth);
+        biasEast += gain * (appliedEast + residual.east - biasEast - shrinkage(biasEast));
+        biasNorth += gain * (appliedNorth + residual.north - biasNorth - shrinkage(biasNorth));
         if (!plot.statesError) {
             learnScatter(plot, residual);
         }
+    }
+
+    /** Sensors that see the same tracks cannot tell their common bias, so each is drawn gently towards none. */
+    private static double shrinkage(double biasM) {
+        return Numbers.clamp(BIAS_SHRINKAGE * biasM, -MOST_SHRINKAGE_M, MOST_SHRINKAGE_M);
+    }
+
+    @Override
+    public Axes axesAt(Report plot) {
+        return AXES;
+    }
+
+    @Override
+    public BiasJump jump() {
+        return jump;
+    }
+
+    @Override
+    public void shift(BiasJump.Shift shift, long awakeMs) {
+        biasEast += shift.first();
+        biasNorth += shift.second();
+        appliedEast += shift.first();
+        appliedNorth += shift.second();
+        samples = 0;
+        sensor.lastJump = new BiasJump.Known(shift, awakeMs);
     }
 
     /** A step of expectation-maximisation, which keeps the covariance positive whatever the track's share is. */

@@ -14,16 +14,19 @@ final class Radar implements ErrorModel {
     private static final double RANGE_DRIFT_M2 = 0.01;
     private static final double BEARING_PRIOR_RAD2 = 3e-6;
     private static final double BEARING_DRIFT_RAD2 = 4e-10;
+    private static final double RANGE_JUMP_M = 250;
+    private static final double BEARING_JUMP_RAD = Math.toRadians(3);
     private static final double LEAST_SCATTER_M2 = 9;
     private static final double SCATTER_MEMORY = 1_000;
     /** In a crowd a plot goes to the nearest track, so residuals look smaller than the errors are. */
     private static final double SCATTER_STRETCH = 1.03;
 
-    final Bias rangeM = new Bias(RANGE_PRIOR_M2, RANGE_DRIFT_M2);
+    final Bias rangeM = new Bias(RANGE_PRIOR_M2, RANGE_DRIFT_M2, 2 * RANGE_JUMP_M);
     /** Clockwise. */
-    final Bias bearingRad = new Bias(BEARING_PRIOR_RAD2, BEARING_DRIFT_RAD2);
+    final Bias bearingRad = new Bias(BEARING_PRIOR_RAD2, BEARING_DRIFT_RAD2, 2 * BEARING_JUMP_RAD);
 
     final Position site = new Position();
+    private final BiasJump jump = new BiasJump();
     private final Offset toSite = new Offset();
     private double rangeScatterM2 = square(15);
     private double bearingScatterRad2 = square(0.003);
@@ -64,6 +67,25 @@ final class Radar implements ErrorModel {
             rangeExcess += excess(rangeScatterM2, residual, outEast, outNorth);
             bearingExcess += excess(bearingScatterRad2, residual, -toSite.north, toSite.east);
         }
+    }
+
+    @Override
+    public Axes axesAt(Report plot) {
+        double range = aim(plot);
+        return new Axes(
+                new Axis(-toSite.east / range, -toSite.north / range, RANGE_JUMP_M),
+                new Axis(-toSite.north, toSite.east, BEARING_JUMP_RAD));
+    }
+
+    @Override
+    public BiasJump jump() {
+        return jump;
+    }
+
+    @Override
+    public void shift(BiasJump.Shift shift, long awakeMs) {
+        rangeM.jump(shift.first());
+        bearingRad.jump(shift.second());
     }
 
     void settle() {

@@ -12,6 +12,13 @@ import org.jspecify.annotations.Nullable;
 final class Report {
     private static final double LEAST_ERROR_M = 1.5;
     private static final double LARGEST_ERROR_M = 20_000;
+    /** Ships lie closer together than such a plot can tell apart. */
+    private static final double COARSE_M = 60;
+
+    private static final double COARSE_RATIO = 2.5;
+    /** This outlasts a storm's silence. */
+    private static final long SHARP_FOR_MS = 45_000;
+
     private static final double REACH_SIGMAS = 4;
     private static final double ASSUMED_REACH_M = 400;
 
@@ -43,6 +50,13 @@ final class Report {
     final Position position = new Position();
     final Measurement error = new Measurement();
     boolean statesError;
+    /** The radius of a circle as large as its error ellipse. */
+    float errorM;
+    /** Zero unless the plot fell in rain or the like. */
+    double heavyClutterPerM2;
+    /** For a coarse plot, the sharp track that it is most likely of. */
+    @Nullable
+    Track explainedBy;
     /** Its variance is zero if none was measured. */
     final Measurement velocity = new Measurement();
 
@@ -85,6 +99,12 @@ final class Report {
             sensor.survey(position.latE7, position.lonE7, sensorTimeMs);
             errorModel().correct(this);
         }
+        heavyClutterPerM2 = 0;
+        if (!hasIdentity()) {
+            patch.heavyClutter.advance(this);
+            heavyClutterPerM2 = patch.heavyClutter.perM2(position);
+        }
+        errorM = (float) Math.sqrt(Math.sqrt(error.determinant()));
     }
 
     static int fingerprint(int latE7, int lonE7) {
@@ -102,6 +122,26 @@ final class Report {
     /** True if it came well after its sensor's reports usually do. Such a report is evidence of the past only. */
     boolean isLate() {
         return late;
+    }
+
+    double clutterPerM2() {
+        return Math.max(heavyClutterPerM2, patch.clutterPerM2());
+    }
+
+    /** What the plot costs as clutter, when it is weighed as evidence. */
+    double clutterCost() {
+        return heavyClutterPerM2 > 0 ? -Numbers.roughLog(clutterPerM2()) : patch.clutterCost();
+    }
+
+    boolean isCoarse() {
+        return statesError && errorM > COARSE_M;
+    }
+
+    /** True for a coarse plot, if far sharper reports feed the track. */
+    boolean addsNothingTo(Track track) {
+        return isCoarse()
+                && errorM > COARSE_RATIO * track.lastErrorM
+                && (timeMs - track.timeMs < SHARP_FOR_MS || Identities.isFresh(track, timeMs));
     }
 
     /** True for a fix whose error is neither stated nor learnt. */

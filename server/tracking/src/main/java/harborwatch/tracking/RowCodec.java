@@ -2,6 +2,7 @@ package harborwatch.tracking;
 
 import harborwatch.model.FormatException;
 import harborwatch.model.Kind;
+import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 
 /**
@@ -12,19 +13,24 @@ import harborwatch.model.TrackRows;
  * memo 0  factor xx, yx, yy, ux
  *      1  factor uy, uu, vx, vy
  *      2  factor vu, vv; birth time (32 bits)
- *      3  bytes: format and stillness, agility, score, hits and usual gap, misses and three flags, identity interval; identity age (16)
+ *      3  bytes: format and stillness, agility, score, hits and usual gap, misses and four flags, identity interval; identity age (16)
  * </pre>
  */
 final class RowCodec {
     private static final int FORMAT = 1;
     private static final double LEAST_VARIANCE = 1e-4;
     private static final double LARGEST_HALF_FLOAT = 65_000;
+    /** A row does not say how sharp its reports were. A settled track is about this much sharper. */
+    private static final float REPORT_ERRORS = 3;
+
     private static final double SCORE_UNITS = 4;
     private static final int IDENTITY_AGE_UNIT_MS = 100;
     /** The low bits of a birth time span 49.7 days. An older track is written as this old. */
     private static final long OLDEST_MS = 49 * 86_400_000L;
 
     private static final double SHORTEST_GAP_MS = 500;
+    /** An unconfirmed track that is live to the tracker. */
+    private static final int DEMOTED = 0x10;
     /** A kind that was only read off the speed must not come back as one that a sensor stated. */
     private static final int KIND_INFERRED = 0x20;
 
@@ -43,9 +49,13 @@ final class RowCodec {
     void write(Track track, TrackRows rows, int row) {
         boolean flies =
                 track.kind == Kind.UNKNOWN && track.isLive() && track.speedMps() > SURELY_FLYING_MPS + 3 * track.errMps;
-        track.wasEverShown |= track.wasEverLive || (track.flags & TrackRows.FLAG_UNCONFIRMED) != 0;
-        int flags = track.flags | (track.wasEverShown ? TrackRows.FLAG_WAS_SHOWN : 0);
-        rows.setHead(row, track.version, track.status, flies ? Kind.AIRCRAFT : track.kind, flags);
+        boolean unconfirmed = track.isUnconfirmed && !track.status.isFinal();
+        track.wasEverShown |= track.wasEverLive || unconfirmed;
+        int flags = track.flags
+                | (track.wasEverShown ? TrackRows.FLAG_WAS_SHOWN : 0)
+                | (unconfirmed ? TrackRows.FLAG_UNCONFIRMED : 0);
+        Status status = unconfirmed ? Status.TENTATIVE : track.status;
+        rows.setHead(row, track.version, status, flies ? Kind.AIRCRAFT : track.kind, flags);
         rows.setPosition(row, track.timeMs, track.latE7, track.lonE7, track.errM, track.altM);
         rows.setCondition(row, track.condition);
         rows.setVelocity(row, track.eastMps, track.northMps);
@@ -75,7 +85,8 @@ final class RowCodec {
                         | octet(track.score * SCORE_UNITS + 128) << 16
                         | octet(Math.min(track.hits, 15)) << 24
                         | nibble(track.usualGapMs) << 28
-                        | octet(Math.min(track.missesInARow, KIND_INFERRED - 1)
+                        | octet(Math.min(track.missesInARow, DEMOTED - 1)
+                                        | (unconfirmed && track.isLive() ? DEMOTED : 0)
                                         | (flies ? KIND_INFERRED : 0)
                                         | (track.isProvenDistinct ? PROVEN_DISTINCT : 0)
                                         | (track.wasEverLive ? EVER_LIVE : 0))
@@ -96,9 +107,14 @@ final class RowCodec {
             tracks.trails.mark(track, rows.time(row));
         }
         track.version = rows.version(row);
-        track.status = rows.status(row);
+        track.isUnconfirmed = rows.isUnconfirmed(row);
+        boolean demoted = track.isUnconfirmed && (octet(rows.memo(row, 3), 4) & DEMOTED) != 0;
+        track.status = demoted ? Status.LIVE : rows.status(row);
+        if (demoted) {
+            Suspicion.resume(track, clock);
+        }
         track.kind = (octet(rows.memo(row, 3), 4) & KIND_INFERRED) != 0 ? Kind.UNKNOWN : rows.kind(row);
-        track.flags = rows.flags(row) & ~TrackRows.FLAG_WAS_SHOWN;
+        track.flags = rows.flags(row) & ~(TrackRows.FLAG_WAS_SHOWN | TrackRows.FLAG_UNCONFIRMED);
         track.wasEverShown = rows.wasEverShown(row);
         track.timeMs = rows.time(row);
         track.latE7 = rows.latE7(row);
@@ -116,7 +132,7 @@ final class RowCodec {
         track.score = (float) ((octet(counts, 2) - 128) / SCORE_UNITS);
         track.hits = octet(counts, 3) & 0xf;
         track.usualGapMs = (float) (SHORTEST_GAP_MS * Math.pow(2, (octet(counts, 3) >> 4) / 2.0));
-        track.missesInARow = octet(counts, 4) & (KIND_INFERRED - 1);
+        track.missesInARow = octet(counts, 4) & (DEMOTED - 1);
         track.isProvenDistinct = (octet(counts, 4) & PROVEN_DISTINCT) != 0;
         // The track of a lone fix lies exactly on it.
         track.fixBefore = Report.fingerprint(track.latE7, track.lonE7);
@@ -125,6 +141,7 @@ final class RowCodec {
         track.identityTimeMs = track.timeMs - (counts >>> 48) * IDENTITY_AGE_UNIT_MS;
         tracks.filters.start(track, readBelief(rows, row), octet(counts, 1) / 255.0, (octet(counts, 0) >> 4) / 15.2);
         track.fixCourse = track.hasIdentity() ? Course.of(track) : null;
+        track.lastErrorM = REPORT_ERRORS * track.errM;
         tracks.index.follow(track);
         if (known == null) {
             tracks.name(track, rows.id(row));

@@ -5,6 +5,7 @@ final class Score {
     static final double TOP = 16;
     static final double TO_SHOW = 10;
     static final double TO_HIDE = 3.5;
+    static final double TO_LEAVE_SCREEN = -4;
     /** The least score of a track that its own transponder vouches for. */
     static final double VOUCHED = 6;
 
@@ -41,6 +42,11 @@ final class Score {
     static void charge(Track track, double misses) {
         double excused = track.isMoored() ? MOORED_EXCUSE : MERGED_PLOTS * track.anchorage * (1 - track.weaving());
         track.score -= (float) (MISS_SCALE * misses * (1 - excused));
+    }
+
+    /** Takes back what a track has earned. */
+    static void discredit(Track track) {
+        track.score = (float) Math.min(track.score, TO_END_UNPROVEN - 1);
     }
 
     /** What a track that may not be real pays extra for a report. */

@@ -15,6 +15,7 @@ final class Sensor {
 
     private static final double CLOCK_PRIOR_S2 = 0.15;
     private static final double CLOCK_DRIFT_S2 = 3e-5;
+    private static final double LARGEST_CLOCK_S = 2.32;
     private static final double CLOCK_JITTER_S2 = 0.002;
     private static final double SILENCE_MS = 2_500;
     private static final double LATE_MS = 4_000;
@@ -31,7 +32,7 @@ final class Sensor {
 
     final Rhythm rhythm = new Rhythm();
     /** How far its clock is ahead, which puts every plot behind its track by that much of its motion. */
-    final Bias clockS = new Bias(CLOCK_PRIOR_S2, CLOCK_DRIFT_S2);
+    final Bias clockS = new Bias(CLOCK_PRIOR_S2, CLOCK_DRIFT_S2, LARGEST_CLOCK_S);
 
     final Long2ObjectOpenHashMap<Patch> patches = new Long2ObjectOpenHashMap<>(4);
     final Scatter fixScatter = new Scatter(5, 20, 60);
@@ -52,6 +53,9 @@ final class Sensor {
     /** Set once the sensor is known to be a rotating radar. */
     @Nullable
     Radar radar;
+
+    /** The last jump of the bias in one of its patches, which the others have most likely made too. */
+    BiasJump.@Nullable Known lastJump;
 
     private final SiteFinder siteFinder = new SiteFinder();
     private final Position site = new Position();

@@ -1,8 +1,8 @@
 package harborwatch.tracking;
 
 /**
- * Hides a track that has for some seconds looked like a second track on a neighbour's object, while too little is
- * known to merge the two.
+ * Doubts a track that has for some seconds looked like a second track on a neighbour's object, while too little is
+ * known to merge the two. A little suspicion only has it published as unconfirmed. With more, it must be proven anew.
  */
 final class Suspicion {
     /** Below this, a track need not be weighed every second. */
@@ -13,6 +13,8 @@ final class Suspicion {
     private static final double MOST_ODDS = 0.45;
 
     private static final double TO_HIDE = 0.2;
+    private static final double TO_DOUBT = 0.04;
+    private static final double TO_CLEAR = TO_DOUBT / 2;
     private static final double TO_SHOW = 0.6;
     private static final double TO_SHOW_AGAIN = 0.1;
     /** A track that is shown again within a look or two would only flicker. */
@@ -47,6 +49,7 @@ final class Suspicion {
     /** Call it once a second for a live track. */
     boolean hides(Track track) {
         track.suspicion += (float) (GAIN * (Math.min(odds(track), MOST_ODDS) - track.suspicion));
+        noteDoubt(track);
         if (track.suspicion <= TO_HIDE) {
             return false;
         }
@@ -58,8 +61,30 @@ final class Suspicion {
         if (clock.awakeMs() < track.hiddenAwakeMs + SHORTEST_HIDE_MS) {
             return false;
         }
-        track.suspicion = 0;
-        return odds(track) < (track.wasEverLive ? TO_SHOW_AGAIN : TO_SHOW);
+        double odds = odds(track);
+        track.suspicion = (float) (GAIN * odds);
+        noteDoubt(track);
+        // It may start unconfirmed, but not on the brink of being hidden again.
+        track.suspicion = (float) Math.min(track.suspicion, TO_DOUBT);
+        return odds < (track.wasEverLive ? TO_SHOW_AGAIN : TO_SHOW);
+    }
+
+    /** True while a live track is not surely a distinct object. */
+    boolean doubts(Track track) {
+        return clock.awakeMs() < track.doubtedAwakeMs + SHORTEST_HIDE_MS
+                || (track.isUnconfirmed && track.suspicion > TO_CLEAR);
+    }
+
+    /** For an unconfirmed track that another tracker has judged so far. */
+    static void resume(Track track, AwakeClock clock) {
+        track.suspicion = (float) TO_DOUBT;
+        track.doubtedAwakeMs = clock.awakeMs();
+    }
+
+    private void noteDoubt(Track track) {
+        if (track.suspicion > TO_DOUBT && !track.isUnconfirmed) {
+            track.doubtedAwakeMs = clock.awakeMs();
+        }
     }
 
     private double odds(Track track) {

@@ -18,7 +18,7 @@ final class SweepGrid {
     /** These bound the work when thousands of tracks lie on one spot. */
     private static final int MOST_PER_BUCKET = 1_000;
 
-    private static final int MOST_FOUND = 64;
+    static final int MOST_FOUND = 64;
     private static final double SLACK_M = 8;
     private static final double SLACK_SHARE = 0.25;
     private static final double COURSE_AHEAD_M = 100;

@@ -22,6 +22,9 @@ final class Track {
 
     long version;
     Status status = Status.TENTATIVE;
+    /** It is published as unconfirmed. The tracker's own rules go by the status, which may be live all the same. */
+    boolean isUnconfirmed;
+
     Kind kind = Kind.UNKNOWN;
     int flags;
     /** The neighbour that owns the track, if it is a ghost. */
@@ -100,8 +103,10 @@ final class Track {
     /** The gap to its nearest neighbour, or that of a recent closer pass. */
     float nearestM = Float.MAX_VALUE;
 
-    /** When it was last hidden on suspicion. */
+    /** When it was last hidden on suspicion, and when it was last doubted. */
     long hiddenAwakeMs = Long.MIN_VALUE;
+
+    long doubtedAwakeMs = Long.MIN_VALUE;
 
     int hits;
     /** How often a sensor has seen it again, which a wrong idea of its speed does not survive. */
@@ -126,6 +131,9 @@ final class Track {
     float usualGapMs;
 
     int lastSensorKey;
+    /** The error of the last report that it took in. */
+    float lastErrorM;
+
     /** Until when it is not handed on. */
     long stayAwakeMs;
 
@@ -204,6 +212,10 @@ final class Track {
 
     boolean isLive() {
         return status == Status.LIVE;
+    }
+
+    boolean isPublishedLive() {
+        return isLive() && !isUnconfirmed;
     }
 
     boolean isCandidate() {

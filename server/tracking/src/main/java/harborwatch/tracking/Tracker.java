@@ -37,11 +37,11 @@ public final class Tracker implements Tracking {
         edges = new Edges(territory, tracks, sensors, inbox, changes, clock);
         lifecycle = new Lifecycle(tracks, sensors, changes, edges, clock);
         lateReports = new LateReports(tracks, changes, clock);
-        var calibration = new Calibration(tracks);
+        var calibration = new Calibration(tracks, clock);
         var fastStarter = new FastStarter();
         var updater = new Updater(tracks, changes, edges, lifecycle, calibration, fastStarter, lateReports, clock);
         var births = new Births(tracks, changes, lifecycle, calibration, fastStarter, lateReports, clock);
-        associator = new Associator(tracks, edges, updater, births);
+        associator = new Associator(tracks, edges, updater, births, calibration);
     }
 
     @Override
@@ -55,6 +55,7 @@ public final class Tracker implements Tracking {
         long stoppedMs = Math.min(
                 nowMs,
                 IntStream.range(0, rows.size()).mapToLong(rows::time).max().orElse(nowMs));
+        clock.noteDowntime(nowMs - stoppedMs);
         for (int row = 0; row < rows.size(); row++) {
             Track track = codec.read(rows, row, clock);
             track.watchedSinceMs = (int) nowMs;

@@ -85,7 +85,11 @@ final class Updater {
     }
 
     private void advance(Track track, Report report, Contest contest) {
+        boolean wasLost = lifecycle.wasLostInAnOutage(track);
         filter(track, report, contest);
+        if (wasLost) {
+            lifecycle.noteFoundAgain(track, gate.residual.length());
+        }
         boolean surprising = gate.distanceSquared > SURPRISE_SQUARED;
         changes.describe(track, report);
         lateReports.noteAtHead(track, report, contest.evidence);
@@ -107,9 +111,13 @@ final class Updater {
         }
     }
 
-    /** Lists a report in the lineage of one of our tracks, which it tells nothing new. */
+    /** Lists a report in a track's lineage, and leaves the track as it is. */
     void list(Track track, Report report) {
-        changes.apply(track, report);
+        if (track.isGhost()) {
+            edges.forward(report, track.ghostOf);
+        } else {
+            changes.apply(track, report);
+        }
     }
 
     /** Radars that see a track again at almost the same moment test its speed only once. */
@@ -137,6 +145,11 @@ final class Updater {
         place.at(offset.east, offset.north)
                 .spread(error.ee * doubt, error.en * doubt, error.nn * doubt)
                 .widenAlong(track.eastMps, track.northMps, report.timeVariance);
+        boolean inClutter =
+                track.isLive() && !report.hasIdentity() && report.patch.heavyClutter.isDenseAt(report.position);
+        if (inClutter) {
+            tracks.filters.presumeSteady(track);
+        }
         learnGap(track, report);
         tracks.trails.mark(track, report.timeMs);
         if (isOutrun(track, report)) {
@@ -151,7 +164,8 @@ final class Updater {
                 && (report.hasIdentity() ? track.lastFixFitted : track.leap.isBorneOutBy(contest.evidence))) {
             track.leap = null;
         }
-        if (Misfit.isTooLarge(track, report, gate.residual, gate.distanceSquared)
+        if (!inClutter
+                && Misfit.isTooLarge(track, report, gate.residual, gate.distanceSquared)
                 && tracks.filters.stillness(track) > 0.3) {
             tracks.filters.loosen(track, Filters.LOOSE_M, Filters.LOOSE_MPS);
         }
@@ -164,7 +178,7 @@ final class Updater {
 
     private void updateWithFarPlot(Track track, Report plot) {
         Course before = Course.of(track);
-        double clutterPerM2 = plot.hasVelocity() ? 0 : plot.patch.clutterPerM2();
+        double clutterPerM2 = plot.hasVelocity() ? 0 : plot.clutterPerM2();
         tracks.filters.update(track, plot.timeMs, place, plot.velocity, clutterPerM2);
         if (track.leap == null && Leap.isMade(before, track)) {
             track.leap = new Leap(before);

@@ -47,7 +47,10 @@ class CensusTest {
         watch(0, 30, _ -> {});
 
         assertThat(desk.liveRows()).hasSizeLessThanOrEqualTo(SHIPS);
-        assertThat(ships).filteredOn(ship -> tracksOn(ship, 15).size() != 1).hasSizeLessThanOrEqualTo(SHIPS / 100);
+        assertThat(ships)
+                .filteredOn(ship -> tracksOn(ship, 15).size() > 1 || !isOnScreen(ship, 15))
+                .hasSizeLessThanOrEqualTo(SHIPS / 100);
+        assertThat(ships).filteredOn(ship -> tracksOn(ship, 15).size() != 1).hasSizeLessThanOrEqualTo(3 * SHIPS / 100);
         desk.assertAllApplied();
     }
 
@@ -61,7 +64,8 @@ class CensusTest {
         watch(40, 50, _ -> {});
 
         assertThat(tracksOn(gone, 20)).isEmpty();
-        assertThat(desk.liveRows()).hasSizeBetween(SHIPS - 3, SHIPS - 1);
+        assertThat(desk.liveRows().size() + desk.unconfirmedRows().size()).isGreaterThanOrEqualTo(SHIPS - 3);
+        assertThat(desk.liveRows()).hasSizeBetween(SHIPS - 6, SHIPS - 1);
     }
 
     @ParameterizedTest
@@ -252,6 +256,11 @@ class CensusTest {
         rows.setIdentity(row, identity);
         rows.speedMps[row] = 0;
         rows.errM[row] = 5;
+    }
+
+    private boolean isOnScreen(Ship ship, double withinM) {
+        return !tracksOn(ship, withinM).isEmpty()
+                || desk.unconfirmedRows().stream().anyMatch(row -> desk.missM(row, ship.east, ship.north) < withinM);
     }
 
     private List<Long> tracksOn(Ship ship, double withinM) {

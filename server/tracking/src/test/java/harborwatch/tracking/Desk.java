@@ -26,7 +26,10 @@ final class Desk {
 
     final TrackTable picture = new TrackTable();
     final Set<Long> everLive = new HashSet<>();
+    /** How often a track stopped being live without ending, and how often one left the screen so. */
     int hides;
+
+    int departures;
     int handoffs;
     long nowMs = START_MS;
 
@@ -121,6 +124,13 @@ final class Desk {
                 .toList();
     }
 
+    List<Integer> unconfirmedRows() {
+        return IntStream.range(0, picture.rows().size())
+                .filter(picture.rows()::isUnconfirmed)
+                .boxed()
+                .toList();
+    }
+
     /** How far a row's position is from a place given in metres from the origin. */
     double missM(int row, double eastM, double northM) {
         Position at = new Position().set(origin.latE7, origin.lonE7).move(eastM, northM);
@@ -198,6 +208,8 @@ final class Desk {
         versions.put(id, status.isFinal() ? Long.MAX_VALUE : rows.version(row));
         int before = picture.rowOf(id);
         hides += before >= 0 && picture.rows().status(before) == Status.LIVE && status == Status.TENTATIVE ? 1 : 0;
+        departures +=
+                before >= 0 && picture.rows().isOnScreen(before) && !rows.isOnScreen(row) && !status.isFinal() ? 1 : 0;
         if (status == Status.LIVE) {
             everLive.add(id);
         }

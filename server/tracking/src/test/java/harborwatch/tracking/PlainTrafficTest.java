@@ -292,7 +292,9 @@ class PlainTrafficTest {
 
         assertThat(desk.liveRows()).hasSize(10);
         assertThat(desk.everLive).hasSize(10);
-        assertThat(desk.hides).isZero();
+        assertThat(desk.departures).isZero();
+        // After ten minutes unwatched, a track is unconfirmed until its ship is found again.
+        assertThat(desk.hides).isLessThanOrEqualTo(outageMs > 60_000 ? 10 : 0);
     }
 
     private double noise(double sigmaM) {

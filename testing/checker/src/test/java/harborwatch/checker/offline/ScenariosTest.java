@@ -31,40 +31,47 @@ class ScenariosTest {
 
     @ParameterizedTest(name = "{0}")
     @CsvSource({
-        "tessaly,1000,60,99",
-        "harbor,1000,60,98",
-        "crowd-appears,600,80,90",
-        "convoys,200,60,99",
-        "crossings,400,60,99",
-        "sharp-turns,200,60,99",
-        "overflights,400,60,99",
-        "biased-radars,500,60,99",
-        "clutter,500,60,99",
-        "shuffled-scans,500,60,99",
-        "careless-sensors,500,60,99",
-        "late-reports,500,60,99",
-        "false-identities,500,60,99",
-        "delayed-relays,300,80,99",
-        "second-transponders,300,60,99",
-        "one-radar,150,90,85",
-        "transponders-only,300,200,99",
-        "storm-oldest-first,500,100,97",
-        "storm-newest-first,500,100,97",
-        "storm-mixed,500,100,97",
-        "edges,300,60,99",
-        "antimeridian,300,60,99",
-        "arctic,300,60,99",
-        "north-pole,300,60,99",
-        "cube-corner,300,60,99"
+        "tessaly,1000,60,99,98",
+        "harbor,1000,60,98,93",
+        "crowd-appears,600,80,90,80",
+        "convoys,200,60,99,98",
+        "crossings,400,60,99,98",
+        "sharp-turns,200,60,99,98",
+        "overflights,400,60,99,98",
+        "biased-radars,500,60,99,98",
+        "clutter,500,60,99,98",
+        "shuffled-scans,500,60,99,98",
+        "careless-sensors,500,60,99,98",
+        "late-reports,500,60,99,98",
+        "false-identities,500,60,99,98",
+        "delayed-relays,300,80,99,98",
+        "second-transponders,300,60,99,98",
+        "one-radar,150,90,85,82",
+        "transponders-only,300,200,99,98",
+        "storm-oldest-first,500,100,97,95",
+        "storm-newest-first,500,100,97,95",
+        "storm-mixed,500,100,97,95",
+        "coarse-sensor,500,70,99,98",
+        "heavy-rain,500,70,99,98",
+        "knocked-radar,500,70,99,98",
+        "silent-radars,500,80,98,96",
+        "outage,500,80,96,92",
+        "edges,300,60,99,98",
+        "antimeridian,300,60,99,98",
+        "arctic,300,60,99,98",
+        "north-pole,300,60,99,98",
+        "cube-corner,300,60,99,98"
     })
-    void showsEachObjectOnce(String name, int objects, int seconds, double leastCompletePercent) {
+    void showsEachObjectOnce(
+            String name, int objects, int seconds, double leastCompletePercent, double leastLivePercent) {
         Score score = new OfflineRun(scenario(name, objects), SMALL_CELLS)
                 .play(seconds)
                 .score();
 
         assertThat(score.spellsOverPromise()).as(score.table()).isZero();
         assertThat(score.names().passed()).as(score.table()).isZero();
-        assertThat(100 * score.completeness()).as(score.table()).isGreaterThan(leastCompletePercent);
+        assertThat(100 * score.screen().completeness()).as(score.table()).isGreaterThan(leastCompletePercent);
+        assertThat(100 * score.completeness()).as(score.table()).isGreaterThan(leastLivePercent);
         assertThat(100 * score.spurious()).as(score.table()).isLessThan(100 - leastCompletePercent);
     }
 
@@ -80,7 +87,8 @@ class ScenariosTest {
         Score score = new OfflineRun(scenario, SMALL_CELLS).play(40).score();
 
         assertThat(score.spellsOverPromise()).as(score.table()).isZero();
-        assertThat(score.harborCompleteness()).as(score.table()).isGreaterThan(0.98);
+        assertThat(score.screen().harborCompleteness()).as(score.table()).isGreaterThan(0.98);
+        assertThat(score.harborCompleteness()).as(score.table()).isGreaterThan(0.93);
     }
 
     @Test
@@ -97,7 +105,8 @@ class ScenariosTest {
 
         Score score = run.score();
         assertThat(score.spellsOverPromise()).isZero();
-        assertThat(score.completeness()).isGreaterThan(0.99);
+        assertThat(score.screen().completeness()).isGreaterThan(0.99);
+        assertThat(score.completeness()).isGreaterThan(0.985);
         assertThat(score.switchesPerHour()).isLessThan(2);
         assertThat(score.blinksPerHour()).isLessThan(2);
     }

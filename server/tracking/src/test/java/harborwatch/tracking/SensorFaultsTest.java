@@ -1,0 +1,158 @@
+package harborwatch.tracking;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.model.Observations;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A hundred well-tracked ships, and then a sensor that is coarse, flooded or knocked, or an outage. */
+class SensorFaultsTest {
+    private static final int SHIPS = 100;
+    private static final int PERIOD_S = 2;
+
+    private final Desk desk = new Desk();
+    private final List<double[]> starts = new ArrayList<>();
+    private Random random = new Random(0);
+    private double speedMps;
+
+    @ParameterizedTest(name = "{0} m off")
+    @CsvSource({"5000,1", "1000,2", "300,3", "100,4"})
+    void aCoarseSensorChangesNothingForShipsThatARadarTracks(float errorM, long seed) {
+        launch(seed, 150, 0);
+
+        desk.play(0, 75, everyScan(second -> {
+            starts.forEach(ship -> plot("radar", second, ship[0], ship[1], 10));
+            if (second > 15) {
+                starts.forEach(ship -> plot("coarse", second, ship[0], ship[1], errorM));
+                assertThat(shownShips(second)).isEqualTo(SHIPS);
+                assertThat(desk.liveRows()).hasSize(SHIPS);
+            }
+        }));
+
+        desk.assertAllApplied();
+    }
+
+    @ParameterizedTest
+    @ValueSource(floats = {300, 2_000})
+    void aCoarseSensorAloneStillTracks(float errorM) {
+        desk.play(0, 120, everyScan(second -> {
+            plot("radar", second, 3 * errorM, 0, 10);
+            for (int ship = 0; ship < 5; ship++) {
+                plot("coarse", second, 4.0 * second, 20 * errorM * ship, errorM);
+            }
+        }));
+
+        assertThat(desk.liveRows().size()).isBetween(5, 6);
+    }
+
+    @ParameterizedTest(name = "{0} false plots a scan")
+    @CsvSource({"5000,1", "1500,2", "400,3"})
+    void heavyRainLeavesTheShipsAndFewPhantoms(int drops, long seed) {
+        launch(seed, 400, 4);
+
+        desk.play(0, 70, everyScan(second -> {
+            starts.stream()
+                    .filter(_ -> random.nextDouble() < 0.9)
+                    .forEach(ship -> plot("radar", second, ship[0] + speedMps * second, ship[1], 10));
+            for (int drop = 0; drop < drops && second > 15; drop++) {
+                plot("radar", second, random.nextDouble(-2_600, 2_600), random.nextDouble(-2_600, 2_600), 10);
+            }
+            if (second > 40) {
+                assertThat(desk.liveRows().size() - shownShips(second)).isLessThanOrEqualTo(10);
+            }
+        }));
+
+        assertThat(shownShips(70)).isGreaterThanOrEqualTo(90);
+    }
+
+    @ParameterizedTest(name = "{0} degrees and {1} m, with {2} other radars")
+    @CsvSource({"0.7,0,1,1", "-0.7,0,0,2", "1.2,0,2,3", "0,120,1,4"})
+    void aKnockedRadarIsRealignedBeforeItDoublesAShip(double degrees, double rangeM, int others, long seed) {
+        launch(seed, 500, 3);
+        double siteNorthM = -14_000;
+
+        desk.play(0, 100, everyScan(second -> {
+            for (double[] ship : starts) {
+                double eastM = ship[0] + speedMps * second;
+                double range = Math.hypot(eastM, ship[1] - siteNorthM) + (second < 40 ? 0 : rangeM);
+                double bearing = Math.atan2(eastM, ship[1] - siteNorthM) + (second < 40 ? 0 : Math.toRadians(degrees));
+                plot("knocked", second, range * Math.sin(bearing), siteNorthM + range * Math.cos(bearing), 10);
+                IntStream.range(0, others).forEach(other -> plot("radar" + other, second, eastM, ship[1], 10));
+            }
+            if (second > 54) {
+                assertThat(desk.liveRows().size()).isLessThanOrEqualTo(SHIPS);
+            }
+        }));
+
+        assertThat(shownShips(100)).isGreaterThanOrEqualTo(98);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void afterAnOutageATrackIsNotLiveUntilItsShipIsFoundAgain(boolean restarts) {
+        launch(1, 3_000, 8);
+        desk.play(
+                0,
+                30,
+                everyScan(second ->
+                        starts.forEach(ship -> plot("radar", second, ship[0] + speedMps * second, ship[1], 10))));
+
+        if (restarts) {
+            desk.failOver(120_000);
+        } else {
+            desk.nowMs += 120_000;
+        }
+        desk.play(0, 1, _ -> {});
+        assertThat(desk.liveRows()).isEmpty();
+        assertThat(desk.unconfirmedRows()).hasSize(SHIPS);
+
+        desk.play(0, 80, everyScan(second -> {
+            starts.forEach(
+                    ship -> plot("radar", second, ship[0] + 30 * speedMps, ship[1] + speedMps * (121 + second), 10));
+            assertThat(desk.liveRows().size()).isLessThanOrEqualTo(SHIPS);
+        }));
+        assertThat(desk.liveRows()).hasSize(SHIPS);
+        assertThat(desk.unconfirmedRows()).isEmpty();
+    }
+
+    private void launch(long seed, double gapM, double eastMps) {
+        random = new Random(seed);
+        speedMps = eastMps;
+        for (int ship = 0; ship < SHIPS; ship++) {
+            starts.add(new double[] {
+                gapM * (ship % 10 - 5 + random.nextDouble(-0.2, 0.2)),
+                gapM * (Math.floorDiv(ship, 10) - 5 + random.nextDouble(-0.2, 0.2))
+            });
+        }
+    }
+
+    private static IntConsumer everyScan(IntConsumer scan) {
+        return second -> {
+            if (second % PERIOD_S == 0) {
+                scan.accept(second);
+            }
+        };
+    }
+
+    private void plot(String sensor, int second, double eastM, double northM, float errorM) {
+        Observations batch =
+                desk.report(sensor, eastM + errorM * random.nextGaussian(), northM + errorM * random.nextGaussian());
+        batch.errM[batch.size() - 1] = errorM;
+        batch.scan[batch.size() - 1] = second;
+    }
+
+    private int shownShips(int second) {
+        List<Integer> live = desk.liveRows();
+        return (int) starts.stream()
+                .filter(ship -> live.stream()
+                        .anyMatch(row -> desk.missM(row, ship[0] + speedMps * (second - PERIOD_S), ship[1]) < 50))
+                .count();
+    }
+}
