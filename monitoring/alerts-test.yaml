@@ -24,6 +24,9 @@ tests:
       - {series: 'harborwatch_version_regressions_total', values: 0x60 1x10}
       - {series: 'harborwatch_epoch_regressions_total', values: 0x60 1x10}
       - {series: 'harborwatch_slow_merges_total', values: 0x30 5+5x40}
+      - {series: 'harborwatch_sensor_fault{sensor="radar",fault="silent"}', values: _x31 1x40}
+      - {series: 'harborwatch_sensor_fault{sensor="radar",fault="delayed"}', values: _x31 1x40}
+      - {series: 'harborwatch_sensor_fault{sensor="radar",fault="bias_changed"}', values: _x31 1x40}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 15m, exp_samples: []}
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -44,3 +47,6 @@ tests:
           - {labels: '{alertname="NodeDown"}', value: 1}
           - {labels: '{alertname="ControllerDown"}', value: 1}
           - {labels: '{alertname="ClusterUnreachable"}', value: 1}
+          - {labels: '{alertname="SensorSilent"}', value: 1}
+          - {labels: '{alertname="SensorDelayed"}', value: 1}
+          - {labels: '{alertname="SensorBiasChanged"}', value: 1}

@@ -126,3 +126,27 @@ groups:
         annotations:
           summary: No node answers Prometheus.
           action: Check the nodes, then the token and authority in the scrape job.
+
+  - name: sensors
+    rules:
+      - alert: SensorSilent
+        expr: max by (sensor) (harborwatch_sensor_fault{fault="silent"}) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: 'Sensor {{ $labels.sensor }} has been silent for longer than is usual for it.'
+          action: Check its power and link. If it is gone for good, run `harbor-watch sensor forget`.
+      - alert: SensorDelayed
+        expr: max by (sensor) (harborwatch_sensor_fault{fault="delayed"}) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: 'Sensor {{ $labels.sensor }} reports over 10 s late.'
+          action: Check its link and its clock.
+      - alert: SensorBiasChanged
+        expr: max by (sensor) (harborwatch_sensor_fault{fault="bias_changed"}) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: 'Sensor {{ $labels.sensor }} has changed its range or bearing bias.'
+          action: Check its alignment. If it spoils the picture, run `harbor-watch sensor mute`.

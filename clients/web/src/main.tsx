@@ -2,6 +2,7 @@ import { effect } from '@preact/signals';
 import { render } from 'preact';
 import { PALETTES } from './map/palette';
 import { bindAddress } from './state/address';
+import { watchEmergencies } from './state/alarms';
 import { startEngine } from './state/engine';
 import { paletteName } from './state/store';
 import { App } from './ui/app';
@@ -12,6 +13,7 @@ import './styles/panels.css';
 
 bindAddress();
 startEngine();
+watchEmergencies();
 effect(() => {
   const root = document.documentElement;
   root.dataset.palette = paletteName.value;

@@ -1,4 +1,4 @@
-import { OUTLINES, SHAPES, STRIKE } from '../picture/symbols';
+import { DASHES, isSolid, OUTLINES, SHAPES, STRIKE } from '../picture/symbols';
 import { STATES } from '../picture/track';
 
 const CELL_PX = 64;
@@ -14,13 +14,15 @@ export function drawAtlas(): OffscreenCanvas {
     STATES.forEach((state, row) => {
       pen.setTransform(CELL_PX / 24, 0, 0, CELL_PX / 24, (column + 0.5) * CELL_PX, (row + 0.5) * CELL_PX);
       const path = new Path2D(OUTLINES[shape] + (state === 'stale' ? STRIKE : ''));
+      pen.setLineDash([]);
       pen.fillStyle = pen.strokeStyle = '#0f0';
       pen.lineWidth = 3.8;
       pen.fill(path);
       pen.stroke(path);
       pen.fillStyle = pen.strokeStyle = '#ff0';
-      pen.lineWidth = state === 'live' ? 0.8 : 1.7;
-      if (state === 'live') pen.fill(path);
+      pen.lineWidth = isSolid(shape, state) ? 0.8 : 1.7;
+      if (state === 'unconfirmed') pen.setLineDash(DASHES);
+      if (isSolid(shape, state)) pen.fill(path);
       pen.stroke(path);
     });
   });

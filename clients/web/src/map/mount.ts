@@ -24,7 +24,11 @@ export function mountMap(container: HTMLElement, tagContainer: HTMLElement): voi
   openOnTheAction(chart);
   chart.map.on('mousemove', ({ lngLat }) => (store.pointer.value = lngLat.toArray()));
   chart.map.on('mouseout', () => (store.pointer.value = undefined));
-  chart.map.on('click', ({ lngLat }) => void pointAt(lngLat.toArray(), CLICK_REACH_PX));
+  chart.map.on('click', ({ lngLat, originalEvent: { clientX, clientY } }) => {
+    const labelled = !store.ruler.peek() && traffic.tags.labelAt(clientX, clientY);
+    if (labelled) store.select(labelled);
+    else void pointAt(lngLat.toArray(), CLICK_REACH_PX);
+  });
   chart.map.getCanvas().addEventListener('keydown', ({ key }) => {
     if (key === 'Enter') void pointAt(chart.map.getCenter().toArray(), Infinity);
   });
@@ -88,11 +92,17 @@ function followCamera(chart: Chart, traffic: Traffic): void {
   });
   store.camera.value = chart.camera();
   setInterval(() => {
-    const center = store.following.peek() && !map.isMoving() && traffic.selectedPosition();
+    const center = store.following.peek() && !map.isMoving() && (traffic.selectedPosition() ?? recordedPosition());
     if (!center) return;
     const driftPx = map.project(center).dist(map.project(map.getCenter()));
     if (driftPx > FOLLOW_SLACK_PX) map.easeTo({ center, duration: 300 });
   }, 500);
+}
+
+/** Where the selected track is, when that is off the screen. */
+function recordedPosition(): LonLat | undefined {
+  const { lon, lat } = record.peek().reply ?? {};
+  return lon === undefined || lat === undefined ? undefined : [lon, lat];
 }
 
 /** With no place in the address, the map opens on the operator's box, or else around the first tracks. */

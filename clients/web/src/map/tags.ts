@@ -13,6 +13,15 @@ export class Tags {
 
   constructor(private readonly container: HTMLElement) {}
 
+  /** The key of the label at a point of the window. */
+  labelAt(x: number, y: number): string | undefined {
+    for (const [key, element] of this.elements) {
+      const { left, right, top, bottom } = element.getBoundingClientRect();
+      if (element.classList.contains('label') && left <= x && x <= right && top <= y && y <= bottom) return key;
+    }
+    return undefined;
+  }
+
   show(tags: Tag[]): void {
     const kept = new Map<string, HTMLElement>();
     for (const { key, className, text, xPx, yPx } of tags) {

@@ -29,7 +29,7 @@ export interface TrafficProps {
 /** Everything that moves over the chart: symbols, vectors, labels, the selection's trail and the ruler. */
 export class Traffic {
   private readonly overlay = new MapLibreOverlay({ parameters: { depthCompare: 'always' } });
-  private readonly tags: Tags;
+  readonly tags: Tags;
   private props?: TrafficProps;
   private lines: Layer[] = [];
   private sceneAtMs = 0;

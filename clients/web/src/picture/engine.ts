@@ -1,6 +1,7 @@
 import { lonNear, worldPx, type Bbox, type LonLat } from '../geo/mercator';
 import { exportTracks, type ExportFormat } from '../playback/export';
 import { fetchRecording, type Period, type Summary } from '../playback/history';
+import { fetchObservations } from '../playback/observations';
 import { NO_RECORDING } from '../playback/recording';
 import { explain, isBadToken, request } from '../server/request';
 import type { History } from '../server/shapes';
@@ -10,6 +11,7 @@ import { Freshness, WARN_AFTER_MS } from './freshness';
 import { Link } from './link';
 import { Picture } from './picture';
 import { firstBy, type Order } from './ranking';
+import { Recovery } from './recovery';
 import { SceneBuilder, type Look, type Scene } from './scene';
 import type { Track } from './track';
 
@@ -26,7 +28,9 @@ export interface Status {
   ageMs: number;
   /** Since any node last sent the picture. */
   silentMs: number;
-  /** Why the last node failed, until one works. */
+  /** After an outage, the share of the tracks that are back, while too few are. */
+  shareBack?: number;
+  /** Why the picture stopped, until it comes again. */
   problem: string;
   badToken?: boolean;
   staleAreas: LonLat[][];
@@ -38,6 +42,7 @@ export class Engine {
   private recording = NO_RECORDING;
   private readonly builder = new SceneBuilder();
   private freshness = new Freshness(() => performance.now());
+  private recovery = new Recovery();
   private readonly link: Link;
   private loading = new AbortController();
   private token = '';
@@ -57,7 +62,8 @@ export class Engine {
       (await request(`${node}/v1/view?format=binary&${query}`, this.token, signal)).body ?? new ReadableStream();
     const listener = {
       onFrame: (frame: Frame) => this.take(frame),
-      onFailure: (error: unknown) => (this.failure = { error }),
+      // Nodes fail in different ways, and the officer is given the first reason and not each in turn.
+      onFailure: (error: unknown) => (this.failure = isBadToken(error) ? { error } : (this.failure ?? { error })),
     };
     this.link = new Link(origin, open, listener, Math.random);
   }
@@ -83,8 +89,11 @@ export class Engine {
   setLook(look: Look): void {
     this.look = look;
     this.area = areaFor(look.camera, this.area);
-    const query = `${bboxParameter(this.area)}&plots=${String(look.filter.plots)}`;
-    if (query !== this.query && this.token !== '') this.link.watch((this.query = query));
+    const query = `${bboxParameter(this.area)}&unconfirmed=true&plots=${String(look.filter.plots)}`;
+    if (query !== this.query && this.token !== '') {
+      this.link.watch((this.query = query));
+      this.recovery = new Recovery();
+    }
     this.sceneChanged();
   }
 
@@ -98,12 +107,15 @@ export class Engine {
     }
     const { freshness, failure } = this;
     if (freshness.silentMs() > WARN_AFTER_MS) this.picture.freeze(freshness.nowMs());
+    const stopped = freshness.ageMs() > WARN_AFTER_MS;
+    if (stopped) this.recovery.onOutage(this.picture.liveCount());
     const scene = performance.now() >= this.sceneDueAtMs ? this.buildScene() : undefined;
     const status: Status = {
       node: this.link.node,
       nowMs: this.answered === undefined ? 0 : freshness.nowMs(),
       ageMs: freshness.ageMs(),
       silentMs: freshness.silentMs(),
+      shareBack: stopped ? undefined : this.recovery.shareBack(() => this.picture.liveCount(), performance.now()),
       problem: failure ? explain(failure.error) : '',
       badToken: failure && isBadToken(failure.error),
       staleAreas: this.staleAreas,
@@ -146,6 +158,7 @@ export class Engine {
     this.loading.abort();
     const loading = (this.loading = new AbortController());
     this.recording = NO_RECORDING;
+    this.sceneChanged();
     try {
       const { recording, summary } = await fetchRecording(ask, area, period, this.picture.size);
       this.recording = recording;
@@ -158,6 +171,17 @@ export class Engine {
 
   exportRecording(format: ExportFormat): Blob {
     return exportTracks(this.recording.tracks, format);
+  }
+
+  /** The saved observations of an area or of one track, as lines that `harbor-watch track` can replay. */
+  async exportObservations(area: Bbox, period: Period, track: string): Promise<Blob | { problem: string }> {
+    const ask = async (query: string) =>
+      (
+        await request(`${this.link.node}/v1/observations?${query}`, this.token, AbortSignal.timeout(HISTORY_TIMEOUT_MS))
+      ).text();
+    return fetchObservations(ask, track === '' ? bboxParameter(area) : `track=${track}`, period).catch(
+      (error: unknown) => ({ problem: explain(error) }),
+    );
   }
 
   private take(frame: Frame): void {

@@ -18,6 +18,7 @@ export const NO_FILTER: Filter = {
 };
 
 export function passes(filter: Filter, track: Track): boolean {
+  if (track.inDistress) return true;
   if (track.state === 'plot') return filter.plots;
   const knots = speedMps(track) / KNOT_MPS;
   return (

@@ -7,11 +7,13 @@ const FORMAT_VERSION = 1;
 const CONTENTS = ['waiting', 'whole', 'changes'] as const;
 const PLOT_SECTION = 2;
 const GONE_SECTION = 3;
+const UNCONFIRMED_SECTION = 4;
 const GONE_BY_MERGE = 2;
 const TILE_E7 = 524_288;
 const IDENTITY_CONFLICT = 1;
 const COASTING = 2;
 const HAS_ALTITUDE = 4;
+const IN_DISTRESS = 8;
 
 export interface Update {
   track: Track;
@@ -96,7 +98,8 @@ export class FrameDecoder {
         errM,
         altM: flags & HAS_ALTITUDE ? input.svarint() : NaN,
         kind: binding.kind,
-        state: section === PLOT_SECTION ? 'plot' : flags & COASTING ? 'coasting' : 'live',
+        state: stateOf(section, flags),
+        inDistress: (flags & IN_DISTRESS) !== 0,
         identityConflict: (flags & IDENTITY_CONFLICT) !== 0,
         identity: binding.identity,
         name: binding.name,
@@ -104,6 +107,12 @@ export class FrameDecoder {
       frame.updates.push({ track, shard: binding.shard });
     }
   }
+}
+
+function stateOf(section: number, flags: number): Track['state'] {
+  if (section === PLOT_SECTION) return 'plot';
+  if (section === UNCONFIRMED_SECTION) return 'unconfirmed';
+  return flags & COASTING ? 'coasting' : 'live';
 }
 
 function readBinding(input: ByteReader): Binding {

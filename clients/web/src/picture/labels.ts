@@ -35,7 +35,8 @@ export function labelText(track: Track, nowMs: number): string {
     !Number.isNaN(track.altM) && track.kind !== 'vessel' && altitudeText(track.altM),
     nowMs - track.timeMs >= NOTABLE_AGE_MS && `${durationText(nowMs - track.timeMs)} old`,
   ].filter(Boolean);
-  const title = titleOf(track).replace(/\s+/g, ' ').slice(0, MAX_TITLE_CHARACTERS);
+  const mark = track.state === 'unconfirmed' ? '? ' : '';
+  const title = (mark + titleOf(track)).replace(/\s+/g, ' ').slice(0, MAX_TITLE_CHARACTERS);
   return facts.length ? `${title}\n${facts.join(' ')}` : title;
 }
 

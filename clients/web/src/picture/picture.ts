@@ -34,6 +34,12 @@ export class Picture {
     return this.entries.size;
   }
 
+  liveCount(): number {
+    let live = 0;
+    for (const { reported } of this.entries.values()) if (['live', 'coasting'].includes(reported.track.state)) live++;
+    return live;
+  }
+
   movers(): Iterable<Mover> {
     return this.entries.values();
   }

@@ -8,6 +8,7 @@ export const OUTLINES = {
   aircraft: 'M0-9 7.4 6.4 0 2.6-7.4 6.4Z',
   drone: 'M0-8 2.6-2.6 8 0 2.6 2.6 0 8-2.6 2.6-8 0-2.6-2.6Z',
   unknown: 'M-4.8-4.8H4.8V4.8H-4.8Z',
+  distress: 'M0-9.5A9.5 9.5 0 1 0 0 9.5 9.5 9.5 0 1 0 0-9.5ZM-6.7-6.7 6.7 6.7M6.7-6.7-6.7 6.7',
   plot: 'M-4 0H4M0-4V4',
 };
 export type Shape = keyof typeof OUTLINES;
@@ -16,16 +17,23 @@ export const SHAPES = Object.keys(OUTLINES) as Shape[];
 /** Live symbols are solid, coasting ones hollow, and stale ones hollow and struck out with this. */
 export const STRIKE = 'M-7-7 7 7M7-7-7 7';
 
-export const TINTS = ['vessel', 'aircraft', 'drone', 'silent', 'conflict', 'faded'] as const;
+/** An unconfirmed one is hollow, with its outline in dashes and gaps of these lengths. */
+export const DASHES = [2.4, 3.4];
+
+export const TINTS = ['vessel', 'aircraft', 'drone', 'silent', 'conflict', 'faded', 'alarm'] as const;
 export type Tint = (typeof TINTS)[number];
 
 export function shapeOf(track: Track): Shape {
+  if (track.inDistress) return 'distress';
   if (track.state === 'plot') return 'plot';
   return track.kind === 'vessel' && speedMps(track) < UNDER_WAY_MPS ? 'moored' : track.kind;
 }
 
+export const isSolid = (shape: Shape, state: Track['state']) => state === 'live' && shape !== 'distress';
+
 export function tintOf(track: Track): Tint {
-  if (track.state === 'stale' || track.state === 'plot') return 'faded';
+  if (track.inDistress) return 'alarm';
+  if (track.state !== 'live' && track.state !== 'coasting') return 'faded';
   if (track.identityConflict) return 'conflict';
   if (lacksTransponder(track)) return 'silent';
   return track.kind === 'unknown' ? 'vessel' : track.kind;

@@ -4,8 +4,11 @@ import { bearingOf } from '../geo/range';
 export const KINDS = ['unknown', 'vessel', 'aircraft', 'drone'] as const;
 export type Kind = (typeof KINDS)[number];
 
-/** How far a position can be trusted. A plot is a detection that is not yet confirmed as an object. */
-export const STATES = ['live', 'coasting', 'stale', 'plot'] as const;
+/**
+ * How far a position can be trusted. An unconfirmed track is probably an object, but may be a second track on one. A
+ * plot is a detection that is not yet taken for an object.
+ */
+export const STATES = ['live', 'coasting', 'stale', 'plot', 'unconfirmed'] as const;
 export type State = (typeof STATES)[number];
 
 export interface Track {
@@ -23,6 +26,7 @@ export interface Track {
   kind: Kind;
   state: State;
   identityConflict: boolean;
+  inDistress: boolean;
   /** Empty if unknown, like the name. Both come from sensors and are untrusted. */
   identity: string;
   name: string;

@@ -51,6 +51,20 @@ export interface TrackUpdate {
   callsign?: string;
   coasting?: boolean;
   identity_conflict?: boolean;
+  unconfirmed?: boolean;
+  emergency?: string;
+  heading_deg?: number;
+  nav_status?: string;
+  ship_type?: number;
+  length_m?: number;
+  beam_m?: number;
+}
+
+export interface Emergency {
+  track: string;
+  emergency: string;
+  identity?: string;
+  name?: string;
 }
 
 export type TrailPoint = [
@@ -98,6 +112,8 @@ export interface Sensor {
   refused: Record<string, number>;
   last_refusal?: string;
   last_refused_at?: number;
+  faults: ('silent' | 'delayed' | 'bias_changed')[];
+  muted: boolean;
 }
 
 export interface Sensors {

@@ -1,18 +1,22 @@
-import { effect } from '@preact/signals';
+import { batch, computed } from '@preact/signals';
 import { takeTokenFromAddress } from './session';
 import { formatSettings, parseSettings } from './settings';
-import { camera, destination, settings } from './store';
+import { camera, destination, playheadMs, settings } from './store';
 
 /** Browsers refuse to change the address more than a few times a second. */
-const WRITE_AFTER_MS = 200;
+const WRITE_AFTER_MS = 400;
+
+export const fragment = computed(() => formatSettings({ ...settings.value, momentMs: playheadMs.value }));
 
 /** Keeps the view in the page's address, and follows an address that the officer pastes. */
 export function bindAddress(): void {
   takeTokenFromAddress();
-  effect(() => {
-    const fragment = formatSettings(settings.value);
-    const timer = setTimeout(() => history.replaceState(null, '', fragment), WRITE_AFTER_MS);
-    return () => clearTimeout(timer);
+  let timer: ReturnType<typeof setTimeout> | undefined;
+  fragment.subscribe(() => {
+    timer ??= setTimeout(() => {
+      timer = undefined;
+      history.replaceState(null, '', fragment.peek());
+    }, WRITE_AFTER_MS);
   });
   const { at } = settings.peek();
   destination.value = at;
@@ -20,7 +24,10 @@ export function bindAddress(): void {
   camera.value = at && { ...at, widthPx: innerWidth, heightPx: innerHeight };
   addEventListener('hashchange', () => {
     takeTokenFromAddress();
-    settings.value = parseSettings(location.hash);
-    destination.value = settings.peek().at;
+    batch(() => {
+      const pasted = (settings.value = parseSettings(location.hash));
+      destination.value = pasted.at;
+      playheadMs.value = pasted.momentMs ?? 0;
+    });
   });
 }

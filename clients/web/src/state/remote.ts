@@ -1,13 +1,14 @@
 /** What the page asks the cluster for, beside the picture itself. */
 import { signal } from '@preact/signals';
 import { poll } from '../server/polling';
-import type { Cell, Cluster, MapSetting, Sensors, TrackRecord, TrackUpdate } from '../server/shapes';
+import type { Cell, Cluster, Emergency, MapSetting, Sensors, TrackRecord, TrackUpdate } from '../server/shapes';
 import { page, selectedId } from './store';
 
 export const searchText = signal('');
 
 export const mapSetting = poll<MapSetting>(() => '/v1/map');
 export const cluster = poll<Cluster>(() => '/v1/cluster', 2000);
+export const emergencies = poll<{ emergencies: Emergency[] }>(() => '/v1/emergencies', 2000);
 export const cells = poll<{ cells: Cell[] }>(() => page.value === 'health' && '/v1/cells', 3000);
 export const sensors = poll<Sensors>(() => page.value === 'health' && '/v1/sensors', 2000);
 export const record = poll<TrackRecord>(
@@ -17,4 +18,4 @@ export const record = poll<TrackRecord>(
 export const matches = poll<{ tracks: TrackUpdate[] }>(() => {
   const text = searchText.value.trim().replace(/^#/, '');
   return text !== '' && `/v1/search?${new URLSearchParams({ q: text, limit: '12' }).toString()}`;
-});
+}, 3000);

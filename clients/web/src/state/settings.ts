@@ -18,6 +18,8 @@ export interface Settings {
   list: boolean;
   /** The period that playback covers. */
   period?: Period;
+  /** Where the playhead stands in it. */
+  momentMs?: number;
 }
 
 export const MAX_ZOOM = 19;
@@ -51,10 +53,22 @@ export function parseSettings(fragment: string): Settings {
     vectors: fields.get('vectors') !== 'off',
     list: fields.get('list') !== 'off',
     period: 0 <= fromMs && fromMs < toMs && toMs < LAST_DATE_MS ? { fromMs, toMs } : undefined,
+    momentMs: numbersOf(fields.get('moment'))[0],
   };
 }
 
-export function formatSettings({ page, at, selectedId, filter, palette, labels, vectors, list, period }: Settings) {
+export function formatSettings({
+  page,
+  at,
+  selectedId,
+  filter,
+  palette,
+  labels,
+  vectors,
+  list,
+  period,
+  momentMs,
+}: Settings) {
   const fields = [
     page !== 'live' && `page=${page}`,
     at && `at=${at.lat.toFixed(5)},${at.lon.toFixed(5)},${at.zoom.toFixed(2)}`,
@@ -69,6 +83,7 @@ export function formatSettings({ page, at, selectedId, filter, palette, labels, 
     !vectors && 'vectors=off',
     !list && 'list=off',
     period && page === 'playback' && `period=${period.fromMs},${period.toMs}`,
+    momentMs && page === 'playback' && `moment=${Math.round(momentMs)}`,
   ];
   return `#${fields.filter(Boolean).join('&')}`;
 }

@@ -9,7 +9,9 @@ import { parseSettings, type Settings } from './settings';
 export const settings = signal(parseSettings(location.hash));
 
 export function change(changes: Partial<Settings>): void {
-  settings.value = { ...settings.peek(), ...changes };
+  // The next visit to playback is about what has happened since.
+  const leavesPlayback = changes.page !== undefined && changes.page !== 'playback';
+  settings.value = { ...settings.peek(), ...(leavesPlayback && { period: undefined }), ...changes };
 }
 
 export function changeFilter(changes: Partial<Filter>): void {
@@ -31,7 +33,7 @@ export const pointer = signal<LonLat>();
 /** The points marked for range and bearing, while that tool is on. */
 export const ruler = signal<LonLat[]>();
 export const helpOpen = signal(false);
-export const playheadMs = signal(0);
+export const playheadMs = signal(settings.peek().momentMs ?? 0);
 /** Recorded seconds for each real second; 0 while paused. */
 export const playRate = signal(0);
 

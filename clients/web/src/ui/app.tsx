@@ -1,8 +1,10 @@
 import { computed, useSignal } from '@preact/signals';
 import { useEffect, useErrorBoundary, useRef } from 'preact/hooks';
 import { mountMap } from '../map/mount';
+import { loaded } from '../state/playback';
 import { token } from '../state/session';
 import { following, page, ruler, settings } from '../state/store';
+import { Alarms } from './alarms';
 import { Details } from './details';
 import { Filters } from './filters';
 import { Health, CellLegend } from './health';
@@ -29,6 +31,7 @@ export function App() {
   return (
     <>
       <TopBar />
+      {token.value !== '' && <Alarms />}
       <main data-page={page.value}>
         {health && <Health />}
         {!health && listOpen.value && (
@@ -65,7 +68,11 @@ function MapView() {
       <div class="map" ref={map} />
       <div class="tags" ref={tags} />
       <div class="crosshair" />
-      {page.value !== 'playback' && <Warning />}
+      {page.value !== 'playback' ? (
+        <Warning />
+      ) : (
+        (loaded.value === 'loading' || 'problem' in loaded.value) && <p class="unloaded">Not loaded</p>
+      )}
       {ruler.value && (
         <p class="hint">Range and bearing: click two points, or move the map and press Enter at each. Esc ends it.</p>
       )}

@@ -4,6 +4,7 @@ import type { TrackRecord } from '../server/shapes';
 import { trackOf } from '../server/updates';
 import { record } from '../state/remote';
 import { following, goTo, page, scene, select, selectedId, status } from '../state/store';
+import { shipTypeText } from './ship-types';
 import { TrackIcon } from './symbol';
 import { Headings } from './table';
 
@@ -11,19 +12,26 @@ const MEANINGS: Record<State, string> = {
   live: 'Live',
   coasting: 'Coasting: reports are overdue',
   stale: 'Stale: not being updated',
+  unconfirmed: 'Unconfirmed: probably real, but it may be lost or shown twice',
   plot: 'Plot: not a confirmed object',
 };
 
 const known = (value: number, text: (value: number) => string) => (Number.isNaN(value) ? 'unknown' : text(value));
 
-function factsOf(track: Track, nowMs: number, callsign?: string): [string, string | false | undefined][] {
+function factsOf(track: Track, nowMs: number, stored?: TrackRecord): [string, string | false | undefined][] {
+  const { callsign, emergency, nav_status, heading_deg, ship_type, length_m, beam_m } = stored ?? {};
   return [
+    ['Emergency', emergency?.replaceAll('_', ' ')],
     ['Identity', track.identity || 'no transponder'],
     ['Callsign', callsign],
     ['Kind', track.kind],
+    ['Type', ship_type !== undefined && shipTypeText(ship_type)],
+    ['Size', length_m !== undefined && `${length_m} × ${beam_m ?? '?'} m`],
+    ['Status', nav_status?.replaceAll('_', ' ')],
     ['Position', positionText([track.lon, track.lat])],
     ['Speed', speedText(speedMps(track))],
     ['Course', known(courseDeg(track), bearingText)],
+    ['Heading', heading_deg !== undefined && bearingText(heading_deg)],
     ['Altitude', (isAirborne(track) || !Number.isNaN(track.altM)) && known(track.altM, altitudeText)],
     ['Age', durationText(nowMs - track.timeMs)],
     ['Error, 1σ', known(track.errM, (metres) => `${countText(Math.ceil(metres))} m`)],
@@ -61,15 +69,19 @@ export function Details() {
         </button>
       </header>
       <p class="state" data-state={ended ? 'stale' : track?.state}>
-        {ended ? 'Ended: no longer tracked' : track ? MEANINGS[track.state] : (problem ?? 'Not in this picture')}
+        {ended
+          ? 'Ended: no longer tracked'
+          : track
+            ? live
+              ? MEANINGS[track.state]
+              : 'Recorded'
+            : (problem ?? 'Not in this picture')}
       </p>
       {track?.identityConflict && <p class="problem">Another track claims this identity.</p>}
       {track && (
         <>
           <dl class="facts">
-            {factsOf(track, nowMs, stored?.callsign).map(
-              ([name, text]) => text && <Fact key={name} name={name} text={text} />,
-            )}
+            {factsOf(track, nowMs, stored).map(([name, text]) => text && <Fact key={name} name={name} text={text} />)}
           </dl>
           <p>
             <button onClick={() => goTo(track)}>Go to</button>{' '}

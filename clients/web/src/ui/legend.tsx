@@ -20,9 +20,11 @@ const KEY = [
   ['live', <SymbolIcon shape="vessel" tint="vessel" />],
   ['at rest', <SymbolIcon shape="moored" tint="vessel" />],
   ['coasting', <SymbolIcon shape="vessel" tint="vessel" state="coasting" />],
+  ['unconfirmed', <SymbolIcon shape="vessel" tint="faded" state="unconfirmed" />],
   ['stale', <SymbolIcon shape="vessel" tint="faded" state="stale" />],
   ['no transponder', <SymbolIcon shape="vessel" tint="silent" />],
   ['shared identity', <SymbolIcon shape="vessel" tint="conflict" />],
+  ['distress', <SymbolIcon shape="distress" tint="alarm" />],
 ] as const;
 
 export function Legend() {

@@ -1,29 +1,31 @@
-import { computed, useSignal, useSignalEffect } from '@preact/signals';
+import { signal, useSignal, useSignalEffect } from '@preact/signals';
 import { useEffect } from 'preact/hooks';
 import { clockText, countOf, dateText, durationText } from '../geo/units';
 import type { Period, Summary } from '../playback/history';
-import { download, load, loaded, play } from '../state/playback';
-import { camera, playheadMs, playRate, settings, status } from '../state/store';
+import {
+  choose,
+  chooseRecent,
+  download,
+  downloadObservations,
+  exportProblem,
+  keepLoaded,
+  loaded,
+  period,
+  play,
+} from '../state/playback';
+import { playheadMs, playRate, selectedId } from '../state/store';
 
-const DEFAULT_PERIOD_MS = 10 * 60_000;
 const RATES = [1, 5, 20, 60, 300];
-
-const ready = computed(() => camera.value !== undefined && status.value.nowMs > 0);
-const period = computed(() => settings.value.period);
+const rate = signal(5);
 
 const fieldText = (timeMs: number) => new Date(timeMs).toISOString().slice(0, 19);
-
-function recentPeriod(): Period {
-  const toMs = Math.floor(status.peek().nowMs / 1000) * 1000;
-  return { fromMs: toMs - DEFAULT_PERIOD_MS, toMs };
-}
 
 function PeriodForm({ fromMs, toMs }: Period) {
   const from = useSignal(fieldText(fromMs));
   const to = useSignal(fieldText(toMs));
   const submit = (event: Event) => {
     event.preventDefault();
-    void load({ fromMs: Date.parse(`${from.value}Z`), toMs: Date.parse(`${to.value}Z`) });
+    choose({ fromMs: Date.parse(`${from.value}Z`), toMs: Date.parse(`${to.value}Z`) });
   };
   const field = (label: string, text: typeof from, limits: { min?: string; max?: string }) => (
     <label>
@@ -42,8 +44,8 @@ function PeriodForm({ fromMs, toMs }: Period) {
     <form onSubmit={submit}>
       {field('From', from, { min: fieldText(0), max: to.value })}
       {field('to', to, { min: from.value })} UTC
-      <button>Load this area</button>
-      <button type="button" onClick={() => void load(recentPeriod())}>
+      <button>Load</button>
+      <button type="button" onClick={chooseRecent}>
         Last 10 min
       </button>
     </form>
@@ -51,9 +53,7 @@ function PeriodForm({ fromMs, toMs }: Period) {
 }
 
 function Transport({ fromMs, toMs }: Summary) {
-  const rate = useSignal(5);
   useSignalEffect(() => (playRate.value > 0 ? play(playRate.value, toMs) : undefined));
-  useEffect(() => () => void (playRate.value = 0), []);
   const toggle = () => {
     if (playheadMs.peek() >= toMs) playheadMs.value = fromMs;
     playRate.value = playRate.peek() > 0 ? 0 : rate.value;
@@ -99,20 +99,22 @@ function Contents({ tracks, stepMs, keptFromMs, rest }: Summary) {
         <span class="quiet">History is kept from {dateText(keptFromMs)}.</span>
       </p>
       {rest && (
-        <button class="problem" onClick={() => void load(rest)}>
+        <button class="problem" onClick={() => choose(rest)}>
           Cut short at {clockText(rest.fromMs)}: load the rest
         </button>
       )}
       <button onClick={() => void download('geojson')}>Export GeoJSON</button>
       <button onClick={() => void download('csv')}>Export CSV</button>
+      <button onClick={() => void downloadObservations()}>
+        Export {selectedId.value && "this track's "}observations
+      </button>
+      {exportProblem.value && <p class="problem">{exportProblem}</p>}
     </div>
   );
 }
 
 export function Playback() {
-  useEffect(() => {
-    if (ready.value) void load(period.peek() ?? recentPeriod());
-  }, [ready.value]);
+  useEffect(keepLoaded, []);
   const outcome = loaded.value;
   return (
     <section class="playback" aria-label="Playback">

@@ -1,4 +1,4 @@
-import { useSignal } from '@preact/signals';
+import { useSignal, useSignalEffect } from '@preact/signals';
 import { titleOf, type Track } from '../picture/track';
 import { trackOf } from '../server/updates';
 import { matches, searchText } from '../state/remote';
@@ -15,13 +15,23 @@ function choose(track: Track): void {
 
 export function Search() {
   const active = useSignal(0);
+  /** Enter came before the matches did. */
+  const eager = useSignal(false);
+  useSignalEffect(() => {
+    const { reply } = matches.value;
+    if (!eager.value || !reply) return;
+    eager.value = false;
+    const track = reply.tracks[0] && trackOf(reply.tracks[0]);
+    if (track) choose(track);
+  });
   const { reply, problem } = matches.value;
   const tracks = reply?.tracks.flatMap((update) => trackOf(update) ?? []) ?? [];
-  const type = (text: string) => ([searchText.value, active.value] = [text, 0]);
+  const type = (text: string) => ([searchText.value, active.value, eager.value] = [text, 0, false]);
   const onKeyDown = (event: KeyboardEvent) => {
     const track = tracks[active.value];
     const step = { ArrowDown: 1, ArrowUp: tracks.length - 1 }[event.key];
     if (track && event.key === 'Enter') choose(track);
+    else if (event.key === 'Enter') eager.value = searchText.value.trim() !== '';
     if (!track || step === undefined) return;
     event.preventDefault();
     active.value = (active.value + step) % tracks.length;
@@ -54,7 +64,7 @@ export function Search() {
               <TrackIcon track={track} /> <bdi>{titleOf(track)}</bdi> <bdi class="quiet">{track.identity}</bdi>
             </li>
           ))}
-          {tracks.length === 0 && <li class="quiet">{problem ?? 'No live track matches.'}</li>}
+          {tracks.length === 0 && <li class="quiet">{problem ?? 'No track matches.'}</li>}
         </ul>
       )}
     </div>

@@ -1,15 +1,14 @@
 import type { Sensor } from '../server/shapes';
 
-const SILENT_MS = 15_000;
-const LATE_MS = 10_000;
 const CLOCK_OFFSET_MS = 1000;
 const RECENT_REFUSAL_MS = 60_000;
 
 /** Which of a sensor's figures need attention. */
 export function faultsOf(sensor: Sensor, nowMs: number) {
   return {
-    silent: (sensor.silent_ms ?? Infinity) > SILENT_MS,
-    late: (sensor.lateness_ms ?? 0) > LATE_MS,
+    silent: sensor.faults.includes('silent'),
+    late: sensor.faults.includes('delayed'),
+    bias: sensor.faults.includes('bias_changed'),
     clock: Math.abs(sensor.clock_offset_ms ?? 0) > CLOCK_OFFSET_MS,
     refused: nowMs - (sensor.last_refused_at ?? -Infinity) < RECENT_REFUSAL_MS,
   };

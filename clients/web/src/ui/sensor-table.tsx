@@ -17,14 +17,14 @@ function SensorRow({ sensor, nowMs }: { sensor: Sensor; nowMs: number }) {
   return (
     <tr>
       <td>
-        <bdi>{sensor.sensor}</bdi>
+        <bdi>{sensor.sensor}</bdi> {sensor.muted && <span class="problem">muted</span>}
       </td>
       <td>{countText(sensor.rate)}</td>
       <Figure bad={faults.silent}>{figure(sensor.silent_ms, durationText)}</Figure>
       <Figure bad={faults.late}>{figure(sensor.lateness_ms, seconds)}</Figure>
       <Figure bad={faults.clock}>{figure(sensor.clock_offset_ms, seconds)}</Figure>
-      <td>{figure(sensor.range_bias_m, (metres) => `${countText(metres)} m`)}</td>
-      <td>{figure(sensor.bearing_bias_deg, (degrees) => `${degrees.toFixed(2)}°`)}</td>
+      <Figure bad={faults.bias}>{figure(sensor.range_bias_m, (metres) => `${countText(metres)} m`)}</Figure>
+      <Figure bad={faults.bias}>{figure(sensor.bearing_bias_deg, (degrees) => `${degrees.toFixed(2)}°`)}</Figure>
       <Figure bad={faults.refused} title={sensor.last_refusal}>
         {refusals.map(([reason, count]) => `${countText(count)} ${reason}`).join(', ') || '–'}
       </Figure>
@@ -45,7 +45,7 @@ export function SensorTable() {
       <h2>
         Sensors
         <span class="quiet">
-          {countText(named.length)} heard, {countText(ailing.length)} needing attention
+          {countText(named.length)} known, {countText(ailing.length)} needing attention
         </span>
         <input
           type="search"

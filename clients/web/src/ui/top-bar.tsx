@@ -1,5 +1,6 @@
 import { clockText } from '../geo/units';
 import icon from '../icon.svg';
+import { fragment } from '../state/address';
 import { cluster } from '../state/remote';
 import { signOut } from '../state/session';
 import { PAGES } from '../state/settings';
@@ -25,11 +26,27 @@ export function TopBar() {
       <button aria-pressed={ruler.value !== undefined} onClick={toggleRuler}>
         Range
       </button>
+      <ShareLink />
       <button onClick={togglePalette}>{paletteName.value === 'day' ? 'Night' : 'Day'}</button>
       <button onClick={() => (helpOpen.value = true)}>Keys</button>
       <button onClick={() => signOut()}>Sign out</button>
       <LinkState />
     </header>
+  );
+}
+
+/** The address bar keeps the node that served the page, which may since have died. This names the node in use. */
+function ShareLink() {
+  const href = `${status.value.node}/${fragment.value}`;
+  const copy = (event: Event) => {
+    event.preventDefault();
+    if (isSecureContext) void navigator.clipboard.writeText(href);
+    else prompt('Copy this link', href);
+  };
+  return (
+    <a class="share" href={href} onClick={copy}>
+      Copy link
+    </a>
   );
 }
 

@@ -12,7 +12,7 @@ const FIGURES_EVERY_MS = 1000;
 
 const order = signal<Order>('name');
 const table = signal<{ rows: Row[]; timeMs: number }>({ rows: [], timeMs: 0 });
-const total = computed(() => countText(scene.value?.shown ?? 0));
+const total = computed(() => scene.value?.shown ?? 0);
 
 /** What the officer chose to look at. Rows are picked anew when it changes, and otherwise only on request. */
 const subject = computed(() => {
@@ -85,7 +85,7 @@ export function TrackList() {
     <section class="tracks" aria-label="Tracks on the screen">
       <header>
         <span>
-          {rows.length} of {total} on screen
+          {Math.min(total.value, rows.filter(({ gone }) => !gone).length)} of {countText(total.value)} on screen
         </span>
         <button onClick={() => void pickRows()}>Refresh</button>
       </header>

@@ -8,7 +8,7 @@ export interface Trust {
 }
 
 /** What the officer is told about the picture as a whole. */
-export function trustOf({ nowMs, ageMs, silentMs, problem, staleAreas }: Status): Trust {
+export function trustOf({ nowMs, ageMs, silentMs, problem, staleAreas, shareBack }: Status): Trust {
   if (nowMs === 0) {
     const warning = { headline: 'No picture', detail: problem || 'Waiting for the cluster.' };
     return { level: 'connecting', warning: silentMs > WARN_AFTER_MS ? warning : undefined };
@@ -24,6 +24,10 @@ export function trustOf({ nowMs, ageMs, silentMs, problem, staleAreas }: Status)
         ? 'The hatched areas are not being updated.'
         : 'Updates have stopped for some or all areas.';
     return { level: 'delayed', warning: { headline, detail } };
+  }
+  if (shareBack !== undefined) {
+    const detail = `${Math.floor(shareBack * 100)}% of the tracks from before the outage are confirmed again.`;
+    return { level: 'delayed', warning: { headline: 'Picture incomplete', detail } };
   }
   return { level: 'live' };
 }

@@ -8,6 +8,8 @@ import { FERRY, FLEET_SIZE, FLEET_VIEW, HOSTILE_NAME, sail } from './fleet';
 
 vi.setConfig({ testTimeout: 120_000 });
 
+const EMPTY_VIEW = 'at=38,25,12.5';
+
 const cluster = new Cluster();
 const pageErrors: string[] = [];
 const hosts = new Set<string>();
@@ -21,6 +23,8 @@ const fact = (name: string) => textOf(`[data-fact="${name}"]`);
 const version = async () => Number(await fact('Version')());
 const nodeInUse = async () => Number((await textOf('.link .node')()).replace('node ', ''));
 const level = () => page.locator('.link').getAttribute('data-level');
+
+const visit = (fragment: string) => page.evaluate((hash) => (location.hash = hash), fragment);
 
 async function press(...keys: string[]): Promise<void> {
   for (const key of keys) await page.keyboard.press(key);
@@ -112,6 +116,40 @@ test('the health page shows nodes, shards, sensors and cells', async () => {
   await press('1');
 });
 
+test('Enter straight after typing selects, Follow fetches a ship that is off the screen, and a label can be clicked', async () => {
+  await press('Escape', '/');
+  await page.keyboard.insertText('240000003');
+  await press('Enter');
+  await soon(fact('Identity')).toBe('mmsi:240000003');
+  const id = await fact('Track')();
+  await visit(`${EMPTY_VIEW}&track=${id}`);
+  await soon(textOf('.legend .count')).toBe('0 tracks');
+  await page.getByRole('button', { name: 'Follow' }).click();
+  await soon(textOf('.tags')).toContain('240000003');
+
+  await press('Escape');
+  await visit(FLEET_VIEW);
+  await soon(textOf('.legend .count')).toBe(`${FLEET_SIZE} tracks`);
+  const { x = 0, y = 0, width = 0 } = (await page.locator('.label', { hasText: 'ARGO' }).boundingBox()) ?? {};
+  await page.mouse.click(x + width / 2, y + 6);
+  await soon(fact('Identity')).toBe(FERRY);
+});
+
+test('distress off the screen is raised until it is acknowledged, and a test transmission is not', async () => {
+  const beacon = { sensor: 'beacons', time: Date.now(), lat: 45, lon: 10 };
+  const lines = [
+    { ...beacon, seq: 1, identity: 'mmsi:972000001' },
+    { ...beacon, seq: 2, identity: 'mmsi:970000002', lat: 46, nav_status: 'beacon_test' },
+  ];
+  await cluster.post('/v1/observations', lines.map((line) => JSON.stringify(line)).join('\n'));
+  await soon(textOf('.alarms [role=alert]')).toMatch(/man overboard\s+972000001/i);
+  await page.getByRole('button', { name: 'Acknowledge' }).click();
+  await page.reload();
+  await soon(textOf('.alarms')).toContain('972000001');
+  expect(await page.locator('.alarms [role=alert]').count()).toBe(0);
+  expect(await page.locator('.alarms li').count()).toBe(1);
+});
+
 test('the page outlives a frozen node and a killed one, and its track never goes backward', async () => {
   await soon(version).toBeGreaterThan(0);
   const versions = await page.evaluateHandle(() => {
@@ -136,6 +174,8 @@ test('the page outlives a frozen node and a killed one, and its track never goes
   await soon(() => page.locator('.link .problem').count()).toBe(0);
   const killed = await survive('SIGKILL');
 
+  expect(await page.locator('.share').getAttribute('href')).toContain(`${cluster.url(await nodeInUse())}/#`);
+
   const seen = await versions.jsonValue();
   expect(new Set(seen).size).toBeGreaterThan(4);
   expect(seen).toEqual(seen.toSorted((a, b) => a - b));
@@ -145,15 +185,24 @@ test('the page outlives a frozen node and a killed one, and its track never goes
   try {
     await soon(textOf('.warning')).toMatch(/picture frozen/i);
     await soon(textOf('.details .state')).toContain('Stale');
+    const [banner, panel] = await Promise.all(
+      ['.warning p', '.details'].map((each) => page.locator(each).boundingBox()),
+    );
+    expect(panel?.y).toBeGreaterThanOrEqual((banner?.y ?? 0) + (banner?.height ?? Infinity));
+    await press('/');
+    await page.keyboard.insertText('argo');
+    await soon(textOf('#matches')).toContain('No node');
   } finally {
     for (const node of left) cluster.signal(node, 'SIGCONT');
   }
   await soon(level).toBe('live');
   await soon(textOf('.details .state')).toBe('Live');
+  await soon(textOf('[role=option]')).toContain('ARGO');
+  await press('Escape');
 });
 
 test('playback shows the past, and exports it with names as text', async () => {
-  await page.evaluate((view) => (location.hash = `page=playback&${view}`), FLEET_VIEW);
+  await visit(`page=playback&${FLEET_VIEW}`);
   await soon(textOf('.playback [role]')).toMatch(/^\d tracks/);
   await page.getByRole('button', { name: 'Play', exact: true }).click();
   await soon(textOf('.tags')).toContain('ARGO');
@@ -163,6 +212,33 @@ test('playback shows the past, and exports it with names as text', async () => {
   const csv = readFileSync(await (await download).path(), 'utf8');
   expect(csv).toContain(`"vessel","${FERRY}","ARGO","SVAB7"`);
   expect(csv).toContain(`"'${HOSTILE_NAME}"`);
+});
+
+test('playback exports observations, loads the sea that the map moves to, and keeps its moment in links', async () => {
+  const download = page.waitForEvent('download');
+  await page.getByRole('button', { name: 'Export observations' }).click();
+  const lines = readFileSync(await (await download).path(), 'utf8')
+    .trim()
+    .split('\n');
+  expect(lines.length).toBeGreaterThan(FLEET_SIZE);
+  expect(lines.filter((line) => !line.includes('"seq"'))).toEqual([]);
+
+  const momentMs = Math.floor(Date.now() / 1000) * 1000 - 8000;
+  const clock = new Date(momentMs).toISOString().slice(11, 19);
+  await visit(`page=playback&${EMPTY_VIEW}&period=${momentMs - 4000},${momentMs + 4000}&moment=${momentMs}`);
+  await soon(textOf('.playback [role]')).toMatch(/^0 tracks/);
+  for (let zooms = 0; zooms < 9 && !/^[1-9]/.test(await textOf('.legend .count')()); zooms++) {
+    await page.getByRole('button', { name: 'Zoom out' }).click();
+    await page.waitForTimeout(600);
+  }
+  await soon(textOf('.playback [role]')).toMatch(/^[1-9] tracks/);
+  await soon(textOf('.playback time')).toContain(clock);
+  await soon(() => page.url()).toContain(`moment=${momentMs}`);
+
+  await press('Escape', '1');
+  await soon(level).toBe('live');
+  await press('2');
+  await soon(() => Number(/period=(\d+)/.exec(page.url())?.[1])).toBeLessThan(momentMs - 60_000);
 });
 
 test('the page raised no error and asked nothing of the internet', () => {

@@ -22,7 +22,16 @@ test('a full record names a track, and a short one updates it', () => {
   expect(first).toMatchObject({ content: 'whole', nowMs: NOW, stalestMs: NOW - 40, updates: [{ shard: 5 }] });
   expect(first.updates[0]?.track).toEqual({
     ...{ id: 'f123456789abcdef', version: 521, timeMs: NOW - 1500, lat: 39.060256, lon: -0.1556864 },
-    ...{ eastMps: -10, northMps: 2, errM: 4, altM: 900, kind: 'aircraft', state: 'live', identityConflict: true },
+    ...{
+      eastMps: -10,
+      northMps: 2,
+      errM: 4,
+      altM: 900,
+      kind: 'aircraft',
+      state: 'live',
+      identityConflict: true,
+      inDistress: false,
+    },
     ...{ identity: 'icao:4b1805', name: 'ΑΕΕ12' },
   });
   expect(second.updates[0]?.track).toMatchObject({

@@ -18,6 +18,7 @@ export const track = (id: string, fields: Partial<Track> = {}): Track => ({
   kind: 'vessel',
   state: 'live',
   identityConflict: false,
+  inDistress: false,
   identity: 'mmsi:240000123',
   name: '',
   ...fields,

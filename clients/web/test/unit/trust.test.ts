@@ -31,8 +31,21 @@ test.each([3_600_000, -3_600_000])("a node's clock that is off by %i ms does not
 });
 
 test('old refusals and ordinary figures are no fault of a sensor', () => {
-  const well = { sensor: 'a', rate: 9, silent_ms: 900, refused: { late: 3 }, last_refused_at: NOW - 600_000 };
-  expect(faultsOf(well, NOW)).toEqual({ silent: false, late: false, clock: false, refused: false });
-  const ill = { ...well, silent_ms: 40_000, lateness_ms: 20_000, clock_offset_ms: -2500, last_refused_at: NOW };
-  expect(faultsOf(ill, NOW)).toEqual({ silent: true, late: true, clock: true, refused: true });
+  const well = {
+    sensor: 'a',
+    rate: 9,
+    silent_ms: 900,
+    faults: [],
+    muted: false,
+    refused: { late: 3 },
+    last_refused_at: NOW - 600_000,
+  };
+  expect(faultsOf(well, NOW)).toEqual({ silent: false, late: false, bias: false, clock: false, refused: false });
+  const ill = {
+    ...well,
+    faults: ['silent' as const, 'delayed' as const, 'bias_changed' as const],
+    clock_offset_ms: -2500,
+    last_refused_at: NOW,
+  };
+  expect(faultsOf(ill, NOW)).toEqual({ silent: true, late: true, bias: true, clock: true, refused: true });
 });

@@ -45,6 +45,10 @@ public record Admin(HarborClient client) implements AutoCloseable {
         post("/v1/balancer", Map.of("on", on));
     }
 
+    public void changeSensor(String sensor, String action) throws IOException {
+        post("/v1/sensors", Map.of("sensor", sensor, "action", action));
+    }
+
     /** Returns once the shard has the cell. */
     public void moveCell(String token, int shard) throws IOException {
         post("/v1/cells/" + token + "/move", Map.of("shard", shard));

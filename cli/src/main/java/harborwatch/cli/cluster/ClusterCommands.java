@@ -18,6 +18,7 @@ public final class ClusterCommands {
                 RemoveCommand.class,
                 VouchCommand.class,
                 BalancerCommand.class,
+                SensorCommand.class,
                 MoveCellCommand.class);
     }
 }

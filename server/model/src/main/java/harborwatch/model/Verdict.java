@@ -9,7 +9,8 @@ public enum Verdict {
     FUTURE,
     INVALID,
     FORBIDDEN,
-    OVERLOAD;
+    OVERLOAD,
+    MUTED;
 
     /** A report older than this, by the cluster's clock, is late. */
     public static final long LATE_AFTER_MS = 30_000;

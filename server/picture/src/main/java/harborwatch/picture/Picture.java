@@ -101,4 +101,9 @@ public final class Picture implements CommitListener {
     public CompletableFuture<TrackList> search(String text, int limit) {
         return views.reads().search(text, limit);
     }
+
+    /** The tracks on the screen that signal distress, as far as their shards answer. */
+    public CompletableFuture<TrackList> emergencies() {
+        return views.reads().emergencies();
+    }
 }

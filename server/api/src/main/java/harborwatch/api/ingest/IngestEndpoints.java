@@ -97,6 +97,9 @@ public final class IngestEndpoints implements Endpoints {
                 submission.refuse(start, end, Verdict.FORBIDDEN, "this token may not write as " + sensor);
             } else {
                 sensors.hear(batch, start, end);
+                if (sensors.isMuted(sensor)) {
+                    submission.refuse(start, end, Verdict.MUTED, "an admin has muted this sensor");
+                }
             }
         }
         submission.dropRefused();

@@ -1,5 +1,16 @@
 package harborwatch.api.sensors;
 
+import java.util.Set;
+import harborwatch.model.ObservationRules;
+import harborwatch.api.http.ApiException;
+import harborwatch.api.http.Params;
+import tools.jackson.databind.JsonNode;
+import io.vertx.ext.web.RoutingContext;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import harborwatch.control.registry.Registry;
+import org.jspecify.annotations.Nullable;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import harborwatch.api.access.Access;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Replies;
@@ -18,30 +29,65 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** {@code GET /v1/sensors}: every node's ledger and every worker's estimates, added up. */
+/** {@code /v1/sensors}: every node's ledger and every worker's estimates, added up and held against each sensor's habits. */
 public final class SensorEndpoints implements Endpoints {
+    /** How often {@link #watch} must be called. */
+    public static final long WATCH_MS = 5_000;
+
     private static final String CHANNEL = "sensors";
+    private static final String MUTED = "muted-sensors";
     private static final int VERSION = 1;
     private static final long TIMEOUT_MS = 700;
 
-    private record Reply(long time, List<Integer> missingNodes, List<SensorHealth> sensors) {}
+    private record Judged(@JsonUnwrapped SensorHealth health, @Nullable Long silentAfterMs, List<String> faults, boolean muted) {}
+
+    private record Reply(long time, List<Integer> missingNodes, List<Judged> sensors) {}
 
     private final SensorLedger ledger;
     private final Peers peers;
+    private final Registry registry;
+    private final SensorMemory memory;
     private final Supplier<List<Integer>> nodeIds;
     private final Supplier<List<SensorEstimate>> localEstimates;
-    private CompletableFuture<byte[]> latest = CompletableFuture.completedFuture(new byte[0]);
+    private CompletableFuture<Reply> latest = CompletableFuture.completedFuture(new Reply(0, List.of(), List.of()));
+    private volatile List<Judged> watched = List.of();
 
     /** {@code localEstimates} are those of the workers on this node. Neither supplier may block. */
     public SensorEndpoints(
             SensorLedger ledger,
             Peers peers,
+            Registry registry,
             Supplier<List<Integer>> nodeIds,
-            Supplier<List<SensorEstimate>> localEstimates) {
+            Supplier<List<SensorEstimate>> localEstimates,
+            PrometheusRegistry metrics) {
         this.ledger = ledger;
         this.peers = peers;
+        this.registry = registry;
         this.nodeIds = nodeIds;
         this.localEstimates = localEstimates;
+        memory = new SensorMemory(registry);
+        Runnable mute = () -> ledger.mute(registry.table(MUTED).keySet());
+        registry.watch(MUTED, mute);
+        mute.run();
+        GaugeWithCallback.builder()
+                .name("harborwatch_sensor_fault")
+                .help("1 for each sensor that is silent, delayed or has changed its bias. One node reports them all.")
+                .labelNames("sensor", "fault")
+                .callback(gauge -> watched.forEach(sensor -> sensor.faults.forEach(fault -> gauge.call(1, sensor.health.sensor(), fault))))
+                .register(metrics);
+    }
+
+    /** Learns habits and refreshes the metric. One node of the cluster should be the watcher. */
+    public void watch(boolean isWatcher) {
+        if (!isWatcher) {
+            watched = List.of();
+            return;
+        }
+        // What fails here is tried again at the next call.
+        var _ = shared().thenCompose(reply -> {
+            watched = reply.sensors;
+            return memory.learn(reply.sensors.stream().map(Judged::health).toList(), reply.time);
+        });
     }
 
     @Override
@@ -50,18 +96,32 @@ public final class SensorEndpoints implements Endpoints {
         routes.get(
                 "/v1/sensors",
                 Access.STATUS,
-                request -> Replies.when(request, shared(), json -> Replies.bytes(request, "application/json", json)));
+                request -> Replies.when(request, shared().thenApplyAsync(Replies.JSON::writeValueAsBytes), json -> Replies.bytes(request, "application/json", json)));
+        routes.post("/v1/sensors", Access.MANAGE, this::change);
     }
 
-    /** Callers who overlap share one reply, so many of them take no more memory than one. */
-    private synchronized CompletableFuture<byte[]> shared() {
+    private void change(RoutingContext request) {
+        JsonNode body = Params.jsonBody(request);
+        String sensor = body.path("sensor").isString() ? body.path("sensor").asString() : "";
+        ObservationRules.checkText("sensor", sensor);
+        CompletableFuture<Void> done = switch (body.path("action").asString("")) {
+            case "mute" -> registry.update(MUTED, Map.of(sensor, Routes.caller(request).name()), Set.of());
+            case "unmute" -> registry.update(MUTED, Map.of(), Set.of(sensor));
+            case "forget" -> registry.update(SensorMemory.TABLE, Map.of(), Set.of(sensor));
+            default -> throw new ApiException(400, "action must be mute, unmute or forget");
+        };
+        Replies.when(request, done, _ -> Replies.json(request, Map.of("sensor", sensor, "muted", registry.table(MUTED).containsKey(sensor))));
+    }
+
+    /** Callers who overlap share one round of requests. */
+    private synchronized CompletableFuture<Reply> shared() {
         if (latest.isDone()) {
             latest = gather();
         }
         return latest;
     }
 
-    private CompletableFuture<byte[]> gather() {
+    private CompletableFuture<Reply> gather() {
         Map<Integer, CompletableFuture<Optional<ByteBuffer>>> reports = new TreeMap<>();
         for (int node : nodeIds.get()) {
             reports.put(
@@ -70,7 +130,7 @@ public final class SensorEndpoints implements Endpoints {
                             .handle((report, failure) -> Optional.ofNullable(report)));
         }
         return CompletableFuture.allOf(reports.values().toArray(CompletableFuture[]::new))
-                .thenApplyAsync(done -> Replies.JSON.writeValueAsBytes(combine(reports)));
+                .thenApplyAsync(done -> combine(reports));
     }
 
     private ByteBuffer localReport() {
@@ -92,9 +152,17 @@ public final class SensorEndpoints implements Endpoints {
         reports.forEach((node, report) ->
                 report.join().ifPresentOrElse(bytes -> read(bytes, tallies, estimates), () -> missing.add(node)));
         long now = ledger.now();
-        var sensors = new ArrayList<SensorHealth>();
-        tallies.forEach((sensor, tally) ->
-                sensors.add(SensorHealth.of(sensor, tally.traffic(now), estimates.getOrDefault(sensor, List.of()))));
+        Map<String, SensorHabits> known = memory.habits(now);
+        Set<String> muted = registry.table(MUTED).keySet();
+        known.forEach((sensor, habits) -> tallies.computeIfAbsent(sensor, _ -> new SensorTally()).onHeardBefore(habits.lastHeard()));
+        muted.forEach(sensor -> tallies.putIfAbsent(sensor, new SensorTally()));
+        var sensors = new ArrayList<Judged>();
+        tallies.forEach((sensor, tally) -> {
+            var health = SensorHealth.of(sensor, tally.traffic(now), estimates.getOrDefault(sensor, List.of()));
+            SensorHabits habits = known.get(sensor);
+            List<String> faults = habits == null || muted.contains(sensor) ? List.of() : habits.faults(health);
+            sensors.add(new Judged(health, habits == null ? null : habits.silenceMs(), faults, muted.contains(sensor)));
+        });
         return new Reply(now, missing, sensors);
     }
 

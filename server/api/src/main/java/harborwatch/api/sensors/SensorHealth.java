@@ -23,7 +23,11 @@ record SensorHealth(
             long received,
             Map<String, Long> refused,
             @Nullable String lastRefusal,
-            @Nullable Long lastRefusedAt) {}
+            @Nullable Long lastRefusedAt) {
+        boolean hasSaved() {
+            return received > refused.values().stream().mapToLong(Long::longValue).sum();
+        }
+    }
 
     /** Each worker that sees the sensor has an estimate of its own. */
     static SensorHealth of(String sensor, Traffic traffic, List<SensorEstimate> estimates) {

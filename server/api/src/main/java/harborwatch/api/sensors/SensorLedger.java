@@ -1,5 +1,6 @@
 package harborwatch.api.sensors;
 
+import java.util.Set;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.ObservationRules;
 import harborwatch.model.Observations;
@@ -21,6 +22,7 @@ public final class SensorLedger {
     private final InstantSource clock;
     private final Map<String, SensorTally> tallies = new ConcurrentHashMap<>();
     private volatile long sweptAt;
+    private volatile Set<String> muted = Set.of();
 
     public SensorLedger(int limit, InstantSource clock) {
         this.limit = limit;
@@ -44,6 +46,14 @@ public final class SensorLedger {
         }
         long now = clock.millis();
         tally(sensor, now).onRefused(reports, reason, detail, now);
+    }
+
+    public boolean isMuted(String sensor) {
+        return muted.contains(sensor);
+    }
+
+    void mute(Set<String> sensors) {
+        muted = sensors;
     }
 
     long now() {

@@ -34,6 +34,11 @@ final class SensorTally {
         lastRefusedAt = now;
     }
 
+    /** For a report that the nodes which are running may not have seen. */
+    synchronized void onHeardBefore(long time) {
+        fadeTo(time);
+    }
+
     synchronized long notRefused() {
         return received - Arrays.stream(refused).sum();
     }
@@ -78,9 +83,9 @@ final class SensorTally {
         double perSecond = recentReports * fading(now - lastHeard) * 1000 / MEMORY_MS;
         return new SensorHealth.Traffic(
                 Math.round(perSecond * 100) / 100.0,
-                received == 0 ? null : Math.round(recentLatenessMs / recentReports),
-                received == 0 ? null : lastHeard,
-                received == 0 ? null : Math.max(0, now - lastHeard),
+                recentReports == 0 ? null : Math.round(recentLatenessMs / recentReports),
+                lastHeard == 0 ? null : lastHeard,
+                lastHeard == 0 ? null : Math.max(0, now - lastHeard),
                 received,
                 byReason,
                 lastRefusal.isEmpty() ? null : lastRefusal,

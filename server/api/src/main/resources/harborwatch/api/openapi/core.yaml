@@ -61,7 +61,7 @@ paths:
                       required: [line, reason, detail]
                       properties:
                         line: {type: integer, minimum: 1}
-                        reason: {type: string, enum: [late, future, invalid, forbidden, overload]}
+                        reason: {type: string, enum: [late, future, invalid, forbidden, overload, muted]}
                         detail: {type: string}
         '413': {$ref: '#/components/responses/Error', description: Too large. Nothing was saved.}
         '429': {$ref: '#/components/responses/Error', description: Overload. Nothing was saved.}
@@ -144,7 +144,7 @@ paths:
   /v1/sensors:
     get:
       operationId: listSensors
-      summary: The health of each sensor heard in the last hour, over all nodes
+      summary: The health of each sensor that is remembered, over all nodes
       responses:
         '200':
           description: Sorted by name.
@@ -157,6 +157,46 @@ paths:
                   time: {type: integer, format: int64}
                   missing_nodes: {type: array, items: {type: integer}}
                   sensors: {type: array, items: {$ref: '#/components/schemas/Sensor'}}
+        default: {$ref: '#/components/responses/Error'}
+    post:
+      operationId: changeSensor
+      summary: Mutes, unmutes or forgets a sensor
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [sensor, action]
+              properties:
+                sensor: {type: string, minLength: 1, maxLength: 128}
+                action: {type: string, enum: [mute, unmute, forget]}
+      responses:
+        '200':
+          description: The change is durable, and reaches every node within about a second.
+          content: {application/json: {schema: {type: object, properties: {sensor: {type: string}, muted: {type: boolean}}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/emergencies:
+    get:
+      operationId: listEmergencies
+      summary: The tracks that signal distress, as of up to 2 s ago
+      responses:
+        '200':
+          description: At most 1,000 are listed.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [count, emergencies, missing_shards]
+                properties:
+                  count: {type: integer}
+                  missing_shards: {type: array, items: {type: integer}}
+                  emergencies:
+                    type: array
+                    items:
+                      type: object
+                      required: [track, emergency]
+                      properties: {track: {type: string}, emergency: {type: string}, identity: {type: string}, name: {type: string}}
         default: {$ref: '#/components/responses/Error'}
   /v1/whoami:
     get:
@@ -326,3 +366,6 @@ components:
         clock_offset_ms: {type: number}
         range_bias_m: {type: number}
         bearing_bias_deg: {type: number}
+        silent_after_ms: {type: integer, format: int64, description: The silence that counts as a fault for this sensor.}
+        faults: {type: array, items: {type: string, enum: [silent, delayed, bias_changed]}}
+        muted: {type: boolean}

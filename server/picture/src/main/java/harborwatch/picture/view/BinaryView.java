@@ -1,5 +1,7 @@
 package harborwatch.picture.view;
 
+import harborwatch.model.Emergency;
+import harborwatch.model.Condition;
 import com.google.common.base.Strings;
 import com.google.common.geometry.S2Cell;
 import com.google.common.geometry.S2CellId;
@@ -28,6 +30,7 @@ final class BinaryView implements ViewFormat {
     private static final int ENDED = 1;
     private static final int MERGED = 2;
     private static final int HAS_ALTITUDE = 4;
+    private static final int IN_DISTRESS = 8;
     private static final int SHOWN_FLAGS = TrackRows.FLAG_IDENTITY_CONFLICT | TrackRows.FLAG_COASTING;
     private static final float VELOCITY_STEPS_PER_MPS = 20;
     private static final double ERROR_STEPS_PER_LOG = 16 / Math.log(2);
@@ -48,7 +51,8 @@ final class BinaryView implements ViewFormat {
         out.putSignedVarint(Math.round(rows.northMps(row) * VELOCITY_STEPS_PER_MPS));
         out.putByte(Math.clamp(Math.round(Math.log(rows.errM(row) * 4) * ERROR_STEPS_PER_LOG), 0, 255));
         boolean hasAltitude = Float.isFinite(rows.altM(row));
-        out.putByte((rows.flags(row) & SHOWN_FLAGS) | (hasAltitude ? HAS_ALTITUDE : 0));
+        int distress = Condition.emergency(rows.condition(row)) == Emergency.NONE ? 0 : IN_DISTRESS;
+        out.putByte((rows.flags(row) & SHOWN_FLAGS) | distress | (hasAltitude ? HAS_ALTITUDE : 0));
         if (hasAltitude) {
             out.putSignedVarint(Math.round(rows.altM(row)));
         }

@@ -1,5 +1,7 @@
 package harborwatch.picture.view;
 
+import harborwatch.model.Emergency;
+import harborwatch.model.Condition;
 import harborwatch.model.Bbox;
 import harborwatch.model.Name;
 import harborwatch.model.SearchText;
@@ -51,6 +53,14 @@ public final class Reads {
                 Bbox.WORLD,
                 true,
                 scope -> copy(best(new SearchText(text), find(Bbox.WORLD, true, scope), limit), scope));
+    }
+
+    public CompletableFuture<TrackList> emergencies() {
+        return read(Bbox.WORLD, true, scope -> {
+            List<Entry> found = find(Bbox.WORLD, true, scope);
+            found.removeIf(entry -> Condition.emergency(entry.tile.rows.condition(entry.slot)) == Emergency.NONE);
+            return copy(found, scope);
+        });
     }
 
     void poll(long nowMs) {

@@ -1,0 +1,45 @@
+package harborwatch.api.sensors;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+final class SensorHabitsTest {
+    @Test
+    void silenceIsJudgedByEachSensorsOwnRhythm() {
+        assertThat(faults(heardEvery(5_000, 100), 20_000, 0, 0.1)).containsExactly("silent");
+        assertThat(faults(heardEvery(180_000, 100), 400_000, 0, 0.1)).isEmpty();
+        assertThat(faults(heardEvery(180_000, 100), 600_000, 0, 0.1)).containsExactly("silent");
+    }
+
+    @Test
+    void anOutageDoesNotBecomeAHabit() {
+        SensorHabits before = heardEvery(5_000, 100);
+
+        assertThat(before.after(before.lastHeard() + 86_400_000, null, null).silenceMs()).isEqualTo(30_000);
+    }
+
+    @Test
+    void aDelayAndAKnockAreFaultsOnceTheUsualBiasIsKnown() {
+        SensorHabits restarted = SensorHabits.decode(heardEvery(5_000, 100).encode());
+
+        assertThat(faults(restarted, 0, 12_000, 0.8)).containsExactly("delayed", "bias_changed");
+        assertThat(faults(restarted, 0, 500, 0.2)).isEmpty();
+        assertThat(faults(heardEvery(5_000, 10), 0, 500, 0.8)).isEmpty();
+    }
+
+    private static SensorHabits heardEvery(long gapMs, int times) {
+        SensorHabits habits = SensorHabits.first(1_000);
+        for (int time = 0; time < times; time++) {
+            habits = habits.after(habits.lastHeard() + gapMs, 3.0, 0.1);
+        }
+        return habits;
+    }
+
+    private static List<String> faults(SensorHabits habits, long silentMs, long latenessMs, double bearingBiasDeg) {
+        var traffic = new SensorHealth.Traffic(1, latenessMs, habits.lastHeard(), silentMs, 1, Map.of(), null, null);
+        return habits.faults(new SensorHealth("radar", traffic, null, 3.0, bearingBiasDeg));
+    }
+}
