@@ -8,7 +8,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "sensor",
-        description = "Mutes a faulty sensor, whose reports are then refused; unmutes it; or forgets one that is gone for good.",
+        description =
+                "Mutes a faulty sensor, whose reports are then refused; unmutes it; or forgets one that is gone for good.",
         footer = {"", "Example: harbor-watch sensor --data coast mute radar-07"})
 final class SensorCommand extends AdminCommand {
     private enum Action {

@@ -167,6 +167,19 @@ final class InterfaceTest {
     }
 
     @Test
+    void aMutedSensorIsRefusedWithThatReason() throws Exception {
+        String report = "{\"sensor\":\"faulty\",\"seq\":1,\"time\":1,\"lat\":1,\"lon\":1}";
+        String change = "{\"sensor\":\"faulty\",\"action\":\"%s\"}";
+
+        assertThat(call("POST", "/v1/sensors", admin, change.formatted("mute")).statusCode())
+                .isEqualTo(200);
+        assertThat(call("POST", "/v1/observations", admin, report).body()).contains("\"reason\":\"muted\"");
+        assertThat(call("GET", "/v1/sensors", admin, "").body()).contains("\"muted\":true");
+        call("POST", "/v1/sensors", admin, change.formatted("unmute"));
+        assertThat(call("POST", "/v1/observations", admin, report).body()).contains("\"reason\":\"late\"");
+    }
+
+    @Test
     void theAlertsAndTheDashboardUseOnlyMetricsThatExist() throws Exception {
         String metrics = call("GET", "/metrics", admin, "").body();
         String users = Files.readString(Path.of("../monitoring/alerts.yaml"))

@@ -14,6 +14,7 @@ import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Limits;
 import harborwatch.api.ingest.IngestEndpoints;
 import harborwatch.api.monitoring.MonitoringEndpoints;
+import harborwatch.api.picture.EmergencyEndpoint;
 import harborwatch.api.picture.PictureEndpoints;
 import harborwatch.api.picture.SearchEndpoint;
 import harborwatch.api.sensors.SensorEndpoints;
@@ -44,6 +45,7 @@ final class HttpFront implements AutoCloseable {
     private final NodeConfig config;
     private final ClusterView cluster;
     private final Tokens tokens;
+    private final SensorEndpoints sensors;
     private final List<Endpoints> endpoints;
 
     HttpFront(
@@ -59,6 +61,13 @@ final class HttpFront implements AutoCloseable {
         this.cluster = cluster;
         tokens = new Tokens(config.adminTokenSha256(), cluster.controller(), contact);
         var ledger = new SensorLedger(limits.sensors(), InstantSource.system());
+        sensors = new SensorEndpoints(
+                ledger,
+                cluster.peers(),
+                cluster.controller(),
+                () -> List.copyOf(cluster.topology().members().keySet()),
+                data.shards()::sensorEstimates,
+                metrics);
         NodeConfig.Chart chart = config.chart();
         endpoints = List.of(
                 new IngestEndpoints(data.router()::submit, ledger, limits, metrics),
@@ -66,11 +75,8 @@ final class HttpFront implements AutoCloseable {
                 new SearchEndpoint(data.picture(), data.history()::tracksOf, data.names()),
                 new ObservationEndpoints(data.history()),
                 new HistoryEndpoints(data.history(), data.names()),
-                new SensorEndpoints(
-                        ledger,
-                        cluster.peers(),
-                        () -> List.copyOf(cluster.topology().members().keySet()),
-                        data.shards()::sensorEstimates),
+                sensors,
+                new EmergencyEndpoint(data.picture()),
                 new NameEndpoints(data.names(), tokens),
                 new OgcEndpoints(data.picture()::tracksWithUnconfirmed),
                 new CotEndpoints(data.picture()::tracksWithUnconfirmed, InstantSource.system()),
@@ -94,6 +100,12 @@ final class HttpFront implements AutoCloseable {
         var api = new ApiConfig(
                 address.host(), address.port(), ClientPortTls.of(config, vertx), this::nodeUrls, tileOrigins, limits);
         var _ = ApiServer.start(vertx, api, tokens, metrics, endpoints);
+        vertx.setPeriodic(SensorEndpoints.WATCH_MS, _ -> sensors.watch(isLowestNodeUp()));
+    }
+
+    private boolean isLowestNodeUp() {
+        return cluster.topology().members().keySet().stream()
+                .noneMatch(node -> node < cluster.self() && cluster.isUp(node));
     }
 
     @Override

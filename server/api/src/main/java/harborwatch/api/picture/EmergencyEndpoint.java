@@ -11,9 +11,9 @@ import harborwatch.model.Name;
 import harborwatch.model.TrackRows;
 import harborwatch.picture.Picture;
 import harborwatch.picture.view.TrackList;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -23,22 +23,30 @@ import org.jspecify.annotations.Nullable;
  * old. It therefore names tracks, and leaves their versions and positions to reads that are never old.
  */
 public final class EmergencyEndpoint implements Endpoints {
-    private static final Duration SHARED_FOR = Duration.ofSeconds(2);
+    private static final long SHARED_FOR_S = 2;
     private static final int MAX_LISTED = 1_000;
 
-    private record Signal(String track, String emergency, @Nullable String identity, @Nullable String name) {}
+    private record Signal(
+            String track,
+            String emergency,
+            @Nullable String identity,
+            @Nullable String name) {}
 
     private record Reply(int count, List<Signal> emergencies, List<Integer> missingShards) {}
 
     private final Supplier<CompletableFuture<Reply>> latest;
 
     public EmergencyEndpoint(Picture picture) {
-        latest = Suppliers.memoizeWithExpiration(() -> picture.emergencies().thenApply(EmergencyEndpoint::replyOf), SHARED_FOR);
+        latest = Suppliers.memoizeWithExpiration(
+                () -> picture.emergencies().thenApply(EmergencyEndpoint::replyOf), SHARED_FOR_S, TimeUnit.SECONDS);
     }
 
     @Override
     public void addTo(Routes routes) {
-        routes.get("/v1/emergencies", Access.READ, request -> Replies.when(request, latest.get(), reply -> Replies.json(request, reply)));
+        routes.get(
+                "/v1/emergencies",
+                Access.READ,
+                request -> Replies.when(request, latest.get(), reply -> Replies.json(request, reply)));
     }
 
     private static Reply replyOf(TrackList tracks) {

@@ -1,33 +1,33 @@
 package harborwatch.api.sensors;
 
-import java.util.Set;
-import harborwatch.model.ObservationRules;
-import harborwatch.api.http.ApiException;
-import harborwatch.api.http.Params;
-import tools.jackson.databind.JsonNode;
-import io.vertx.ext.web.RoutingContext;
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import io.prometheus.metrics.core.metrics.GaugeWithCallback;
-import harborwatch.control.registry.Registry;
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import harborwatch.api.access.Access;
+import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.Params;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
+import harborwatch.control.registry.Registry;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.ObservationRules;
 import harborwatch.stream.cluster.Peers;
 import harborwatch.tracking.SensorEstimate;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.vertx.ext.web.RoutingContext;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** {@code /v1/sensors}: every node's ledger and every worker's estimates, added up and held against each sensor's habits. */
 public final class SensorEndpoints implements Endpoints {
@@ -39,7 +39,8 @@ public final class SensorEndpoints implements Endpoints {
     private static final int VERSION = 1;
     private static final long TIMEOUT_MS = 700;
 
-    private record Judged(@JsonUnwrapped SensorHealth health, @Nullable Long silentAfterMs, List<String> faults, boolean muted) {}
+    private record Judged(
+            @JsonUnwrapped SensorHealth health, @Nullable Long silentAfterMs, List<String> faults, boolean muted) {}
 
     private record Reply(long time, List<Integer> missingNodes, List<Judged> sensors) {}
 
@@ -73,7 +74,12 @@ public final class SensorEndpoints implements Endpoints {
                 .name("harborwatch_sensor_fault")
                 .help("1 for each sensor that is silent, delayed or has changed its bias. One node reports them all.")
                 .labelNames("sensor", "fault")
-                .callback(gauge -> watched.forEach(sensor -> sensor.faults.forEach(fault -> gauge.call(1, sensor.health.sensor(), fault))))
+                .callback(gauge -> {
+                    // With no series at all, the metric would seem not to exist.
+                    gauge.call(0, "", "");
+                    watched.forEach(
+                            sensor -> sensor.faults.forEach(fault -> gauge.call(1, sensor.health.sensor(), fault)));
+                })
                 .register(metrics);
     }
 
@@ -96,7 +102,10 @@ public final class SensorEndpoints implements Endpoints {
         routes.get(
                 "/v1/sensors",
                 Access.STATUS,
-                request -> Replies.when(request, shared().thenApplyAsync(Replies.JSON::writeValueAsBytes), json -> Replies.bytes(request, "application/json", json)));
+                request -> Replies.when(
+                        request,
+                        shared().thenApplyAsync(Replies.JSON::writeValueAsBytes),
+                        json -> Replies.bytes(request, "application/json", json)));
         routes.post("/v1/sensors", Access.MANAGE, this::change);
     }
 
@@ -105,12 +114,18 @@ public final class SensorEndpoints implements Endpoints {
         String sensor = body.path("sensor").isString() ? body.path("sensor").asString() : "";
         ObservationRules.checkText("sensor", sensor);
         CompletableFuture<Void> done = switch (body.path("action").asString("")) {
-            case "mute" -> registry.update(MUTED, Map.of(sensor, Routes.caller(request).name()), Set.of());
+            case "mute" ->
+                registry.update(MUTED, Map.of(sensor, Routes.caller(request).name()), Set.of());
             case "unmute" -> registry.update(MUTED, Map.of(), Set.of(sensor));
             case "forget" -> registry.update(SensorMemory.TABLE, Map.of(), Set.of(sensor));
             default -> throw new ApiException(400, "action must be mute, unmute or forget");
         };
-        Replies.when(request, done, _ -> Replies.json(request, Map.of("sensor", sensor, "muted", registry.table(MUTED).containsKey(sensor))));
+        Replies.when(
+                request,
+                done,
+                _ -> Replies.json(
+                        request,
+                        Map.of("sensor", sensor, "muted", registry.table(MUTED).containsKey(sensor))));
     }
 
     /** Callers who overlap share one round of requests. */
@@ -154,7 +169,8 @@ public final class SensorEndpoints implements Endpoints {
         long now = ledger.now();
         Map<String, SensorHabits> known = memory.habits(now);
         Set<String> muted = registry.table(MUTED).keySet();
-        known.forEach((sensor, habits) -> tallies.computeIfAbsent(sensor, _ -> new SensorTally()).onHeardBefore(habits.lastHeard()));
+        known.forEach((sensor, habits) ->
+                tallies.computeIfAbsent(sensor, _ -> new SensorTally()).onHeardBefore(habits.lastHeard()));
         muted.forEach(sensor -> tallies.putIfAbsent(sensor, new SensorTally()));
         var sensors = new ArrayList<Judged>();
         tallies.forEach((sensor, tally) -> {

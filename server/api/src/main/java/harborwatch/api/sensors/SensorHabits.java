@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param usualGapMs the longest recent time between two of its reports, outages aside
  * @param biasAgeMs for how long the usual biases have been learnt; they are NaN until there is an estimate
  */
-record SensorHabits(long lastHeard, int gaps, long usualGapMs, long biasAgeMs, double rangeBiasM, double bearingBiasDeg) {
+record SensorHabits(
+        long lastHeard, int gaps, long usualGapMs, long biasAgeMs, double rangeBiasM, double bearingBiasDeg) {
     private static final int SETTLED_GAPS = 3;
     private static final int GAPS_IN_A_SILENCE = 3;
     private static final long SHORTEST_SILENCE_MS = 15_000;
@@ -32,11 +33,18 @@ record SensorHabits(long lastHeard, int gaps, long usualGapMs, long biasAgeMs, d
 
     static SensorHabits decode(String text) {
         String[] parts = text.split(" ", -1);
-        return new SensorHabits(Long.parseLong(parts[0]), Integer.parseInt(parts[1]), Long.parseLong(parts[2]), Long.parseLong(parts[3]), Double.parseDouble(parts[4]), Double.parseDouble(parts[5]));
+        return new SensorHabits(
+                Long.parseLong(parts[0]),
+                Integer.parseInt(parts[1]),
+                Long.parseLong(parts[2]),
+                Long.parseLong(parts[3]),
+                Double.parseDouble(parts[4]),
+                Double.parseDouble(parts[5]));
     }
 
     String encode() {
-        return lastHeard + " " + gaps + " " + usualGapMs + " " + biasAgeMs + " " + (float) rangeBiasM + " " + (float) bearingBiasDeg;
+        return lastHeard + " " + gaps + " " + usualGapMs + " " + biasAgeMs + " " + (float) rangeBiasM + " "
+                + (float) bearingBiasDeg;
     }
 
     /** Learns from the sensor's being heard again. */
@@ -52,7 +60,13 @@ record SensorHabits(long lastHeard, int gaps, long usualGapMs, long biasAgeMs, d
         long age = rangeM == null ? biasAgeMs : biasAgeMs + watchedMs;
         // A tracker's first estimates are rough, so they are followed closely.
         double gain = age < SETTLED_BIAS_MS ? 1 : (double) watchedMs / MEMORY_MS;
-        return new SensorHabits(heard, Math.min(gaps + 1, SETTLED_GAPS), usual, age, toward(rangeBiasM, rangeM, gain), toward(bearingBiasDeg, bearingDeg, gain));
+        return new SensorHabits(
+                heard,
+                Math.min(gaps + 1, SETTLED_GAPS),
+                usual,
+                age,
+                toward(rangeBiasM, rangeM, gain),
+                toward(bearingBiasDeg, bearingDeg, gain));
     }
 
     long silenceMs() {
@@ -68,7 +82,9 @@ record SensorHabits(long lastHeard, int gaps, long usualGapMs, long biasAgeMs, d
         } else if (latenessMs != null && latenessMs > DELAYED_MS) {
             faults.add("delayed");
         }
-        if (biasAgeMs >= SETTLED_BIAS_MS && (differs(health.rangeBiasM(), rangeBiasM, RANGE_CHANGE_M) || differs(health.bearingBiasDeg(), bearingBiasDeg, BEARING_CHANGE_DEG))) {
+        if (biasAgeMs >= SETTLED_BIAS_MS
+                && (differs(health.rangeBiasM(), rangeBiasM, RANGE_CHANGE_M)
+                        || differs(health.bearingBiasDeg(), bearingBiasDeg, BEARING_CHANGE_DEG))) {
             faults.add("bias_changed");
         }
         return faults;

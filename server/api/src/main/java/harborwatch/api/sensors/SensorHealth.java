@@ -25,7 +25,8 @@ record SensorHealth(
             @Nullable String lastRefusal,
             @Nullable Long lastRefusedAt) {
         boolean hasSaved() {
-            return received > refused.values().stream().mapToLong(Long::longValue).sum();
+            return received
+                    > refused.values().stream().mapToLong(Long::longValue).sum();
         }
     }
 

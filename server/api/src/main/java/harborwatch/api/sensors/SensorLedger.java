@@ -1,6 +1,5 @@
 package harborwatch.api.sensors;
 
-import java.util.Set;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.ObservationRules;
 import harborwatch.model.Observations;
@@ -8,6 +7,7 @@ import harborwatch.model.Verdict;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**

@@ -1,15 +1,15 @@
 package harborwatch.api.sensors;
 
+import com.google.common.collect.Sets;
 import harborwatch.control.registry.Registry;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.Comparator;
-import java.util.stream.Collectors;
-import com.google.common.collect.Sets;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /**
  * Every sensor's habits. One node learns them, and keeps them in the registry, where the others read them and where they

@@ -311,6 +311,11 @@ components:
         err_alt_m: {type: number, minimum: 0, maximum: 1000000}
         speed_mps: {type: number, minimum: 0, maximum: 10000}
         course_deg: {type: number, minimum: -360, maximum: 360}
+        heading_deg: {type: number, minimum: -360, maximum: 360}
+        nav_status:
+          type: string
+          enum: [under_way, at_anchor, not_under_command, restricted_manoeuvrability, constrained_by_draught, moored, aground, fishing, sailing, towing, pushing, beacon_test]
+        emergency: {type: string, enum: [sart, man_overboard, epirb, squawk_7500, squawk_7600, squawk_7700, distress]}
         scan: {type: integer, format: int64, minimum: 0, maximum: 9007199254740992}
         kind: {type: string, enum: [vessel, aircraft, drone]}
         identity: {type: string, maxLength: 128}

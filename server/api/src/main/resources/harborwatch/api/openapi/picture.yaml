@@ -144,6 +144,12 @@ components:
         unconfirmed: {type: boolean}
         coasting: {type: boolean}
         identity_conflict: {type: boolean}
+        emergency: {type: string}
+        nav_status: {type: string}
+        heading_deg: {type: integer}
+        ship_type: {type: integer}
+        length_m: {type: integer}
+        beam_m: {type: integer}
         shard: {type: integer}
         epoch: {type: integer, format: int64}
         applied:

@@ -18,7 +18,8 @@ final class SensorHabitsTest {
     void anOutageDoesNotBecomeAHabit() {
         SensorHabits before = heardEvery(5_000, 100);
 
-        assertThat(before.after(before.lastHeard() + 86_400_000, null, null).silenceMs()).isEqualTo(30_000);
+        assertThat(before.after(before.lastHeard() + 86_400_000, null, null).silenceMs())
+                .isEqualTo(30_000);
     }
 
     @Test

@@ -1,13 +1,13 @@
 package harborwatch.picture.view;
 
-import harborwatch.model.Emergency;
-import harborwatch.model.Condition;
 import com.google.common.base.Strings;
 import com.google.common.geometry.S2Cell;
 import com.google.common.geometry.S2CellId;
 import com.google.common.geometry.S2LatLng;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.Condition;
 import harborwatch.model.Degrees;
+import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Name;
 import harborwatch.model.Status;

@@ -1,8 +1,8 @@
 package harborwatch.picture.view;
 
-import harborwatch.model.Emergency;
-import harborwatch.model.Condition;
 import harborwatch.model.Bbox;
+import harborwatch.model.Condition;
+import harborwatch.model.Emergency;
 import harborwatch.model.Name;
 import harborwatch.model.SearchText;
 import harborwatch.model.SearchText.Match;
