@@ -40,7 +40,9 @@ final class Identities {
     /** Loggers stamp a fix when it reaches them, which can be seconds after it was taken. */
     static final double MISTIMING_S = 4;
 
-    private static final double UNSEEN_S = 15;
+    /** A backlog can still bridge a shorter gap. */
+    private static final double UNSEEN_S = 32;
+
     private static final double UNSEEN_M = 30;
 
     /** Barometric and satellite heights of one aircraft differ by less than this. */
