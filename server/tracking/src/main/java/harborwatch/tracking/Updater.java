@@ -86,9 +86,12 @@ final class Updater {
 
     private void advance(Track track, Report report, Contest contest) {
         boolean wasLost = lifecycle.wasLostInAnOutage(track);
+        // A fix names its object, so it is believed further off than a plot is.
+        double allowedM =
+                report.hasIdentity() ? OFF_COURSE_SHARE * track.speedMps() * (report.timeMs - track.timeMs) * 1e-3 : 0;
         filter(track, report, contest);
         if (wasLost) {
-            lifecycle.noteFoundAgain(track, gate.residual.length());
+            lifecycle.noteFoundAgain(track, gate.residual.length() - allowedM);
         }
         boolean surprising = gate.distanceSquared > SURPRISE_SQUARED;
         changes.describe(track, report);
