@@ -121,7 +121,7 @@ public final class LogServer implements Closeable {
             LockSupport.parkNanos(WATCH_EVERY.toNanos());
             boolean afterPause = System.nanoTime() - lastNs > PAUSE.toNanos();
             lastNs = System.nanoTime();
-            services.links().closeOverdue();
+            services.links().watch();
             for (Replica<?> replica : replicas.values()) {
                 try {
                     replica.watch(afterPause);

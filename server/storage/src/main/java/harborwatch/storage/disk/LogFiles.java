@@ -11,7 +11,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -36,18 +35,19 @@ public final class LogFiles implements Closeable {
     // On the writing thread.
     private final ByteBuffer buffer;
     private @Nullable FileChannel channel;
-    private long position;
+    private int position;
+    private boolean unwritten;
 
     /** The last of the segments is open, and has been scanned. */
     LogFiles(Path folder, List<Segment> run, ByteBuffer buffer) {
         this.folder = folder;
-        this.buffer = buffer.clear();
+        this.buffer = buffer;
         run.forEach(segment -> segments.put(segment.start, segment));
         bytesWritten.set(run.stream().mapToLong(Segment::soundBytes).sum());
     }
 
     static ByteBuffer newBuffer() {
-        return ByteBuffer.allocateDirect(MAX_ENTRY_BYTES + 1024);
+        return DirectFile.newBuffer(MAX_ENTRY_BYTES + 1024);
     }
 
     public void append(List<LogEntryProto> entries) throws IOException {
@@ -58,12 +58,13 @@ public final class LogFiles implements Closeable {
                 beginFile(entry.getIndex());
                 namesChanged = true;
             }
-            if (size > buffer.remaining()) {
-                writeBuffer();
-            }
             openLastFile();
+            if (size > buffer.remaining()) {
+                position = DirectFile.write(openLastFile(), buffer, position);
+            }
             Segment.encode(entry, buffer);
             last().add(entry);
+            unwritten = true;
             bytesWritten.addAndGet(size);
         }
         force();
@@ -86,31 +87,26 @@ public final class LogFiles implements Closeable {
             last().rename(true);
         }
         Segment segment = Segment.empty(folder, start);
-        channel = FileChannel.open(segment.file(), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+        channel = DirectFile.open(Files.createFile(segment.file()), StandardOpenOption.WRITE);
         position = 0;
-        buffer.put(Segment.HEADER);
+        buffer.clear().put(Segment.HEADER);
         segments.put(start, segment);
     }
 
     private FileChannel openLastFile() throws IOException {
         if (channel == null) {
-            channel = FileChannel.open(last().file(), StandardOpenOption.WRITE);
-            position = last().soundBytes();
+            channel = DirectFile.open(last().file(), StandardOpenOption.WRITE);
+            position = DirectFile.blockStart(last().soundBytes());
+            buffer.clear().put(DirectFile.read(channel, position, last().soundBytes()));
         }
         return channel;
     }
 
-    private void writeBuffer() throws IOException {
-        for (buffer.flip(); buffer.hasRemaining(); ) {
-            position += Objects.requireNonNull(channel).write(buffer, position);
-        }
-        buffer.clear();
-    }
-
     private void force() throws IOException {
-        if (buffer.position() > 0) {
-            writeBuffer();
-            Objects.requireNonNull(channel).force(false);
+        if (unwritten) {
+            position = DirectFile.write(openLastFile(), buffer, position);
+            openLastFile().force(false);
+            unwritten = false;
         }
     }
 

@@ -23,7 +23,8 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One log file, in Ratis's format: a header, then for each entry its length, its bytes and a CRC-32C of both. The
+ * One log file, in Ratis's format: a header, then for each entry its length, its bytes and a CRC-32C of both, then
+ * perhaps zeros. The
  * name gives the first index, and once the file is closed, the last. One thread changes it, and any may read.
  */
 final class Segment {
@@ -31,6 +32,7 @@ final class Segment {
 
     private static final Pattern NAME = Pattern.compile("log_(?:inprogress_(\\d{1,18})|(\\d{1,18})-(\\d{1,18}))");
     private static final long OPEN = -1;
+    private static final int LARGEST_FILE = 64 << 20;
 
     /** Where an entry lies in the file. */
     record Slot(LogEntryHeader header, int from, int to) {}
@@ -105,7 +107,10 @@ final class Segment {
 
     /** Finds the sound entries, which end at the first that is not. Returns whether anything but zeros follows them. */
     boolean scan() throws IOException {
-        byte[] bytes = Files.readAllBytes(file());
+        byte[] bytes;
+        try (FileChannel channel = openToRead()) {
+            bytes = DirectFile.read(channel, 0, (int) Math.min(channel.size(), LARGEST_FILE)).array();
+        }
         List<Slot> sound = new ArrayList<>();
         boolean readable =
                 ByteBuffer.wrap(bytes, 0, Math.min(bytes.length, HEADER.length)).equals(ByteBuffer.wrap(HEADER));
@@ -132,13 +137,11 @@ final class Segment {
     }
 
     LogEntryProto read(Slot slot) throws IOException {
-        ByteBuffer bytes = ByteBuffer.allocate(slot.to - slot.from);
+        byte[] bytes;
         try (FileChannel channel = openToRead()) {
-            while (bytes.hasRemaining() && channel.read(bytes, slot.from + bytes.position()) >= 0) {
-                // A read may be partial.
-            }
+            bytes = DirectFile.read(channel, slot.from, slot.to).array();
         }
-        LogEntryProto entry = decode(bytes.array(), 0, slot.header.getIndex());
+        LogEntryProto entry = decode(bytes, slot.from % DirectFile.BLOCK, slot.header.getIndex());
         if (entry == null) {
             throw new DamageException("entry " + slot.header.getIndex() + " does not match its checksum");
         }
@@ -147,7 +150,7 @@ final class Segment {
 
     private FileChannel openToRead() throws IOException {
         synchronized (naming) {
-            return FileChannel.open(file(), StandardOpenOption.READ);
+            return DirectFile.open(file(), StandardOpenOption.READ);
         }
     }
 

@@ -24,6 +24,7 @@ public final class Link implements Closeable {
     private static final int VERSION = 1;
     private static final int MAX_BODY_BYTES = 8 << 20;
     private static final int SLOWEST_BYTES_PER_MS = 500;
+    private static final Duration SIGN_OF_LIFE_EVERY = Duration.ofMillis(100);
     private static final int ANSWER = 0;
     private static final int REFUSAL = 1;
     private static final int STILL_WORKING = 2;
@@ -37,6 +38,9 @@ public final class Link implements Closeable {
 
     private final SocketChannel channel;
     private volatile long deadlineNs;
+    private volatile boolean callerWaits;
+    private volatile long nextSignNs;
+    private volatile long lastSignNs;
     private @Nullable X509Certificate peer;
     private @Nullable BufferedSocket wire;
     private @Nullable DataInputStream in;
@@ -101,20 +105,42 @@ public final class Link implements Closeable {
                 from, Request.Kind.values()[kind], in().readInt(), in().readLong(), readBody(), this);
     }
 
-    void answer(MessageLite body) throws IOException {
+    synchronized void answer(MessageLite body) throws IOException {
+        callerWaits = false;
         out().writeByte(ANSWER);
         write(body);
     }
 
-    void refuse(String why) throws IOException {
+    synchronized void refuse(String why) throws IOException {
+        callerWaits = false;
         out().writeByte(REFUSAL);
         write(StringValue.of(why));
     }
 
-    /** Tells the caller that this node lives, although its answer takes time. */
-    public void stillWorking() throws IOException {
-        out().writeByte(STILL_WORKING);
-        send();
+    /** Until the answer, and for so long at most, the caller hears that this node lives. */
+    public void keepCallerWaiting(Duration most) {
+        nextSignNs = System.nanoTime() + SIGN_OF_LIFE_EVERY.toNanos();
+        lastSignNs = System.nanoTime() + most.toNanos();
+        callerWaits = true;
+    }
+
+    /** The sign goes from another thread, since a write can block. */
+    void signIfDue(long nowNs) {
+        if (callerWaits && nowNs - nextSignNs >= 0 && nowNs - lastSignNs < 0) {
+            nextSignNs = nowNs + SIGN_OF_LIFE_EVERY.toNanos();
+            Thread.ofPlatform().name("log-sign").daemon().start(this::sign);
+        }
+    }
+
+    private synchronized void sign() {
+        try {
+            if (callerWaits) {
+                out().writeByte(STILL_WORKING);
+                send();
+            }
+        } catch (IOException e) {
+            close();
+        }
     }
 
     private void write(MessageLite body) throws IOException {

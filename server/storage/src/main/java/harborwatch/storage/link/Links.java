@@ -222,10 +222,13 @@ public final class Links implements Closeable {
         return link;
     }
 
-    /** Must be called often: it is what ends a call whose time is up. */
-    public void closeOverdue() {
+    /** Must be called often: it ends the calls whose time is up, and keeps others' callers waiting. */
+    public void watch() {
         long nowNs = System.nanoTime();
-        open.forEach(link -> link.closeIfOverdue(nowNs));
+        for (Link link : open) {
+            link.closeIfOverdue(nowNs);
+            link.signIfDue(nowNs);
+        }
         if (open.removeIf(link -> !link.isOpen())) {
             idle.values().forEach(pool -> pool.removeIf(link -> !link.isOpen()));
         }

@@ -1,5 +1,7 @@
 package harborwatch.storage.raft;
 
+import java.util.concurrent.Executor;
+import java.time.Duration;
 import harborwatch.storage.disk.DamageException;
 import harborwatch.storage.disk.LogFiles;
 import harborwatch.storage.disk.ReplicaFolder;
@@ -30,13 +32,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The log that Ratis runs on. Appends and truncations take effect in memory at once, and one thread brings the files
- * into line. Two things hold at all times: the entries up to {@code durableIndex} are on disk as they are in memory,
- * and all later ones are in {@code recent}. The lock is never held while the disk works.
+ * The log that Ratis runs on. Appends and truncations take effect in memory at once, and {@link #flush} brings the
+ * files into line. Two things hold at all times: the entries up to {@code durableIndex} are on disk as they are in
+ * memory, and all later ones are in {@code recent}. The lock is never held while the disk works.
  */
 final class FileLog extends RaftLogBase {
     private static final Logger log = LoggerFactory.getLogger(FileLog.class);
     private static final int RECENT_BYTES = 8 << 20;
+    private static final Duration QUICK_AS_A_RULE = Duration.ofMillis(8);
+    private static final Duration QUICK_NOW = Duration.ofMillis(25);
     private static final long NO_TRUNCATION = Long.MAX_VALUE;
 
     private interface Read<T> {
@@ -49,7 +53,7 @@ final class FileLog extends RaftLogBase {
     private final List<LogEntryProto> members;
     private final Runnable onDurable;
     private final Consumer<Throwable> onFailure;
-    private final Thread writer;
+    private final Executor executor;
     private volatile RaftStorageMetadata savedVote;
 
     private final Object lock = new Object();
@@ -58,6 +62,9 @@ final class FileLog extends RaftLogBase {
     private long recentBytes;
     private long truncateFrom = NO_TRUNCATION;
     private @Nullable IOException stopped;
+    private volatile boolean flushing;
+    private volatile long writingSinceNs;
+    private volatile long usualWriteNs;
     private volatile @Nullable TermIndex last;
     private volatile long durableIndex;
 
@@ -66,6 +73,7 @@ final class FileLog extends RaftLogBase {
             ReplicaFolder folder,
             ReplicaFolder.Contents disk,
             RaftStorageMetadata vote,
+            Executor executor,
             Runnable onDurable,
             Consumer<Throwable> onFailure) {
         super(
@@ -81,13 +89,12 @@ final class FileLog extends RaftLogBase {
         LogEnd end = disk.progress().end();
         last = files.startIndex() < 0 ? null : TermIndex.valueOf(end.term(), end.index());
         durableIndex = end.index();
-        writer = Thread.ofPlatform().name("log-writer").daemon().unstarted(this::write);
+        this.executor = executor;
     }
 
     @Override
     protected void openImpl(long checkpointIndex, Consumer<LogEntryProto> onMembers) {
         members.forEach(onMembers);
-        writer.start();
     }
 
     /** A leader's own entry. Ratis learns that it is on disk from {@link #getFlushIndex}, and not from the future. */
@@ -96,6 +103,10 @@ final class FileLog extends RaftLogBase {
         checkLogState();
         synchronized (lock) {
             add(entry);
+        }
+        if (!entry.hasStateMachineLogEntry()) {
+            // Ratis appends these by itself, and knows nothing of flushing.
+            flushSoon();
         }
         return CompletableFuture.completedFuture(entry.getIndex());
     }
@@ -132,7 +143,6 @@ final class FileLog extends RaftLogBase {
         recent.put(entry.getIndex(), entry);
         recentBytes += entry.getSerializedSize();
         last = TermIndex.valueOf(entry);
-        lock.notifyAll();
     }
 
     @Override
@@ -150,32 +160,63 @@ final class FileLog extends RaftLogBase {
             durableIndex = Math.min(durableIndex, index - 1);
             truncateFrom = Math.min(truncateFrom, index);
             replaced = take(awaited.tailMap(index, true));
-            lock.notifyAll();
         }
         replaced.forEach(future -> future.completeExceptionally(new IOException("a later leader replaced the entry")));
         return CompletableFuture.completedFuture(index);
     }
 
-    private void write() {
-        try (files) {
+    /**
+     * Writes what is waiting, on this thread, which saves waking another and being woken by it. Returns at once if
+     * another is writing already, since that one goes on until nothing is left.
+     */
+    void flush() {
+        synchronized (lock) {
+            if (flushing) {
+                return;
+            }
+            writingSinceNs = System.nanoTime();
+            flushing = true;
+        }
+        try {
             while (writeOnce()) {
                 onDurable.run();
             }
-        } catch (IOException | InterruptedException | RuntimeException e) {
+        } catch (IOException | RuntimeException e) {
             fail(e);
+            endFlush();
         }
     }
 
-    private boolean writeOnce() throws IOException, InterruptedException {
+    void flushSoon() {
+        executor.execute(this::flush);
+    }
+
+    private void endFlush() {
+        synchronized (lock) {
+            flushing = false;
+            lock.notifyAll();
+        }
+    }
+
+    /** How long the write that is under way has taken so far. */
+    Duration writingFor() {
+        return flushing ? Duration.ofNanos(System.nanoTime() - writingSinceNs) : Duration.ZERO;
+    }
+
+    /** Whether a write, with its fsync, is soon over, as a rule and now. */
+    boolean isQuick() {
+        return usualWriteNs < QUICK_AS_A_RULE.toNanos() && writingFor().compareTo(QUICK_NOW) < 0;
+    }
+
+    private boolean writeOnce() throws IOException {
         long truncation;
         List<LogEntryProto> batch;
         synchronized (lock) {
-            while (stopped == null && truncateFrom == NO_TRUNCATION && recent.higherKey(durableIndex) == null) {
-                lock.wait();
-            }
-            if (stopped != null) {
+            if (stopped != null || (truncateFrom == NO_TRUNCATION && recent.higherKey(durableIndex) == null)) {
+                endFlush();
                 return false;
             }
+            writingSinceNs = System.nanoTime();
             truncation = truncateFrom;
             truncateFrom = NO_TRUNCATION;
             batch = List.copyOf(recent.tailMap(durableIndex, false).values());
@@ -186,6 +227,8 @@ final class FileLog extends RaftLogBase {
         files.append(batch);
         List<CompletableFuture<Long>> done;
         synchronized (lock) {
+            long usual = usualWriteNs;
+            usualWriteNs = usual + (System.nanoTime() - writingSinceNs - usual) / 16;
             if (!batch.isEmpty()) {
                 // Some of the batch may have been replaced while it was written.
                 durableIndex = Math.min(batch.getLast().getIndex(), truncateFrom - 1);
@@ -347,7 +390,6 @@ final class FileLog extends RaftLogBase {
         synchronized (lock) {
             stopped = why;
             waiting = take(awaited);
-            lock.notifyAll();
         }
         waiting.forEach(future -> future.completeExceptionally(why));
     }
@@ -359,10 +401,14 @@ final class FileLog extends RaftLogBase {
     }
 
     /** After this, the files are left alone. */
-    void awaitClosed() throws InterruptedIOException {
+    void awaitClosed() throws IOException {
         stop(new IOException(getName() + " has closed"));
-        try {
-            writer.join();
+        try (files) {
+            synchronized (lock) {
+                while (flushing) {
+                    lock.wait();
+                }
+            }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException();

@@ -1,5 +1,7 @@
 package harborwatch.storage.raft;
 
+import harborwatch.stream.log.VoteGate.LogEnd;
+import org.apache.ratis.server.RaftConfiguration;
 import harborwatch.storage.disk.DiskHealth;
 import harborwatch.storage.disk.DiskRoom;
 import harborwatch.storage.link.Links;
@@ -53,6 +55,7 @@ public final class Leadership {
 
     private final int group;
     private final RaftServer.Division division;
+    private final FileLog entries;
     private final Delivery delivery;
     private final DiskHealth disk;
     private final DiskRoom room;
@@ -72,13 +75,14 @@ public final class Leadership {
     private long awaitedSinceMs;
     private long soughtSuccessorAtMs = Long.MIN_VALUE / 2;
 
-    Leadership(RaftMember.Parts parts, RaftServer.Division division, Links links, Executor executor) {
+    Leadership(RaftMember.Parts parts, RaftServer.Division division, FileLog entries, Links links, Executor executor) {
         group = parts.group();
         delivery = parts.delivery();
         disk = parts.disk();
         room = parts.room();
         patience = parts.patience();
         this.division = division;
+        this.entries = entries;
         this.links = links;
         this.executor = executor;
     }
@@ -118,6 +122,50 @@ public final class Leadership {
                         resign(term, "an append failed: " + failure.getMessage());
                         return null;
                     });
+        }
+        if (writesFirst()) {
+            entries.flush();
+        } else {
+            entries.flushSoon();
+        }
+    }
+
+    /**
+     * Whether this replica and any one other member are a majority, for all entries so far. A follower that is sent an
+     * entry which is on the leader's disk then commits it by storing it.
+     */
+    private boolean commitsWithOneFollower() {
+        RaftConfiguration members = division.getRaftConf();
+        return members.getCurrentPeers().size() <= 3
+                && members.getPeer(division.getId()) != null
+                && members.getPreviousPeers().isEmpty()
+                && members.getLogEntryIndex() <= entries.getLastCommittedIndex();
+    }
+
+    /** Whether this entry is committed as soon as that follower has stored it. */
+    boolean lacksOnly(RaftPeerId follower, LogEnd entry) {
+        return entries.isDurable(entry)
+                && commitsWithOneFollower()
+                && division.getRaftConf().getPeer(follower) != null
+                // Last, since only a leader's view of the members counts, and only for an entry of its own term.
+                && leads(entry.term());
+    }
+
+    /** Sending only what is on disk adds this disk's time to a commit, and saves the message that announces it. */
+    boolean writesFirst() {
+        return entries.isQuick() && commitsWithOneFollower();
+    }
+
+    void onDurable() {
+        if (division.getInfo().isLeader()) {
+            boolean mayCommit = division.getRaftConf().getCurrentPeers().size() == 1;
+            for (Sender sender : senders.values()) {
+                sender.notifyLogAppender();
+                mayCommit |= sender.getFollower().getMatchIndex() > entries.getLastCommittedIndex();
+            }
+            if (mayCommit) {
+                RatisInternals.updateCommit(division);
+            }
         }
     }
 
@@ -232,6 +280,9 @@ public final class Leadership {
             watchedTerm = term;
             leadingSinceMs = nowMs;
             awaitedFlush = -1;
+        }
+        if (!entries.isQuick()) {
+            senders.values().forEach(Sender::notifyLogAppender);
         }
         int majority = division.getRaftConf().getCurrentPeers().size() / 2 + 1;
         long silentMs = 2 * patience.silence().toMillis();

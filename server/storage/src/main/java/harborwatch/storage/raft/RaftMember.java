@@ -51,7 +51,7 @@ public final class RaftMember implements Closeable {
     /** How long the other members of a new log leave the first election to the first member. */
     private static final Duration HEAD_START = Duration.ofMillis(1500);
 
-    private static final Duration STILL_WORKING_EVERY = Duration.ofMillis(100);
+    private static final Duration LONGEST_WAIT_FOR_DISK = Duration.ofSeconds(5);
     private static final int FIT_BACKLOG = 50;
 
     /** Calls come on Ratis's threads, and must not block. */
@@ -135,11 +135,14 @@ public final class RaftMember implements Closeable {
                 .setParameters(transport.asParameters())
                 .build();
         division = server.getDivision(Ids.group(group));
-        log = new FileLog(
-                division, parts.folder, contents, vote, () -> RatisInternals.updateCommit(division), this::fail);
-        leadership = new Leadership(parts, division, links, executor);
+        log = new FileLog(division, parts.folder, contents, vote, executor, this::onDurable, this::fail);
+        leadership = new Leadership(parts, division, log, links, executor);
         entries = new Entries(group, division, log);
         takeover = new Takeover(this, parts.self, parts.patience, links, executor);
+    }
+
+    private void onDurable() {
+        leadership.onDurable();
     }
 
     public void start() throws IOException {
@@ -152,6 +155,9 @@ public final class RaftMember implements Closeable {
     public void watch(boolean afterPause) {
         if (afterPause) {
             takeover.restartTimer();
+        }
+        if (log.writingFor().compareTo(DiskHealth.STALL) > 0) {
+            disk.onTrouble();
         }
         leadership.watch(owner.canServe());
         takeover.watch();
@@ -277,19 +283,17 @@ public final class RaftMember implements Closeable {
 
     private AppendEntriesReplyProto awaitDisk(CompletableFuture<AppendEntriesReplyProto> stored, Link link)
             throws IOException {
-        for (long startNs = System.nanoTime(); isAlive(); ) {
-            try {
-                return stored.get(STILL_WORKING_EVERY.toNanos(), TimeUnit.NANOSECONDS);
-            } catch (TimeoutException e) {
-                if (System.nanoTime() - startNs > DiskHealth.STALL.toNanos()) {
-                    disk.onTrouble();
-                }
-                link.stillWorking();
-            } catch (ExecutionException | InterruptedException e) {
-                throw new IOException(e.getMessage(), e);
-            }
+        if (!stored.isDone()) {
+            link.keepCallerWaiting(LONGEST_WAIT_FOR_DISK);
+            log.flush();
         }
-        throw new IOException("log " + group + " has closed");
+        try {
+            return stored.get(LONGEST_WAIT_FOR_DISK.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (TimeoutException e) {
+            throw new IOException("the entries are not yet on disk", e);
+        } catch (ExecutionException | InterruptedException e) {
+            throw new IOException(e.getMessage(), e);
+        }
     }
 
     private static LogEnd lastOf(AppendEntriesRequestProto request) {

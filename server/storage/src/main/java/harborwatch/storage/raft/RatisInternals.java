@@ -1,5 +1,7 @@
 package harborwatch.storage.raft;
 
+import org.apache.ratis.thirdparty.com.google.common.util.concurrent.ForwardingExecutorService;
+import java.util.concurrent.ExecutorService;
 import java.io.IOException;
 import java.lang.reflect.AccessibleObject;
 import java.lang.reflect.Field;
@@ -14,6 +16,7 @@ import org.apache.ratis.util.MemoizedSupplier;
 final class RatisInternals {
     private static final Field STATE;
     private static final Field LOG;
+    private static final Field REPLY_POOL;
     private static final Method SET_MEMBERS;
     private static final Method UPDATE_COMMIT;
 
@@ -22,9 +25,10 @@ final class RatisInternals {
             Class<?> server = Class.forName("org.apache.ratis.server.impl.RaftServerImpl");
             STATE = server.getDeclaredField("state");
             LOG = STATE.getType().getDeclaredField("log");
+            REPLY_POOL = server.getDeclaredField("serverExecutor");
             SET_MEMBERS = STATE.getType().getDeclaredMethod("setRaftConf", LogEntryProto.class);
             UPDATE_COMMIT = server.getDeclaredMethod("submitUpdateCommitEvent");
-            AccessibleObject.setAccessible(new AccessibleObject[] {STATE, LOG, SET_MEMBERS, UPDATE_COMMIT}, true);
+            AccessibleObject.setAccessible(new AccessibleObject[] {STATE, LOG, REPLY_POOL, SET_MEMBERS, UPDATE_COMMIT}, true);
         } catch (ReflectiveOperationException e) {
             throw changed(e);
         }
@@ -39,9 +43,29 @@ final class RatisInternals {
             Consumer<LogEntryProto> onMembers = entry -> invoke(SET_MEMBERS, state, entry);
             log.open(log.getSnapshotIndex(), onMembers);
             LOG.set(state, MemoizedSupplier.valueOf(() -> log));
+            REPLY_POOL.set(server, inlineUnlessLeading(server, (ExecutorService) REPLY_POOL.get(server)));
         } catch (IllegalAccessException e) {
             throw changed(e);
         }
+    }
+
+    /** On a follower the pool only finishes a reply, which the link's thread waits for. A leader's tasks can block. */
+    private static ExecutorService inlineUnlessLeading(RaftServer.Division server, ExecutorService pool) {
+        return new ForwardingExecutorService() {
+            @Override
+            protected ExecutorService delegate() {
+                return pool;
+            }
+
+            @Override
+            public void execute(Runnable task) {
+                if (server.getInfo().isLeader()) {
+                    pool.execute(task);
+                } else {
+                    task.run();
+                }
+            }
+        };
     }
 
     /** Tells a leader that more of its own log is on disk. */

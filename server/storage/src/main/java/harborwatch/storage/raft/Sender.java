@@ -42,7 +42,7 @@ final class Sender extends LogAppenderBase {
     private volatile DiskRoom.Level room = DiskRoom.Level.AMPLE;
     private boolean placeKnown;
     private boolean failing;
-    private long toldCommit = -1;
+    private volatile long toldCommit = -1;
     private long heartbeatDueNs;
 
     Sender(RaftServer.Division division, LeaderState leader, FollowerInfo follower, RaftMember member, Links links) {
@@ -94,7 +94,8 @@ final class Sender extends LogAppenderBase {
     }
 
     private boolean hasNews() {
-        return (room != DiskRoom.Level.FULL && hasAppendEntries())
+        long sendable = member.leadership().writesFirst() ? getRaftLog().getFlushIndex() : getRaftLog().getNextIndex() - 1;
+        return (room != DiskRoom.Level.FULL && follower.getNextIndex() <= sendable)
                 || Math.min(getRaftLog().getLastCommittedIndex(), follower.getMatchIndex()) > toldCommit;
     }
 
@@ -110,6 +111,8 @@ final class Sender extends LogAppenderBase {
         // Without a previous entry to match, Ratis would have the follower commit whatever it holds at index 0.
         if (previous == null && entries.isEmpty()) {
             request = request.toBuilder().setLeaderCommit(-1).build();
+        } else if (!entries.isEmpty() && completesMajority(entries.getLast(), request.getLeaderTerm())) {
+            request = request.toBuilder().setLeaderCommit(entries.getLast().getIndex()).build();
         }
         TermIndex committed = getRaftLog().getTermIndex(request.getLeaderCommit());
         if (committed != null) {
@@ -138,10 +141,19 @@ final class Sender extends LogAppenderBase {
         }
         follower.setNextIndex(next + entries.size());
         follower.updateCommitIndex(reply.getFollowerCommit());
-        if (follower.updateMatchIndex(next + entries.size() - 1) || request.getInitializing()) {
+        boolean matchesMore = follower.updateMatchIndex(next + entries.size() - 1);
+        // This wakes a thread of Ratis's, which has work only for a commit, a newcomer or a handover.
+        boolean matters = follower.getMatchIndex() > getRaftLog().getLastCommittedIndex()
+                || !member.leadership().leads(request.getLeaderTerm());
+        if ((matchesMore && matters) || request.getInitializing()) {
             getLeaderState().onFollowerSuccessAppendEntries(follower);
         }
         return true;
+    }
+
+    private boolean completesMajority(LogEntryProto entry, long term) {
+        return entry.getTerm() == term
+                && member.leadership().lacksOnly(getFollowerId(), new LogEnd(term, entry.getIndex()));
     }
 
     /** The log's first entry may be this leader's own, which cannot be committed until the follower has the copy. */
@@ -173,7 +185,9 @@ final class Sender extends LogAppenderBase {
     /** Ratis's own signal is lost if it comes just before the wait. */
     @Override
     public void notifyLogAppender() {
-        LockSupport.unpark(thread);
+        if (hasNews()) {
+            LockSupport.unpark(thread);
+        }
     }
 
     @Override
