@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harborwatch.storage.disk.DurableFiles;
+import harborwatch.storage.disk.ReplicaFolder;
+import harborwatch.storage.raft.Ids;
 import harborwatch.stream.log.LogReader;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -18,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rocksdb.RocksDB;
 
 class BadDiskTest extends LogFixture {
     /** Only nodes 1 and 2 have the last entries. Node 2 forgets them, and node 1 is down. */
@@ -320,8 +321,8 @@ class BadDiskTest extends LogFixture {
         start(1, List.of(1));
         writeUntilCut();
         stop(1);
-        try (RocksDB _ =
-                RocksDB.open(nodes.data(1).resolve("group_" + GROUP + "/store").toString())) {
+        try (var otherUser = new ReplicaFolder(nodes.data(1).resolve("group_" + GROUP), Ids.uuid(GROUP))) {
+            otherUser.open();
             assertThatThrownBy(() -> start(1, List.of(1))).hasMessageContaining("lock");
             nodes.stop(1);
         }

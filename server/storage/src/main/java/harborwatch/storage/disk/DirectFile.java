@@ -28,7 +28,9 @@ final class DirectFile {
     /** By name, since the compiler warns of any mention of it and cannot be told not to. */
     private static OpenOption directOption() {
         try {
-            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                    .getField("DIRECT")
+                    .get(null);
         } catch (ReflectiveOperationException e) {
             return StandardOpenOption.READ;
         }

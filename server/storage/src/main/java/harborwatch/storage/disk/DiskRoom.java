@@ -2,6 +2,7 @@ package harborwatch.storage.disk;
 
 import java.io.IOException;
 import java.nio.file.FileStore;
+import java.time.Duration;
 
 /**
  * How full a node's disk is. The logs never write into the last of it, since a log can be cut only after a checkpoint
@@ -9,6 +10,7 @@ import java.nio.file.FileStore;
  */
 public final class DiskRoom {
     private static final long LARGEST_RESERVE = 512 << 20;
+    private static final Duration MEASURE_EVERY = Duration.ofMillis(50);
 
     /** From worst to best. The ordinals are sent. */
     public enum Level {
@@ -27,6 +29,8 @@ public final class DiskRoom {
 
     private final FileStore disk;
     private final long reserve;
+    private volatile long spare;
+    private volatile long staleFromNs = System.nanoTime();
 
     public DiskRoom(FileStore disk) throws IOException {
         this.disk = disk;
@@ -34,19 +38,23 @@ public final class DiskRoom {
     }
 
     public Level level() {
-        long spare = spareBytes();
-        if (spare < reserve) {
-            return spare < 0 ? Level.FULL : Level.NEARLY_FULL;
+        long free = spareBytes();
+        if (free < reserve) {
+            return free < 0 ? Level.FULL : Level.NEARLY_FULL;
         }
-        return spare < 3 * reserve ? Level.SHORT : Level.AMPLE;
+        return free < 3 * reserve ? Level.SHORT : Level.AMPLE;
     }
 
     /** What is free beyond the reserve. A disk that cannot say counts as empty, so that its writes decide. */
     public long spareBytes() {
-        try {
-            return disk.getUsableSpace() - reserve;
-        } catch (IOException e) {
-            return Long.MAX_VALUE;
+        if (System.nanoTime() - staleFromNs >= 0) {
+            try {
+                spare = disk.getUsableSpace() - reserve;
+            } catch (IOException e) {
+                spare = Long.MAX_VALUE;
+            }
+            staleFromNs = System.nanoTime() + MEASURE_EVERY.toNanos();
         }
+        return spare;
     }
 }

@@ -109,7 +109,8 @@ final class Segment {
     boolean scan() throws IOException {
         byte[] bytes;
         try (FileChannel channel = openToRead()) {
-            bytes = DirectFile.read(channel, 0, (int) Math.min(channel.size(), LARGEST_FILE)).array();
+            bytes = DirectFile.read(channel, 0, (int) Math.min(channel.size(), LARGEST_FILE))
+                    .array();
         }
         List<Slot> sound = new ArrayList<>();
         boolean readable =

@@ -1,7 +1,5 @@
 package harborwatch.storage.raft;
 
-import java.util.concurrent.Executor;
-import java.time.Duration;
 import harborwatch.storage.disk.DamageException;
 import harborwatch.storage.disk.LogFiles;
 import harborwatch.storage.disk.ReplicaFolder;
@@ -10,12 +8,14 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;

@@ -1,12 +1,11 @@
 package harborwatch.storage.raft;
 
-import harborwatch.stream.log.VoteGate.LogEnd;
-import org.apache.ratis.server.RaftConfiguration;
 import harborwatch.storage.disk.DiskHealth;
 import harborwatch.storage.disk.DiskRoom;
 import harborwatch.storage.link.Links;
 import harborwatch.storage.link.Request;
 import harborwatch.storage.machine.Delivery;
+import harborwatch.stream.log.VoteGate.LogEnd;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -31,6 +30,7 @@ import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.BoolValue;

@@ -1,15 +1,15 @@
 package harborwatch.storage.raft;
 
-import org.apache.ratis.thirdparty.com.google.common.util.concurrent.ForwardingExecutorService;
-import java.util.concurrent.ExecutorService;
 import java.io.IOException;
 import java.lang.reflect.AccessibleObject;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.util.concurrent.ExecutorService;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.thirdparty.com.google.common.util.concurrent.ForwardingExecutorService;
 import org.apache.ratis.util.MemoizedSupplier;
 
 /** All that we reach of Ratis's private parts. It has an interface for a log, but no setting that takes one. */
@@ -28,7 +28,8 @@ final class RatisInternals {
             REPLY_POOL = server.getDeclaredField("serverExecutor");
             SET_MEMBERS = STATE.getType().getDeclaredMethod("setRaftConf", LogEntryProto.class);
             UPDATE_COMMIT = server.getDeclaredMethod("submitUpdateCommitEvent");
-            AccessibleObject.setAccessible(new AccessibleObject[] {STATE, LOG, REPLY_POOL, SET_MEMBERS, UPDATE_COMMIT}, true);
+            AccessibleObject.setAccessible(
+                    new AccessibleObject[] {STATE, LOG, REPLY_POOL, SET_MEMBERS, UPDATE_COMMIT}, true);
         } catch (ReflectiveOperationException e) {
             throw changed(e);
         }

@@ -94,7 +94,9 @@ final class Sender extends LogAppenderBase {
     }
 
     private boolean hasNews() {
-        long sendable = member.leadership().writesFirst() ? getRaftLog().getFlushIndex() : getRaftLog().getNextIndex() - 1;
+        long sendable = member.leadership().writesFirst()
+                ? getRaftLog().getFlushIndex()
+                : getRaftLog().getNextIndex() - 1;
         return (room != DiskRoom.Level.FULL && follower.getNextIndex() <= sendable)
                 || Math.min(getRaftLog().getLastCommittedIndex(), follower.getMatchIndex()) > toldCommit;
     }
@@ -112,7 +114,9 @@ final class Sender extends LogAppenderBase {
         if (previous == null && entries.isEmpty()) {
             request = request.toBuilder().setLeaderCommit(-1).build();
         } else if (!entries.isEmpty() && completesMajority(entries.getLast(), request.getLeaderTerm())) {
-            request = request.toBuilder().setLeaderCommit(entries.getLast().getIndex()).build();
+            request = request.toBuilder()
+                    .setLeaderCommit(entries.getLast().getIndex())
+                    .build();
         }
         TermIndex committed = getRaftLog().getTermIndex(request.getLeaderCommit());
         if (committed != null) {
