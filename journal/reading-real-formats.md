@@ -61,3 +61,23 @@ loses its `scan`.
 
 A 30 s reordering window would match what the cluster sees. But exports are often sorted by ship, or not at all, and would lose
 most of their rows as late. An external merge sort costs a temporary file, and serves replays too.
+
+## What a source says of itself
+
+**The problem.** Ten made-up inputs, one for each complaint, went wrong: reflections and simulations became ships, MLAT's 300 m was taken
+for 30, and three common loggers lost their times. The decoders had been checked against other decoders, which print flags and act on none.
+
+| question | options | choice |
+| --- | --- | --- |
+| A doubted target | pass it on with a wide error; skip it | Skip and count. A reflection is not near its aircraft, so no error covers it. |
+| Birds, fixed and slow plots | skip every class of clutter | Fixed and slow plots stay, since that is what a ship at anchor is. So does anything that answered an interrogation. |
+| Extrapolated CAT062 positions | keep, as before | Skip. They were 347 of 34,957 in the real recording, and would count the source's guess as our evidence. |
+| A logger's time | one parser for each logger; search the words | Search: the longest run of words that parses, remembered for the next line. Numbers under ten digits are never times, since an MMSI would pass for 1977. |
+| A bare AIS log | trust every base station | Follow one. Stations with a rolled-over GPS week are 19 years out. Reports before its first statement wait, and are dated backwards. |
+| CoT's `start` | always; never | `start`, unless it repeats for a new position. We expect some senders to keep it at an object's birth, but have no recording of one. |
+| CoT exercises | skip with simulations | Keep. An exercise has real boats in it, and hiding one is the worse mistake. |
+| A beacon with no stated status | a test; real | Real. Only navigational status 15 says that it is a test. |
+
+Of the 15 real recordings, 13 decode to the same positions and times as before (one latitude rounds the other way). The CAT062 file loses its
+extrapolations, and gpsd's test file is now dated by its base station. ASTERIX's flags were checked against the `asterix-specs` tables, and MLAT's
+line against `mlat-client`. The Mode S, MAVLink and CoT fields are from memory of the standards, and were tested only on frames that we made.

@@ -46,6 +46,6 @@ export const isAirborne = ({ kind }: Track) => kind === 'aircraft' || kind === '
 /** Radar alone often cannot tell what it sees, so an object of unknown kind may be a vessel too. */
 export const lacksTransponder = (track: Track) => track.identity === '' && !isAirborne(track);
 
-/** The best short name for an object. */
+/** The best short name for an object. Ids begin alike, and search finds one by its last seven digits. */
 export const titleOf = ({ id, identity, name }: Pick<Track, 'id' | 'identity' | 'name'>) =>
-  name || identity.slice(identity.indexOf(':') + 1) || `#${id}`;
+  name || identity.slice(identity.indexOf(':') + 1) || `#${id.slice(-7)}`;

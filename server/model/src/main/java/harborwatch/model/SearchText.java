@@ -19,6 +19,9 @@ public final class SearchText {
         }
     }
 
+    /** The console labels a nameless track with this many of its id's last digits. */
+    private static final int LABEL_DIGITS = 7;
+
     private final String wanted;
 
     public SearchText(String text) {
@@ -27,8 +30,10 @@ public final class SearchText {
 
     public Match match(TrackRows rows, int row, @Nullable Name name) {
         // Most ids hold any few digits somewhere, which would bury the other matches.
-        Match byId = match(TrackRows.idText(rows.id(row)));
-        Match best = byId == Match.PART ? Match.NONE : byId;
+        String id = TrackRows.idText(rows.id(row));
+        Match best = match(id) == Match.PART && !(wanted.length() >= LABEL_DIGITS && id.endsWith(wanted))
+                ? Match.NONE
+                : match(id);
         String identity = Identity.text(rows.identity(row), rows.identityText(row));
         if (identity != null) {
             best = best.or(match(identity)).or(match(identity.substring(identity.indexOf(':') + 1)));
