@@ -237,6 +237,9 @@ final class NodeProcess implements Directory, LocalShards {
     }
 
     private void deliver(Message message) {
+        if (message instanceof Message.Delivery delivery) {
+            cluster.onDelivery.accept(delivery);
+        }
         if (message instanceof Message.Submit submit) {
             gossip.clock().noteReports(submit.observations());
         }

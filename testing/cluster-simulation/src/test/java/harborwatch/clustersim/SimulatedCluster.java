@@ -11,11 +11,13 @@ import harborwatch.model.CellMap;
 import harborwatch.model.TrackRows;
 import harborwatch.simulator.scenario.Scenario;
 import harborwatch.simulator.scenario.Scenarios;
+import harborwatch.stream.message.Message;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -39,6 +41,9 @@ final class SimulatedCluster {
     final PictureScorer scorer;
     final CommitRecord record;
     final SensorClients sensors;
+
+    /** Hears each transfer as it reaches its receiver's node. */
+    Consumer<Message.Delivery> onDelivery = _ -> {};
 
     private final int replicas;
 

@@ -7,10 +7,12 @@ import harborwatch.model.TrackRows;
 import harborwatch.model.UpdateFrame;
 import harborwatch.picture.updates.Cursor;
 import harborwatch.picture.updates.UpdateQuery;
+import harborwatch.stream.commit.LogPosition;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -43,6 +45,13 @@ final class StreamClient {
             connection.allowGone(this::startAgain);
         }
         onGone = this::startAgain;
+    }
+
+    long sequenceIn(int shard) {
+        return Objects.requireNonNull(cursor)
+                .positions()
+                .getOrDefault(shard, LogPosition.START)
+                .sequence();
     }
 
     private void startAgain() {

@@ -8,7 +8,9 @@ import harborwatch.stream.shard.ShardSnapshot;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -40,6 +42,8 @@ public final class Feeds {
         long askAtMs = LONG_AGO;
         long rouseAtMs = LONG_AGO;
         int fruitlessAsks;
+        /** Nodes whose last answer about this shard did not come. */
+        final Set<Integer> silent = new HashSet<>();
     }
 
     private final Loop loop;
@@ -127,7 +131,8 @@ public final class Feeds {
         return replicas.isEmpty()
                 ? List.of(self)
                 : replicas.stream()
-                        .sorted(Comparator.comparing(node -> node != best))
+                        .sorted(Comparator.comparing(feed(shard).silent::contains)
+                                .thenComparing(node -> !node.equals(best)))
                         .toList();
     }
 
@@ -156,7 +161,11 @@ public final class Feeds {
 
     private CompletableFuture<ByteBuffer> ask(int node, Question question) {
         long timeoutMs = question.type() == Question.Type.NEWS ? NEWS_TIMEOUT_MS : READ_TIMEOUT_MS;
-        return loop.context().peers().request(node, Question.CHANNEL, question.encode(), timeoutMs);
+        CompletableFuture<ByteBuffer> answer =
+                loop.context().peers().request(node, Question.CHANNEL, question.encode(), timeoutMs);
+        Set<Integer> silent = feed(question.shard()).silent;
+        loop.when(answer, _ -> silent.remove(node), _ -> silent.add(node));
+        return answer;
     }
 
     private void add(Commit commit) {

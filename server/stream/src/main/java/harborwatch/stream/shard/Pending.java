@@ -1,6 +1,7 @@
 package harborwatch.stream.shard;
 
 import harborwatch.stream.commit.IdSet;
+import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.commit.Transfer;
 import harborwatch.stream.message.Message.Answered;
 import harborwatch.stream.message.Message.ClaimQuery;
@@ -20,6 +21,9 @@ final class Pending {
     final List<Reply> replies = new ArrayList<>();
     final List<ToShard> notices = new ArrayList<>();
     final List<ClaimQuery> claimQueries = new ArrayList<>();
+    /** See {@link TransferSender#onAppend}. */
+    ShardCounters announced = ShardCounters.ZERO;
+
     long appendedAtMs;
 
     Pending(long previous, long sequence) {

@@ -1,5 +1,6 @@
 package harborwatch.stream.shard;
 
+import harborwatch.stream.cluster.Directory;
 import harborwatch.stream.cluster.Directory.Leader;
 import harborwatch.stream.commit.Cargo;
 import harborwatch.stream.commit.ShardCounters;
@@ -7,8 +8,10 @@ import harborwatch.stream.commit.Transfer;
 import harborwatch.stream.message.Message.Delivery;
 import harborwatch.stream.message.Message.Receipt;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** The sending end of the outbox: numbers new transfers, and sends committed ones until their receipts come. */
 final class TransferSender {
@@ -33,6 +36,10 @@ final class TransferSender {
     private final BitSet unreachable = new BitSet();
     private ShardCounters delivered;
     private long lowestNumber;
+    /** By receiver, the last transfer that was committed when the newest record was appended. */
+    private ShardCounters announced = ShardCounters.ZERO;
+    /** The same for the newest committed record, so a majority of the replicas know these to be committed. */
+    private ShardCounters known = ShardCounters.ZERO;
 
     TransferSender(int shard, Outbox outbox, ShardContext context) {
         this.shard = shard;
@@ -59,6 +66,23 @@ final class TransferSender {
         }
         line.numbered = Math.max(Math.max(line.numbered, delivered.get(receiver)) + 1, lowestNumber);
         return new Transfer(receiver, line.numbered, cargo.encode());
+    }
+
+    /** Standbys learn of commits from the next append. Pass the result to {@link #onCommit} with that record. */
+    ShardCounters onAppend() {
+        for (int receiver : lines.keySet()) {
+            announced = announced.raise(receiver, outbox.lastNumber(receiver));
+        }
+        return announced;
+    }
+
+    void onCommit(ShardCounters announcedByRecord) {
+        known = announcedByRecord;
+    }
+
+    boolean wantsRecord() {
+        return lines.keySet().stream().anyMatch(receiver -> outbox.lastNumber(receiver) > announced.get(receiver))
+                && canFailAlone();
     }
 
     void onReceipt(Receipt receipt) {
@@ -104,11 +128,12 @@ final class TransferSender {
     private void sendAfter(long confirmed, int receiver, Line line, int node) {
         long follows = 0;
         int unconfirmed = 0;
+        long last = canFailAlone() ? known.get(receiver) : Long.MAX_VALUE;
         for (Transfer transfer : outbox.transfersTo(receiver)) {
             if (transfer.number() <= confirmed) {
                 continue;
             }
-            if (++unconfirmed > MAX_UNCONFIRMED_TRANSFERS) {
+            if (++unconfirmed > MAX_UNCONFIRMED_TRANSFERS || transfer.number() > last) {
                 return;
             }
             if (transfer.number() > line.sent) {
@@ -117,6 +142,17 @@ final class TransferSender {
             }
             follows = transfer.number();
         }
+    }
+
+    /**
+     * Whether this shard can lose its majority while another keeps one. The receiver's updates then must not come to depend on
+     * a commit that only this node knows of, or the update stream would hold them back until this shard returned.
+     */
+    private boolean canFailAlone() {
+        Directory directory = context.directory();
+        List<Integer> own = directory.replicas(shard);
+        return IntStream.range(0, directory.shardCount())
+                .anyMatch(other -> !own.containsAll(directory.replicas(other)));
     }
 
     private Line lineTo(int receiver) {

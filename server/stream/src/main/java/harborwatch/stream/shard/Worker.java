@@ -159,6 +159,7 @@ final class Worker {
             meter.noteLag(progressAtMs - reply.arrivedAtMs());
             context.network().send(reply.node(), reply.answer());
         }
+        outgoing.onCommit(record.announced);
         outgoing.send(progressAtMs);
         record.notices.forEach(context::send);
         for (ClaimQuery query : record.claimQueries) {
@@ -227,7 +228,8 @@ final class Worker {
                 || !retried.isEmpty()
                 || incoming.hasWork()
                 || !claimQueries.isEmpty()
-                || composer.wantsRecord()) {
+                || composer.wantsRecord()
+                || outgoing.wantsRecord()) {
             return lastRecordAtMs + tick.lengthMs();
         }
         return lastRecordAtMs + (mayRest() ? RESTING_TICK_MS : Tick.IDLE_MS);
@@ -362,6 +364,7 @@ final class Worker {
             progressAtMs = context.monotonicMs();
         }
         record.appendedAtMs = context.monotonicMs();
+        record.announced = outgoing.onAppend();
         pending.add(record);
         log.append(epoch, entry);
 
