@@ -1,6 +1,8 @@
 package harborwatch.cli;
 
 import harborwatch.cli.access.AccessCommands;
+import harborwatch.cli.backup.BackupCommand;
+import harborwatch.cli.backup.RestoreCommand;
 import harborwatch.cli.cluster.ClusterCommands;
 import harborwatch.cli.feed.FeedCommands;
 import harborwatch.cli.quality.QualityCommand;
@@ -49,7 +51,7 @@ public final class Main {
                         FeedCommands.all(),
                         AccessCommands.all(),
                         TrialCommands.all(),
-                        List.of(QualityCommand.class))
+                        List.of(BackupCommand.class, RestoreCommand.class, QualityCommand.class))
                 .flatMap(List::stream)
                 .forEach(commandLine::addSubcommand);
         return commandLine.setCaseInsensitiveEnumValuesAllowed(true).setExecutionExceptionHandler(Main::report);

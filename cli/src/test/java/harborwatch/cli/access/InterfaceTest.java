@@ -138,7 +138,8 @@ final class InterfaceTest {
             if (operation.method.equals("GET")
                     ? !endless.contains(operation.path)
                     : bodies.containsKey(operation.path)) {
-                String path = operation.path.replace("{id}", track) + queries.getOrDefault(operation.path, "");
+                String path = operation.path.replace("{id}", track).replace("{item}", "table-names")
+                        + queries.getOrDefault(operation.path, "");
                 String body = operation.method.equals("GET") ? "" : bodies.getOrDefault(operation.path, "");
                 checkReply(operation, call(operation.method, path, admin, body));
             }

@@ -16,8 +16,6 @@ import tools.jackson.core.json.JsonFactory;
 /** Reads saved observations back, page after page. */
 public final class ObservationPages {
     private static final JsonFactory JSON = new JsonFactory();
-    private static final int ATTEMPTS = 6;
-    private static final long PAUSE_MS = 500;
 
     private ObservationPages() {}
 
@@ -56,21 +54,11 @@ public final class ObservationPages {
         return oldest;
     }
 
-    /** A long export should outlast a failover. */
     private static byte[] get(HarborClient client, Map<String, String> parameters)
             throws IOException, InterruptedException {
         String path = parameters.entrySet().stream()
                 .map(each -> each.getKey() + "=" + URLEncoder.encode(each.getValue(), UTF_8))
                 .collect(joining("&", "/v1/observations?", ""));
-        for (int attempt = 1; ; attempt++) {
-            try {
-                return client.get(path);
-            } catch (IOException e) {
-                if (e instanceof RefusedException || attempt == ATTEMPTS) {
-                    throw e;
-                }
-                Thread.sleep(attempt * PAUSE_MS);
-            }
-        }
+        return Retries.patiently(() -> client.get(path));
     }
 }

@@ -4,6 +4,8 @@ import harborwatch.history.Keys.Table;
 import harborwatch.model.Bbox;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
 import harborwatch.stream.log.KeyValueStore;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -15,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SortedMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
@@ -27,10 +30,14 @@ final class Archive {
     /** In place of a minute's size: the eras before this one were dropped. It sorts after every minute. */
     private static final long DROPPED_MARK = Long.MAX_VALUE;
 
+    /** The generations from this one on came from a backup. */
+    private static final long RESTORED = 1L << 37;
+
     private final KeyValueStore store;
     private final NavigableMap<Long, Long> bytesByMinute = new ConcurrentSkipListMap<>();
     private final AtomicLong bytes = new AtomicLong();
     private volatile long lastUnindexedMinute;
+    private volatile long lastRestoredMinute;
     private volatile int firstKeptEra;
 
     Archive(KeyValueStore store) {
@@ -53,21 +60,45 @@ final class Archive {
             return;
         }
         var in = new ByteReader(value);
-        count(minute, in.getVarint());
-        if (in.remaining() == 0) {
+        long size = in.getVarint();
+        // Releases before 0.5.0 had neither generations nor the index.
+        boolean isOld = in.remaining() == 0;
+        count(minute, isOld ? 0 : Keys.field(key, 1), size);
+        if (isOld) {
             lastUnindexedMinute = minute;
         }
     }
 
     MinuteWriter writerFor(Minute minute, long generation) {
-        return new MinuteWriter(minute, generation, store);
+        return new MinuteWriter(minute.number, minute.rows(), minute::chunk, generation, store::put);
     }
 
-    void onWritten(long minute, long size) {
-        store.put(
-                Keys.of(Keys.eraOfMinute(minute), Table.SIZE, minute),
-                new ByteWriter().putVarint(size).putByte(INDEXED).toBytes());
-        count(minute, size);
+    /** A generation of a minute that no other part of a backup has, given a hash of that part's name. */
+    static long restoredGeneration(long hash) {
+        return RESTORED | (hash & (RESTORED - 1));
+    }
+
+    /** What a {@link MinuteWriter} has made on another node. */
+    void put(byte[] key, byte[] value) {
+        store.put(key, value);
+    }
+
+    /** A replay or a repeated restore can write a generation again. It counts once. */
+    void onWritten(long minute, long generation, long size) {
+        byte[] key = Keys.of(Keys.eraOfMinute(minute), Table.SIZE, minute, generation);
+        boolean[] isNew = {true};
+        scan(key, Arrays.copyOf(key, key.length + 1), (_, _) -> isNew[0] = false);
+        store.put(key, new ByteWriter().putVarint(size).putByte(INDEXED).toBytes());
+        count(minute, generation, isNew[0] ? size : 0);
+    }
+
+    /** A backup can bring minutes that are still open here. */
+    long lastRestoredMinute() {
+        return lastRestoredMinute;
+    }
+
+    SortedMap<Long, Long> sizesUpTo(long lastMinute) {
+        return bytesByMinute.headMap(lastMinute, true);
     }
 
     /** Before the store's compression, so never less than the disk holds once it is compacted. */
@@ -163,12 +194,18 @@ final class Archive {
     /** A track's newest chunks, newest first. */
     List<Chunk> chunksOf(long id, long first, long last, int limit) {
         var chunks = new ArrayList<Chunk>();
+        long minute = -1;
         for (int era : erasNewestFirst(first, last)) {
+            if (chunks.size() >= limit) {
+                break;
+            }
             for (byte[] key : indexEntries(era, Table.TRACK, id, first, last).reversed()) {
-                chunks.addAll(block(Keys.field(key, 1), Keys.field(key, 2), other -> other == id));
-                if (chunks.size() >= limit) {
+                // A minute that was written more than once has its chunks in no order.
+                if (chunks.size() >= limit && Keys.field(key, 1) != minute) {
                     return chunks;
                 }
+                minute = Keys.field(key, 1);
+                chunks.addAll(chunksAt(key));
             }
         }
         return chunks;
@@ -182,7 +219,7 @@ final class Archive {
                         .thenComparingLong(key -> Keys.field(key, 1))
                         .reversed())
                 .limit(limit)
-                .flatMap(key -> block(Keys.field(key, 1), Keys.field(key, 2), other -> other == id).stream())
+                .flatMap(key -> chunksAt(key).stream())
                 .toList();
     }
 
@@ -223,9 +260,25 @@ final class Archive {
         return found[0];
     }
 
-    private void count(long minute, long size) {
-        Long before = bytesByMinute.put(minute, size);
-        bytes.addAndGet(size - (before == null ? 0 : before));
+    /** The cluster that a restored track was live in is gone, so the track has ended. */
+    private List<Chunk> chunksAt(byte[] trackKey) {
+        long block = Keys.field(trackKey, 2);
+        List<Chunk> chunks = block(Keys.field(trackKey, 1), block, id -> id == Keys.field(trackKey, 0));
+        for (Chunk chunk : chunks) {
+            TrackRows last = chunk.last();
+            if (MinuteWriter.generationOf(block) >= RESTORED && !last.status(0).isFinal()) {
+                last.setHead(0, last.version(0), Status.ENDED, last.kind(0), last.flags(0) & TrackRows.FLAG_WAS_SHOWN);
+            }
+        }
+        return chunks;
+    }
+
+    private void count(long minute, long generation, long size) {
+        bytesByMinute.merge(minute, size, Long::sum);
+        bytes.addAndGet(size);
+        if (generation >= RESTORED && minute > lastRestoredMinute) {
+            lastRestoredMinute = minute;
+        }
     }
 
     private void scan(byte[] from, byte[] to, BiConsumer<byte[], byte[]> visitor) {

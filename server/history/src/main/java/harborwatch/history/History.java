@@ -141,7 +141,7 @@ public final class History implements AutoCloseable {
                 && (points.getLast().time() >= from || track.last().isOnScreen(0));
     }
 
-    private <T> CompletableFuture<T> search(Function<Shards, T> search) {
+    <T> CompletableFuture<T> search(Function<Shards, T> search) {
         return CompletableFuture.supplyAsync(() -> search.apply(new Shards(peers, directory, barrier)), searches);
     }
 

@@ -7,7 +7,7 @@ import java.nio.ByteBuffer;
  * deletion and a finished era is never compacted with newer writes. Numbers are big-endian, so keys sort by them.
  *
  * <pre>
- * version, era, SIZE,   minute                   the bytes that the minute took; written last
+ * version, era, SIZE,   minute, generation       the bytes that this writing of the minute took; written last
  * version, era, BOUNDS, minute, block            the box around the block's points
  * version, era, BLOCK,  minute, block            the chunks of some neighbouring tracks
  * version, era, TRACK,  track, minute, block     (empty) the block that holds a track's chunk

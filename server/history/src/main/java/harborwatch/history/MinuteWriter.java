@@ -6,10 +6,11 @@ import harborwatch.model.ByteWriter;
 import harborwatch.model.Cells;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
-import harborwatch.stream.log.KeyValueStore;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -21,8 +22,9 @@ final class MinuteWriter {
     private static final long MAX_BLOCKS = 1 << 24;
     private static final byte[] EMPTY = {};
 
-    private final Minute minute;
-    private final KeyValueStore store;
+    private final long minute;
+    private final IntFunction<Chunk> chunkOfSlot;
+    private final BiConsumer<byte[], byte[]> store;
     private final int era;
     private final long firstBlock;
     private final int[] slotsAlongCurve;
@@ -30,12 +32,17 @@ final class MinuteWriter {
     private long bytesWritten;
 
     /** Each {@code generation} of a minute has block numbers of its own. */
-    MinuteWriter(Minute minute, long generation, KeyValueStore store) {
+    MinuteWriter(
+            long minute,
+            TrackRows rows,
+            IntFunction<Chunk> chunkOfSlot,
+            long generation,
+            BiConsumer<byte[], byte[]> store) {
+        this.chunkOfSlot = chunkOfSlot;
         this.minute = minute;
         this.store = store;
         firstBlock = generation * MAX_BLOCKS;
-        era = Keys.eraOfMinute(minute.number);
-        TrackRows rows = minute.rows();
+        era = Keys.eraOfMinute(minute);
         long[] leaves = IntStream.range(0, rows.size())
                 .mapToLong(slot -> Cells.leafAt(rows.latE7(slot), rows.lonE7(slot)))
                 .toArray();
@@ -64,19 +71,19 @@ final class MinuteWriter {
         long block = firstBlock + index;
         int from = index * TRACKS_PER_BLOCK;
         List<Chunk> chunks = IntStream.range(from, Math.min(from + TRACKS_PER_BLOCK, slotsAlongCurve.length))
-                .mapToObj(i -> minute.chunk(slotsAlongCurve[i]))
+                .mapToObj(i -> chunkOfSlot.apply(slotsAlongCurve[i]))
                 .toList();
         var out = new ByteWriter(32 << 10);
         Chunk.write(out, chunks);
-        put(Keys.of(era, Table.BLOCK, minute.number, block), out.toBytes());
+        put(Keys.of(era, Table.BLOCK, minute, block), out.toBytes());
         writeBounds(block, chunks);
         for (Chunk chunk : chunks) {
-            put(Keys.of(era, Table.TRACK, chunk.id(), minute.number, block), EMPTY);
+            put(Keys.of(era, Table.TRACK, chunk.id(), minute, block), EMPTY);
             for (long identity : chunk.identities()) {
                 put(Keys.of(era, Table.IDENTITY, identity, chunk.id()), EMPTY);
             }
             if (chunk.last().status(0) == Status.MERGED) {
-                put(Keys.of(era, Table.MERGE, chunk.last().mergedInto(0), minute.number, chunk.id()), EMPTY);
+                put(Keys.of(era, Table.MERGE, chunk.last().mergedInto(0), minute, chunk.id()), EMPTY);
             }
         }
     }
@@ -94,11 +101,11 @@ final class MinuteWriter {
         }
         var out = new ByteWriter();
         new Bbox(lon.getMin(), lat.getMin(), lon.getMax(), lat.getMax()).write(out);
-        put(Keys.of(era, Table.BOUNDS, minute.number, block), out.toBytes());
+        put(Keys.of(era, Table.BOUNDS, minute, block), out.toBytes());
     }
 
     private void put(byte[] key, byte[] value) {
-        store.put(key, value);
+        store.accept(key, value);
         bytesWritten += key.length + value.length;
     }
 }

@@ -30,9 +30,17 @@ sealed interface Question {
     /** The one question whose answer is an {@link harborwatch.history.observations.ObservationPage}. */
     record Observations(ObservationQuery query) implements Question {}
 
+    /** These two are answered by {@link ShardBackup}. */
+    record BackupItems() implements Question {}
+
+    record BackupPart(BackupItem item, int part) implements Question {}
+
     /** True if it may read much, and so must not hold up the others. */
     default boolean isLong() {
-        return this instanceof Area || (this instanceof Observations(ObservationQuery query) && !query.isIndexed());
+        return this instanceof Area
+                || this instanceof BackupItems
+                || this instanceof BackupPart
+                || (this instanceof Observations(ObservationQuery query) && !query.isIndexed());
     }
 
     default void write(ByteWriter out) {
@@ -42,6 +50,11 @@ sealed interface Question {
                 out.putLong(tracks.from).putLong(tracks.to).putVarint(tracks.chunksEach);
             }
             case Observations observations -> observations.query.write(out.putByte(3));
+            case BackupItems _ -> out.putByte(4);
+            case BackupPart wanted -> {
+                wanted.item.write(out.putByte(5));
+                out.putVarint(wanted.part);
+            }
             case Area area -> {
                 area.box.write(out.putByte(1));
                 writeTexts(out, area.identities);
@@ -62,6 +75,8 @@ sealed interface Question {
                         in.getVarintAsInt());
             case 1 ->
                 new Area(Bbox.read(in), readTexts(in), in.getLong(), in.getLong(), in.getLong(), in.getVarintAsInt());
+            case 4 -> new BackupItems();
+            case 5 -> new BackupPart(BackupItem.read(in), in.getVarintAsInt());
             case 3 -> new Observations(ObservationQuery.read(in));
             default -> new Identified(readTexts(in), in.getVarintAsInt());
         };

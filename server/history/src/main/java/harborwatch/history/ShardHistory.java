@@ -7,11 +7,14 @@ import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.CommitBatch;
 import harborwatch.stream.log.KeyValueStore;
 import harborwatch.stream.log.LogMachine;
+import harborwatch.stream.segment.SegmentPart;
 import harborwatch.stream.shard.CommitListener;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -32,12 +35,13 @@ public final class ShardHistory implements CommitListener {
     final Archive archive;
     final ObservationStore observations;
 
-    private final int shard;
+    final int shard;
     private final ToIntFunction<Timeline> oldestEraToKeep;
     private final LongSupplier observationsFitFrom;
     private final CommitBatch unrecorded = new CommitBatch(this::record);
     private OpenMinutes open;
     private Timeline timeline = new Timeline(0);
+    private volatile long newestSequence;
     private long lastMinute;
     private @Nullable MinuteWriter writer;
     private boolean archiveLoaded;
@@ -71,7 +75,14 @@ public final class ShardHistory implements CommitListener {
         if (commit.logTime() < timeline.logTime()) {
             writeAllMinutes();
         }
-        observations.onCommit(commit);
+        newestSequence = commit.position().sequence();
+        if (commit.observations().hasRemaining()) {
+            SegmentPart part = SegmentPart.read(commit.observations());
+            observations.add(part, commit);
+            if (part.restored().hasRemaining()) {
+                RestoredPart.apply(part.restored(), commit, this);
+            }
+        }
         View recorded;
         synchronized (lock) {
             timeline.advanceTo(commit.logTime());
@@ -89,9 +100,11 @@ public final class ShardHistory implements CommitListener {
     }
 
     /** What a reader starts from. Minutes before the first of these are in the archive. */
-    record View(long logTime, List<Minute> minutes, long lastMinuteLeft) {
+    record View(long logTime, List<Minute> minutes, long lastMinuteLeft, long lastRestoredMinute) {
         long lastArchivedMinute() {
-            return Math.max(lastMinuteLeft, (minutes.isEmpty() ? Minute.of(logTime) : minutes.getFirst().number) - 1);
+            return Math.max(
+                    Math.max(lastMinuteLeft, lastRestoredMinute),
+                    (minutes.isEmpty() ? Minute.of(logTime) : minutes.getFirst().number) - 1);
         }
     }
 
@@ -115,6 +128,28 @@ public final class ShardHistory implements CommitListener {
         }
     }
 
+    /** Holds the lock for one track at a time. */
+    void forEachChunk(Minute minute, IntPredicate wantedSlot, Consumer<Chunk> visitor) {
+        for (int slot = 0; ; slot++) {
+            Chunk chunk;
+            synchronized (lock) {
+                while (slot < minute.rows().size() && !wantedSlot.test(slot)) {
+                    slot++;
+                }
+                if (slot == minute.rows().size()) {
+                    return;
+                }
+                chunk = minute.chunk(slot);
+            }
+            visitor.accept(chunk);
+        }
+    }
+
+    /** Of the newest commit whose observations are here, or may be in a moment. */
+    long sequence() {
+        return newestSequence;
+    }
+
     private void record(Commit commit) {
         open.record(commit);
     }
@@ -127,13 +162,13 @@ public final class ShardHistory implements CommitListener {
     }
 
     private View view() {
-        return new View(open.logTime(), open.all(), timeline.lastMinuteLeft());
+        return new View(open.logTime(), open.all(), timeline.lastMinuteLeft(), archive.lastRestoredMinute());
     }
 
     /** Before time steps back. A minute that comes round again is then written beside what it had. */
     private void writeAllMinutes() {
         flush();
-        writeFinalMinutes(new View(Long.MAX_VALUE, open.all(), 0));
+        writeFinalMinutes(new View(Long.MAX_VALUE, open.all(), 0, 0));
     }
 
     private void writeFinalMinutes(View recorded) {
@@ -147,7 +182,7 @@ public final class ShardHistory implements CommitListener {
                 return;
             }
             if (minute.rows().size() > 0) {
-                archive.onWritten(minute.number, writer.bytesWritten());
+                archive.onWritten(minute.number, timeline.stepsBack(), writer.bytesWritten());
             }
             writer = null;
             synchronized (lock) {

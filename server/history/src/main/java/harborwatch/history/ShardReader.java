@@ -18,7 +18,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Answers one question from one replica's open minutes and archive. It blocks on the disk. */
@@ -50,6 +49,8 @@ final class ShardReader {
             case Question.Tracks tracks -> tracks(tracks).encode();
             case Question.Area area -> area(area).encode();
             case Question.Identified identified -> identified(identified).encode();
+            case Question.BackupItems _ -> new ShardBackup(history, view).list();
+            case Question.BackupPart(BackupItem item, int part) -> new ShardBackup(history, view).read(item, part);
             case Question.Observations(ObservationQuery query) ->
                 ObservationScan.answer(history.observations, query, view.logTime())
                         .encode();
@@ -128,7 +129,7 @@ final class ShardReader {
             }
         };
         for (Minute minute : view.minutes().reversed()) {
-            forEachChunk(
+            history.forEachChunk(
                     minute,
                     slot -> wanted.contains(minute.rows().identity(slot)) || minute.formerIdentities.has(slot),
                     chunk -> {
@@ -170,7 +171,7 @@ final class ShardReader {
                 if (mustStopBefore(minute.number, question, paths)) {
                     return answer(minute.number * Minute.LENGTH_MS - 1, paths);
                 }
-                forEachChunk(minute, _ -> true, chunk -> collect(chunk, question, paths));
+                history.forEachChunk(minute, _ -> true, chunk -> collect(chunk, question, paths));
             }
         }
         return answer(question.to(), paths);
@@ -192,23 +193,6 @@ final class ShardReader {
                 && minute <= Minute.of(question.to())
                 && (blocksRead >= MAX_BLOCKS
                         || paths.points() + paths.tracks() * POINTS_PER_TRACK >= question.points());
-    }
-
-    /** Holds the lock for one track at a time. */
-    private void forEachChunk(Minute minute, IntPredicate wantedSlot, Consumer<Chunk> visitor) {
-        for (int slot = 0; ; slot++) {
-            Chunk chunk;
-            synchronized (history.lock) {
-                while (slot < minute.rows().size() && !wantedSlot.test(slot)) {
-                    slot++;
-                }
-                if (slot == minute.rows().size()) {
-                    return;
-                }
-                chunk = minute.chunk(slot);
-            }
-            visitor.accept(chunk);
-        }
     }
 
     /** A chunk with no points here can still say that its track has ended or is hidden. */

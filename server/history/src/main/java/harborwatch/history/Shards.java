@@ -70,13 +70,13 @@ final class Shards {
                 .toList();
     }
 
-    private List<ByteBuffer> askEach(Question question) {
-        return joinAll(
-                IntStream.range(0, count()).mapToObj(shard -> ask(new Request(shard, sequences.get(shard), question))));
+    List<ByteBuffer> askEach(Question question) {
+        return joinAll(IntStream.range(0, count())
+                .mapToObj(shard -> ask(peers, directory, new Request(shard, sequences.get(shard), question))));
     }
 
     /** The worker is asked first, because it is the first to apply a commit. */
-    private CompletableFuture<ByteBuffer> ask(Request request) {
+    static CompletableFuture<ByteBuffer> ask(Peers peers, Directory directory, Request request) {
         long timeoutMs = request.question.isLong() ? AREA_TIMEOUT_MS : TRACKS_TIMEOUT_MS;
         ByteBuffer bytes = request.encode();
         int worker = directory.leader(request.shard).node();

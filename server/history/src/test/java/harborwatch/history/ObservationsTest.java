@@ -2,11 +2,13 @@ package harborwatch.history;
 
 import static harborwatch.model.TrackedObservations.NO_TRACK;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harborwatch.history.observations.Cursor;
 import harborwatch.history.observations.ObservationPage;
 import harborwatch.history.observations.ObservationQuery;
 import harborwatch.model.Bbox;
+import harborwatch.model.FormatException;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.ObservationJson;
@@ -20,6 +22,7 @@ import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
@@ -120,15 +123,7 @@ class ObservationsTest {
         assertThat(oldest).isBetween(START + HOUR / 2, now - 60_000);
         assertThat(read(query(0, now, 50_000))).isEqualTo(lines(row -> saved.rows().time[row] >= oldest));
         assertThat(node.history.bytes()).isLessThan(330_000);
-        assertThat(node.history
-                        .trail(5, OptionalLong.of(START), OptionalLong.empty())
-                        .join()
-                        .orElseThrow()
-                        .track()
-                        .points()
-                        .getFirst()
-                        .time())
-                .isEqualTo(START);
+        assertThat(trailOf(5).points().getFirst().time()).isEqualTo(START);
     }
 
     @Test
@@ -143,6 +138,60 @@ class ObservationsTest {
 
         assertThat(read(query(0, now, 10))).isEmpty();
         assertThat(node.history.bytes()).isZero();
+    }
+
+    @Test
+    void aBackupHoldsWhatThereWasWhenItWasListedAndCanBeLoadedTwiceAndReplayed() {
+        for (int second = 0; second < 700; second++) {
+            update(second < 400 ? 0 : 1, 5, Status.LIVE, 0);
+            traffic(1);
+        }
+        List<String> listed = lines(_ -> true);
+        List<Point> trail = trailOf(5).points();
+        Backups.Listing listing = node.backups.list().join();
+        traffic(400);
+
+        try (OneNode old = node) {
+            node = new OneNode(Retention.DEFAULT);
+            node.commit(now - 400_000);
+            byte[] checkpoint = node.shards.getFirst().machine.checkpoint();
+            var sizes = new ArrayList<Long>();
+            for (int round = 0; round < 2; round++) {
+                for (BackupItem item : listing.items()) {
+                    node.backups
+                            .restore(item.id(), 0, old.backups.read(item, 0).join(), 0)
+                            .join();
+                }
+                sizes.add(node.history.bytes());
+            }
+            node.shards.getFirst().restartFrom(checkpoint);
+            node.shards.getFirst().replay();
+
+            assertThat(sizes).containsOnly(node.history.bytes());
+            assertThat(read(query(0, now, 50_000))).isEqualTo(listed);
+            assertThat(trailOf(5).points()).hasSizeGreaterThan(30).isEqualTo(trail);
+            assertThat(trailOf(5).last().status(0)).isEqualTo(Status.ENDED);
+        }
+    }
+
+    @Test
+    void aDamagedPartOfABackupNeverReachesTheLog() {
+        update(0, 5, Status.LIVE, 0);
+        traffic(5);
+        for (BackupItem item : node.backups.list().join().items()) {
+            byte[] part = node.backups.read(item, 0).join();
+            assertThatThrownBy(() -> node.backups.restore(item.id(), 0, Arrays.copyOf(part, part.length / 2), 0))
+                    .isInstanceOf(FormatException.class);
+        }
+        assertThat(node.shards.getFirst().log).hasSize(5);
+    }
+
+    private Chunk trailOf(long id) {
+        return node.history
+                .trail(id, OptionalLong.of(START), OptionalLong.empty())
+                .join()
+                .orElseThrow()
+                .track();
     }
 
     private void traffic(int seconds) {

@@ -17,10 +17,11 @@ import harborwatch.stream.log.LogMachine;
 import harborwatch.stream.segment.SegmentEncoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** A node that leads two shards, whose commits the test composes. */
 final class OneNode implements Peers, AutoCloseable {
@@ -33,6 +34,7 @@ final class OneNode implements Peers, AutoCloseable {
         final TrackedObservations observations = new TrackedObservations();
         SegmentEncoder encoder = new SegmentEncoder();
         Revisions revisions = new Revisions();
+        byte[] restored = {};
         long[] released = {};
         long sequence;
         ShardHistory recorder;
@@ -75,7 +77,7 @@ final class OneNode implements Peers, AutoCloseable {
                     released,
                     encoded.view(),
                     ByteBuffer.wrap(new ByteWriter()
-                            .putBytes(encoder.encode(observations, logTime))
+                            .putBytes(encoder.encode(observations, logTime, restored))
                             .toBytes()),
                     revisions,
                     none,
@@ -84,6 +86,7 @@ final class OneNode implements Peers, AutoCloseable {
             replay();
             updates.clear();
             lineage.clear();
+            restored = new byte[0];
             observations.clear();
             released = new long[0];
         }
@@ -116,7 +119,10 @@ final class OneNode implements Peers, AutoCloseable {
     final History history;
     final List<Shard> shards = new ArrayList<>();
 
-    private @Nullable Responder responder;
+    final Backups backups;
+
+    private final Map<String, Responder> responders = new HashMap<>();
+    private long logTime;
 
     OneNode(Retention retention) {
         history = new History(
@@ -125,21 +131,27 @@ final class OneNode implements Peers, AutoCloseable {
                 shard -> CompletableFuture.completedFuture(
                         (long) shards.get(shard).log.size()),
                 retention);
+        backups = new Backups(history, this, new SoleNodeDirectory(new CellMap(9, 2), 2), (shard, part) -> {
+            shards.get(shard).restored = part;
+            commit(logTime);
+            return CompletableFuture.completedFuture(null);
+        });
         IntStream.range(0, 2).forEach(id -> shards.add(new Shard(id)));
     }
 
     void commit(long logTime) {
+        this.logTime = logTime;
         shards.forEach(shard -> shard.commit(logTime));
     }
 
     @Override
     public CompletableFuture<ByteBuffer> request(int node, String channel, ByteBuffer request, long timeoutMs) {
-        return requireNonNull(responder).onRequest(1, request);
+        return requireNonNull(responders.get(channel)).onRequest(1, request);
     }
 
     @Override
     public void respond(String channel, Responder answerer) {
-        responder = answerer;
+        responders.put(channel, answerer);
     }
 
     @Override

@@ -2,61 +2,61 @@ package harborwatch.model;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** A growing little-endian buffer. {@link ByteReader} reads what it writes. */
 public final class ByteWriter {
-    private ByteBuffer buffer;
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private byte[] bytes;
+    private int size;
 
     public ByteWriter() {
         this(256);
     }
 
     public ByteWriter(int expectedBytes) {
-        buffer = ByteBuffer.allocate(expectedBytes).order(ByteOrder.LITTLE_ENDIAN);
+        bytes = new byte[expectedBytes];
     }
 
     public ByteWriter putByte(int value) {
-        room(1).put((byte) value);
+        room(1)[size++] = (byte) value;
         return this;
     }
 
     public ByteWriter putInt(int value) {
-        room(Integer.BYTES).putInt(value);
+        INTS.set(room(Integer.BYTES), size, value);
+        size += Integer.BYTES;
         return this;
     }
 
     public ByteWriter putLong(long value) {
-        room(Long.BYTES).putLong(value);
+        LONGS.set(room(Long.BYTES), size, value);
+        size += Long.BYTES;
         return this;
     }
 
     public ByteWriter putFloat(float value) {
-        room(Float.BYTES).putFloat(value);
-        return this;
+        return putInt(Float.floatToRawIntBits(value));
     }
 
     /** Unsigned LEB128: short for small values, ten bytes for negative ones. */
     public ByteWriter putVarint(long value) {
-        ByteBuffer out = room(10);
-        if (value >>> 56 == 0) {
-            // Without a loop, whose end the processor could not predict: spread the groups of 7 bits, and mark them.
-            int lastByte = (63 - Long.numberOfLeadingZeros(value | 1)) / 7;
-            long word = (value & 0xfffffffL) | (value & 0xfffffff0000000L) << 4;
-            word = (word & 0x00003fff00003fffL) | (word & 0x0fffc0000fffc000L) << 2;
-            word = (word & 0x007f007f007f007fL) | (word & 0x3f803f803f803f80L) << 1;
-            int at = out.position();
-            out.putLong(at, word | (0x8080808080808080L & ((1L << (8 * lastByte)) - 1)));
-            out.position(at + lastByte + 1);
-            return this;
+        if (value >>> 56 != 0) {
+            return putByte((int) value | 0x80).putVarint(value >>> 7);
         }
-        while ((value & ~0x7fL) != 0) {
-            out.put((byte) (value | 0x80));
-            value >>>= 7;
-        }
-        out.put((byte) value);
+        // Without a loop, whose end the processor could not predict: spread the groups of 7 bits, and mark them.
+        int lastByte = (63 - Long.numberOfLeadingZeros(value | 1)) / 7;
+        long word = (value & 0xfffffffL) | (value & 0xfffffff0000000L) << 4;
+        word = (word & 0x00003fff00003fffL) | (word & 0x0fffc0000fffc000L) << 2;
+        word = (word & 0x007f007f007f007fL) | (word & 0x3f803f803f803f80L) << 1;
+        LONGS.set(room(Long.BYTES), size, word | (0x8080808080808080L & ((1L << (8 * lastByte)) - 1)));
+        size += lastByte + 1;
         return this;
     }
 
@@ -84,13 +84,16 @@ public final class ByteWriter {
     }
 
     public ByteWriter putBytes(byte[] values, int count) {
-        room(count).put(values, 0, count);
+        System.arraycopy(values, 0, room(count), size, count);
+        size += count;
         return this;
     }
 
     /** The remaining bytes of {@code values}, whose position is left alone. */
     public ByteWriter putBytes(ByteBuffer values) {
-        room(values.remaining()).put(values.duplicate());
+        int count = values.remaining();
+        values.get(values.position(), room(count), size, count);
+        size += count;
         return this;
     }
 
@@ -115,34 +118,32 @@ public final class ByteWriter {
     }
 
     public int size() {
-        return buffer.position();
+        return size;
     }
 
     public void clear() {
-        buffer.clear();
+        size = 0;
     }
 
     public byte[] toBytes() {
-        return Arrays.copyOf(buffer.array(), buffer.position());
+        return Arrays.copyOf(bytes, size);
     }
 
     /** What was written so far, without a copy; valid until the next write. */
     public ByteBuffer view() {
-        return buffer.slice(0, buffer.position());
+        return ByteBuffer.wrap(bytes).slice(0, size);
     }
 
-    private ByteBuffer claim(int bytes) {
-        int start = room(bytes).position();
-        buffer.position(start + bytes);
-        return buffer.slice(start, bytes).order(ByteOrder.LITTLE_ENDIAN);
+    private ByteBuffer claim(int count) {
+        ByteBuffer claimed = ByteBuffer.wrap(room(count), size, count).order(ByteOrder.LITTLE_ENDIAN);
+        size += count;
+        return claimed;
     }
 
-    private ByteBuffer room(int bytes) {
-        if (buffer.remaining() < bytes) {
-            int capacity = Math.max(buffer.capacity() * 2, buffer.position() + bytes);
-            buffer =
-                    ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN).put(buffer.flip());
+    private byte[] room(int count) {
+        if (bytes.length - size < count) {
+            bytes = Arrays.copyOf(bytes, Math.max(bytes.length * 2, size + count));
         }
-        return buffer;
+        return bytes;
     }
 }

@@ -1,6 +1,7 @@
 package harborwatch.node;
 
 import harborwatch.api.standards.NameDirectory;
+import harborwatch.history.Backups;
 import harborwatch.history.History;
 import harborwatch.history.Retention;
 import harborwatch.node.config.NodeConfig;
@@ -19,7 +20,13 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 
 /** The parts that an observation passes on one node: router, network, shards, then picture and history. */
-record DataPath(StreamNetwork network, HostedShards shards, Picture picture, History history, NameDirectory names) {
+record DataPath(
+        StreamNetwork network,
+        HostedShards shards,
+        Picture picture,
+        History history,
+        Backups backups,
+        NameDirectory names) {
     static DataPath create(NodeConfig config, Peers peers, Gossip gossip, HostedShards shards, NameDirectory names)
             throws IOException {
         Directory directory = gossip.directory();
@@ -33,7 +40,9 @@ record DataPath(StreamNetwork network, HostedShards shards, Picture picture, His
         long mostForHistory = Files.getFileStore(config.data()).getTotalSpace() / 5 * 3;
         var retention = new Retention(
                 config.tuning().historyAge(), Math.min(config.tuning().historyBytes(), mostForHistory));
-        return new DataPath(network, shards, picture, new History(peers, directory, router::barrier, retention), names);
+        var history = new History(peers, directory, router::barrier, retention);
+        var backups = new Backups(history, peers, directory, shards::commitRestored);
+        return new DataPath(network, shards, picture, history, backups, names);
     }
 
     Router router() {

@@ -6,6 +6,7 @@ import harborwatch.api.cluster.ClusterEndpoints;
 import harborwatch.api.cluster.ClusterMetrics;
 import harborwatch.api.cluster.ClusterStatus;
 import harborwatch.api.cluster.MapEndpoints;
+import harborwatch.api.history.BackupEndpoints;
 import harborwatch.api.history.HistoryEndpoints;
 import harborwatch.api.history.ObservationEndpoints;
 import harborwatch.api.http.ApiConfig;
@@ -73,6 +74,10 @@ final class HttpFront implements AutoCloseable {
                 new IngestEndpoints(data.router()::submit, ledger, limits, metrics),
                 new PictureEndpoints(data.picture()),
                 new SearchEndpoint(data.picture(), data.history()::tracksOf, data.names()),
+                new BackupEndpoints(
+                        config.clusterId(), data.backups(), cluster.controller(), tokens, InstantSource.system()),
+                new BackupEndpoints(
+                        config.clusterId(), data.backups(), cluster.controller(), tokens, InstantSource.system()),
                 new ObservationEndpoints(data.history()),
                 new HistoryEndpoints(data.history(), data.names()),
                 sensors,

@@ -7,10 +7,12 @@ import harborwatch.control.registry.Registry;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -76,6 +78,19 @@ public final class Tokens {
 
     public CompletableFuture<Void> add(Grant grant) {
         return registry.update(TABLE, Map.of(grant.hash(), grant.encode()), Set.of());
+    }
+
+    /** Every valid token's grant by its hash, the founding one's too, for a backup. */
+    public Map<String, String> encodeAll() {
+        return all().stream().collect(Collectors.toMap(Grant::hash, Grant::encode, (one, _) -> one));
+    }
+
+    /** Takes what {@link #encodeAll} gave, in this cluster or another. */
+    public CompletableFuture<Void> addAll(Map<String, String> encoded) {
+        var others = new HashMap<>(encoded);
+        others.remove(founder.hash());
+        others.forEach(Grant::decode);
+        return registry.update(TABLE, others, Set.of());
     }
 
     public CompletableFuture<Confirmation> revoke(Grant grant) {

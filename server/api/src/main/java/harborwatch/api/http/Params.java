@@ -55,10 +55,14 @@ public final class Params {
         }
     }
 
+    public static byte[] body(RoutingContext request) {
+        return request.get(Routes.BODY);
+    }
+
     /** The body of a POST or PUT, which must be a JSON object. */
     public static JsonNode jsonBody(RoutingContext request) {
         try {
-            JsonNode body = Replies.JSON.readTree(request.<byte[]>get(Routes.BODY));
+            JsonNode body = Replies.JSON.readTree(body(request));
             if (!body.isObject()) {
                 throw new ApiException(400, "the body must be a JSON object");
             }

@@ -55,10 +55,15 @@ public final class Routes {
 
     /** The handler runs once the body, which must be small, has come: see {@link Params#jsonBody}. */
     public void post(String path, Access access, Handler<RoutingContext> handler) {
+        post(path, access, Limits.MAX_OTHER_BODY_BYTES, handler);
+    }
+
+    /** The same for a larger body, which only those who are trusted with the node's memory should send. */
+    public void post(String path, Access access, int maxBytes, Handler<RoutingContext> handler) {
         upload(
                 path,
                 access,
-                request -> afterSmallBody(request, whole -> {
+                request -> afterBody(request, maxBytes, whole -> {
                     // A sender can hold a body back until after its token is revoked.
                     var _ = check.authorise(whole, access);
                     handler.handle(whole);
@@ -108,13 +113,13 @@ public final class Routes {
     }
 
     // Vert.x's BodyHandler would take a body that curl -d sends for a form, and would read it before the token.
-    private static void afterSmallBody(RoutingContext request, Handler<RoutingContext> handler) {
+    private static void afterBody(RoutingContext request, int maxBytes, Handler<RoutingContext> handler) {
         Buffer body = Buffer.buffer();
         request.request().handler(piece -> {
-            if (body.length() + piece.length() <= Limits.MAX_OTHER_BODY_BYTES) {
+            if (body.length() + piece.length() <= maxBytes) {
                 body.appendBuffer(piece);
             } else if (!request.failed()) {
-                request.fail(new ApiException(413, "the body is over " + Limits.MAX_OTHER_BODY_BYTES + " bytes"));
+                request.fail(new ApiException(413, "the body is over " + maxBytes + " bytes"));
             }
         });
         Replies.when(request, request.request().end().toCompletionStage(), ended -> {

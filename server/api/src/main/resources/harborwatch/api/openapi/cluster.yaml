@@ -1,4 +1,74 @@
 paths:
+  /v1/backup:
+    get:
+      operationId: listBackupItems
+      summary: What the command `backup` copies, as of now
+      responses:
+        '200':
+          description: The items' ids and versions are opaque.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [cluster, time, complete_from, items]
+                properties:
+                  cluster: {type: string}
+                  time: {type: integer, format: int64}
+                  complete_from: {type: integer, format: int64}
+                  items: {type: array, items: {type: object, required: [id, version, parts, as_of]}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/backup/{item}:
+    get:
+      operationId: readBackupItem
+      summary: One part of a listed item
+      parameters:
+        - {name: item, in: path, required: true, schema: {type: string}}
+        - {name: version, in: query, schema: {type: string}}
+        - {name: as_of, in: query, schema: {type: integer, format: int64}}
+        - {name: parts, in: query, schema: {type: integer, default: 1}}
+        - {name: part, in: query, description: From 0., schema: {type: integer, default: 0}}
+      responses:
+        '200':
+          description: Empty if the item has expired since it was listed.
+          content:
+            application/octet-stream:
+              schema: {type: string, format: binary}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/restore:
+    post:
+      operationId: beginRestore
+      summary: Begins loading a backup into an empty cluster, or carries on with the same one
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [backup], properties: {backup: {type: string}}}
+      responses:
+        '200': {description: Parts may be sent., content: {application/json: {schema: {type: object}}}}
+        '409': {$ref: '#/components/responses/Error', description: The cluster is not empty.}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      operationId: finishRestore
+      summary: Says that all parts have been sent
+      responses:
+        '200': {description: No more parts are taken., content: {application/json: {schema: {type: object}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/restore/{item}:
+    post:
+      operationId: restoreItem
+      summary: Loads one part of an item. It is safe to repeat.
+      parameters:
+        - {name: item, in: path, required: true, schema: {type: string}}
+        - {name: part, in: query, schema: {type: integer, default: 0}}
+        - {name: complete_from, in: query, schema: {type: integer, format: int64}}
+      requestBody:
+        required: true
+        content:
+          application/octet-stream:
+            schema: {type: string, format: binary}
+      responses:
+        '200': {description: The part is durable., content: {application/json: {schema: {type: object}}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/cluster:
     get:
       operationId: getCluster

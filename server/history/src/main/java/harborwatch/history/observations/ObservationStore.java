@@ -24,12 +24,13 @@ import org.jspecify.annotations.Nullable;
 public final class ObservationStore {
     private static final int VERSION = 1;
     private static final int HEADER = -1;
+    private static final Segment NONE = new Segment(0, 0, 0, Span.EMPTY, 0);
 
     private final KeyValueStore store;
     // Oldest first. The list is replaced and the lanes only grow, so a reader needs no copy of either.
     private List<Segment> stored = List.of();
     private long storedBytes;
-    private Segment open = new Segment(0, 0, Span.EMPTY, 0);
+    private Segment open = NONE;
     private ByteWriter[] openLanes = newLanes();
 
     /** What is kept at one moment. */
@@ -58,10 +59,52 @@ public final class ObservationStore {
         this.store = store;
     }
 
-    public void onCommit(Commit commit) {
-        if (commit.observations().hasRemaining()) {
-            add(SegmentPart.read(commit.observations()), commit.position().sequence(), commit.logTime());
+    public void add(SegmentPart part, Commit commit) {
+        if (part.begins()) {
+            if (!open.span().isEmpty()) {
+                store(open, view().openLanes());
+            }
+            begin(commit);
         }
+        synchronized (this) {
+            long bytes = open.bytes();
+            for (int lane = 0; lane < Lanes.COUNT; lane++) {
+                openLanes[lane].putBytes(part.lanes()[lane]);
+                bytes += part.lanes()[lane].remaining();
+            }
+            open = new Segment(
+                    open.number(),
+                    open.startedAt(),
+                    open.completeFrom(),
+                    open.span().union(part.span()),
+                    bytes);
+        }
+    }
+
+    /** Just after the commit's own part, which has begun a segment. Does nothing if the copy is here already. */
+    public void addRestored(long completeFrom, SegmentCopy copy, Commit commit) {
+        var segment = new Segment(
+                open.number() - 1,
+                copy.startedAt(),
+                Math.max(completeFrom, open.completeFrom()),
+                copy.span(),
+                copy.bytes());
+        if (stored.stream()
+                .noneMatch(each -> each.span().equals(segment.span())
+                        && each.bytes() == segment.bytes()
+                        && each.startedAt() == segment.startedAt())) {
+            store(segment, copy.lanes());
+            synchronized (this) {
+                append(segment);
+                open = new Segment(
+                        open.number(), open.startedAt(), timeAfter(segment, commit), open.span(), open.bytes());
+            }
+        }
+    }
+
+    /** No observation from this time on has expired. */
+    public synchronized long completeFrom() {
+        return (stored.isEmpty() ? open : stored.getFirst()).completeFrom();
     }
 
     public synchronized long bytes() {
@@ -109,7 +152,7 @@ public final class ObservationStore {
     public synchronized void restore(ByteReader in) {
         boolean present = in.remaining() > 0;
         long first = present ? in.getVarint() : 0;
-        open = present ? Segment.read(in) : new Segment(0, 0, Span.EMPTY, 0);
+        open = present ? Segment.read(in) : NONE;
         openLanes = newLanes();
         for (int lane = 0; present && lane < Lanes.COUNT; lane++) {
             openLanes[lane].putBytes(in.take(in.getCount()));
@@ -125,42 +168,30 @@ public final class ObservationStore {
                 Arrays.stream(openLanes).map(ByteWriter::view).toArray(ByteBuffer[]::new));
     }
 
-    private void add(SegmentPart part, long sequence, long logTime) {
-        if (part.begins()) {
-            finishSegment(sequence, logTime);
-        }
-        synchronized (this) {
-            long bytes = open.bytes();
-            for (int lane = 0; lane < Lanes.COUNT; lane++) {
-                openLanes[lane].putBytes(part.lanes()[lane]);
-                bytes += part.lanes()[lane].remaining();
-            }
-            open = new Segment(open.number(), open.completeFrom(), open.span().union(part.span()), bytes);
+    private void store(Segment segment, ByteBuffer[] lanes) {
+        var header = new ByteWriter().putByte(VERSION);
+        segment.write(header);
+        store.put(key(segment.number(), HEADER), header.toBytes());
+        for (int lane = 0; lane < Lanes.COUNT; lane++) {
+            byte[] bytes = new byte[lanes[lane].remaining()];
+            lanes[lane].get(lanes[lane].position(), bytes);
+            store.put(key(segment.number(), lane), bytes);
         }
     }
 
-    private void finishSegment(long nextNumber, long logTime) {
-        var all = new ArrayList<>(stored);
-        long completeFrom = open.completeFrom();
+    private synchronized void begin(Commit commit) {
         if (!open.span().isEmpty()) {
-            var header = new ByteWriter().putByte(VERSION);
-            open.write(header);
-            store.put(key(open.number(), HEADER), header.toBytes());
-            for (int lane = 0; lane < Lanes.COUNT; lane++) {
-                store.put(key(open.number(), lane), openLanes[lane].toBytes());
-            }
-            all.add(open);
-            completeFrom = Math.max(completeFrom, open.span().latest() + 1);
+            append(open);
         }
-        ByteWriter[] lanes = new ByteWriter[Lanes.COUNT];
-        Arrays.setAll(lanes, lane -> new ByteWriter(openLanes[lane].size() * 9 / 8));
-        synchronized (this) {
-            setStored(all);
-            // Times that a wrong clock let in must not hide all that follows.
-            open = new Segment(
-                    nextNumber, Math.min(completeFrom, logTime + Verdict.FUTURE_AFTER_MS + 1), Span.EMPTY, 0);
-            openLanes = lanes;
-        }
+        open = new Segment(
+                2 * commit.position().sequence() + 1, commit.logTime(), timeAfter(open, commit), Span.EMPTY, 0);
+        Arrays.setAll(openLanes, lane -> new ByteWriter(openLanes[lane].size() * 9 / 8));
+    }
+
+    /** After every observation so far, except that times which a wrong clock let in must not hide all that follows. */
+    private static long timeAfter(Segment last, Commit commit) {
+        long after = Math.max(last.completeFrom(), last.span().latest() + 1);
+        return Math.min(after, commit.logTime() + Verdict.FUTURE_AFTER_MS + 1);
     }
 
     private List<Segment> readHeaders(long first, long end) {
@@ -183,6 +214,10 @@ public final class ObservationStore {
 
     private synchronized List<Segment> stored() {
         return stored;
+    }
+
+    private void append(Segment segment) {
+        setStored(Stream.concat(stored.stream(), Stream.of(segment)).toList());
     }
 
     private synchronized void setStored(List<Segment> segments) {

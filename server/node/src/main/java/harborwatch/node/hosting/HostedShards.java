@@ -81,6 +81,12 @@ public final class HostedShards implements LocalShards {
                 .toList();
     }
 
+    /** See {@link ShardReplica#commitRestored}. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The nested future is unwrapped.
+    public CompletableFuture<Void> commitRestored(int shard, byte[] part) {
+        return ask(shard, replica -> replica.commitRestored(part)).thenCompose(committed -> committed);
+    }
+
     void add(int id, Replica<?> replica, ShardReplica shard) {
         shards.put(id, new Hosted(replica, shard));
     }

@@ -3,6 +3,7 @@ package harborwatch.stream.segment;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Observations;
+import java.util.Arrays;
 
 /**
  * How a data lane holds an observation, without loss. A value is written as its difference from the last one in the
@@ -35,7 +36,7 @@ final class Fields {
     static final int COUNT = 12;
 
     /** The last values of a sensor in a lane, or of a track, take this many longs: one cache line. */
-    static final int WORDS = 8;
+    private static final int WORDS = 8;
 
     static final int SENSOR_SEQ = 0;
     static final int SENSOR_TIME = 1;
@@ -52,6 +53,20 @@ final class Fields {
     private static final int WHOLE_FLOAT = 3;
 
     private Fields() {}
+
+    /** Where the values of a lane's sensor start, among the lane's last values. */
+    static int ofSensor(int number) {
+        return 2 * number * WORDS;
+    }
+
+    static int ofTrack(int number) {
+        return ofSensor(number) + WORDS;
+    }
+
+    /** The lane's last values, with room for a sensor or track of that number. */
+    static long[] withRoom(long[] last, int number) {
+        return ofSensor(number + 1) <= last.length ? last : Arrays.copyOf(last, ofSensor(2 * number + 2));
+    }
 
     /** Where a field's last value is, given where the sensor's and the track's values start. */
     static int place(int field, int sensor, int track) {

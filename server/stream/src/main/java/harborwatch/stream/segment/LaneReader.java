@@ -4,23 +4,20 @@ import harborwatch.model.ByteReader;
 import harborwatch.model.Identity;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackedObservations;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 
 /** Steps through a data lane from its start. See {@link Fields}. */
 public final class LaneReader {
     private final ByteReader in;
-    // By number in the lane. A place is where the last values start.
+    // By number in the lane.
     private final List<String> sensorNames = new ArrayList<>();
-    private final IntArrayList sensorPlaces = new IntArrayList();
     private final LongArrayList trackIds = new LongArrayList();
-    private final IntArrayList trackPlaces = new IntArrayList();
     private final List<String> identityTexts = new ArrayList<>();
-    private long[] last = new long[64 * Fields.WORDS];
+    private long[] last = {};
     private int sensorNumber;
     private int trackNumber;
     private int sensor;
@@ -106,9 +103,9 @@ public final class LaneReader {
         sensorNumber = in.getVarintAsInt();
         if (sensorNumber == sensorNames.size()) {
             sensorNames.add(in.getString());
-            sensorPlaces.add(newPlace());
+            last = Fields.withRoom(last, sensorNumber);
         }
-        sensor = sensorPlaces.getInt(sensorNumber);
+        sensor = Fields.ofSensor(Objects.checkIndex(sensorNumber, sensorNames.size()));
     }
 
     private void readTrack() {
@@ -116,18 +113,10 @@ public final class LaneReader {
         if (trackNumber == trackIds.size()) {
             trackIds.add((trackIds.isEmpty() ? 0 : trackIds.topLong()) + in.getSignedVarint());
             identityTexts.add("");
-            trackPlaces.add(newPlace());
-            last[trackPlaces.topInt() + Fields.TRACK_LAT] = latE7;
-            last[trackPlaces.topInt() + Fields.TRACK_LON] = lonE7;
+            last = Fields.withRoom(last, trackNumber);
+            last[Fields.ofTrack(trackNumber) + Fields.TRACK_LAT] = latE7;
+            last[Fields.ofTrack(trackNumber) + Fields.TRACK_LON] = lonE7;
         }
-        track = trackPlaces.getInt(trackNumber);
-    }
-
-    private int newPlace() {
-        int place = (sensorPlaces.size() + trackPlaces.size()) * Fields.WORDS;
-        if (place == last.length) {
-            last = Arrays.copyOf(last, 2 * place);
-        }
-        return place;
+        track = Fields.ofTrack(Objects.checkIndex(trackNumber, trackIds.size()));
     }
 }

@@ -5,9 +5,10 @@ import harborwatch.model.Identity;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackedObservations;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 
@@ -19,23 +20,23 @@ public final class SegmentEncoder {
     // Longer segments compress better, but the open one is in every checkpoint, and a read starts at a segment's start.
     private static final int FULL_BYTES = 4 << 20;
     private static final long LONGEST_MS = 300_000;
-    private static final int NEW = -1;
+    /** Numbers in a lane are held plus one, so that this is what tables start with. */
+    private static final int NEW = 0;
 
     private final Lane[] lanes = Stream.generate(Lane::new).limit(Lanes.COUNT).toArray(Lane[]::new);
-    private final Object2IntOpenHashMap<String> sensorNumbers = new Object2IntOpenHashMap<>();
-    // Each sensor in a lane, and each track, has a slot in the arrays below.
-    private final Long2IntOpenHashMap sensorSlots = new Long2IntOpenHashMap();
-    private final Long2IntOpenHashMap trackSlots = new Long2IntOpenHashMap(16, 0.5f);
+    private final Map<String, Sensor> sensors = new HashMap<>();
+    private final Long2IntOpenHashMap trackNumbers = new Long2IntOpenHashMap(16, 0.5f);
     private final long[] values = new long[Fields.COUNT];
     private final ByteWriter part = new ByteWriter();
-    private long[] last = new long[Fields.WORDS];
-    private int[] numberInLane = new int[1];
-    private int slots;
     private long bytes = FULL_BYTES;
     private long startedAt;
 
+    @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the early reads.
+    private long prefetched;
+
     private static final class Lane {
         final ByteWriter added = new ByteWriter();
+        long[] last = {};
         int sensors;
         int tracks;
         long newestTrack;
@@ -43,14 +44,19 @@ public final class SegmentEncoder {
         int lonE7;
     }
 
-    public SegmentEncoder() {
-        sensorSlots.defaultReturnValue(NEW);
-        trackSlots.defaultReturnValue(NEW);
-    }
+    /** Its observations without a track count as one track, which spreads them over the lanes */
+    private record Sensor(String name, long keyIfNoTrack, int[] numberByLane) {}
 
     /** An encoded {@link SegmentPart}, or nothing if there is no news. Valid until the next call. */
     public ByteBuffer encode(TrackedObservations batch, long logTime) {
-        boolean begins = bytes >= FULL_BYTES || (bytes > 0 && Math.abs(logTime - startedAt) >= LONGEST_MS);
+        return encode(batch, logTime, new byte[0]);
+    }
+
+    /** The same, with {@link SegmentPart#restored}. */
+    public ByteBuffer encode(TrackedObservations batch, long logTime, byte[] restored) {
+        boolean begins = restored.length > 0
+                || bytes >= FULL_BYTES
+                || (bytes > 0 && Math.abs(logTime - startedAt) >= LONGEST_MS);
         if (begins) {
             beginSegment();
         }
@@ -60,7 +66,7 @@ public final class SegmentEncoder {
             Span span = addAll(batch);
             ByteBuffer[] added = new ByteBuffer[Lanes.COUNT];
             Arrays.setAll(added, lane -> lanes[lane].added.view());
-            new SegmentPart(begins, span, added).write(part);
+            new SegmentPart(begins, span, added, ByteBuffer.wrap(restored)).write(part);
             Arrays.stream(lanes).forEach(lane -> lane.added.clear());
             bytes += batch.size() > 0 ? part.size() : 0;
         }
@@ -69,41 +75,51 @@ public final class SegmentEncoder {
 
     private void beginSegment() {
         Arrays.setAll(lanes, _ -> new Lane());
-        sensorNumbers.clear();
-        sensorSlots.clear();
-        trackSlots.clear();
-        Arrays.fill(last, 0, slots * Fields.WORDS, 0);
-        slots = 0;
+        sensors.clear();
+        trackNumbers.clear();
         bytes = 0;
     }
 
     private Span addAll(TrackedObservations batch) {
         Observations rows = batch.rows();
-        // Looking all tracks up first lets the processor wait for many cache misses at once.
-        int[] slotOfRow = new int[batch.size()];
-        Arrays.setAll(slotOfRow, row -> trackSlots.get(batch.track(row)));
+        // The tables have left the cache since the last step. Reading them in short loops first overlaps the misses.
+        int[] trackOfRow = new int[batch.size()];
+        for (int row = 0; row < trackOfRow.length; row++) {
+            trackOfRow[row] = trackNumbers.get(batch.track(row));
+        }
+        long sum = 0;
+        for (int row = 0; row < trackOfRow.length; row++) {
+            if (trackOfRow[row] != NEW) {
+                long[] last = lanes[Lanes.dataLane(batch.track(row))].last;
+                int track = Fields.ofTrack(trackOfRow[row] - 1);
+                sum += last[track] + last[Fields.place(Fields.KIND, 0, track)];
+            }
+        }
+        prefetched = sum;
+
         long earliest = Long.MAX_VALUE;
         long latest = Long.MIN_VALUE;
-        int sensor = 0;
-        for (int row = 0; row < slotOfRow.length; row++) {
-            if (row == 0 || !rows.sensor[row].equals(rows.sensor[row - 1])) {
-                sensor = sensorNumbers.computeIfAbsent(rows.sensor[row], _ -> sensorNumbers.size());
+        Sensor sensor = null;
+        for (int row = 0; row < trackOfRow.length; row++) {
+            if (sensor == null || !rows.sensor[row].equals(rows.sensor[row - 1])) {
+                sensor = sensors.computeIfAbsent(
+                        rows.sensor[row], name -> new Sensor(name, -1L - sensors.size(), new int[Lanes.DATA_LANES]));
             }
-            add(rows, row, sensor, batch.track(row), slotOfRow[row]);
+            add(rows, row, sensor, batch.track(row), trackOfRow[row]);
             earliest = Math.min(earliest, rows.time[row]);
             latest = Math.max(latest, rows.time[row]);
         }
         return new Span(earliest, latest);
     }
 
-    private void add(Observations rows, int row, int sensorNumber, long trackId, int knownSlot) {
-        // Observations without a track are spread by sensor, and each sensor's count as one track.
-        long trackKey = trackId == TrackedObservations.NO_TRACK ? -1L - sensorNumber : trackId;
+    private void add(Observations rows, int row, Sensor source, long trackId, int knownNumber) {
+        long trackKey = trackId == TrackedObservations.NO_TRACK ? source.keyIfNoTrack : trackId;
         int laneNumber = Lanes.dataLane(trackKey);
         Lane lane = lanes[laneNumber];
+        int sensor = writeSensor(laneNumber, source);
+        int track = writeTrack(laneNumber, trackKey, trackId, knownNumber);
         ByteWriter out = lane.added;
-        int sensor = writeSensor(lane, (long) sensorNumber * Lanes.DATA_LANES + laneNumber, rows.sensor[row]);
-        int track = writeTrack(laneNumber, trackKey, trackId, knownSlot);
+        long[] last = lane.last;
 
         int shape = Fields.get(rows, row, values);
         values[Fields.SHAPE] = shape;
@@ -113,10 +129,10 @@ public final class SegmentEncoder {
             changed |= values[field] == last[Fields.place(field, sensor, track)] ? 0 : 1 << field;
         }
         out.putVarint(changed);
-        writeDifference(out, sensor + Fields.SENSOR_SEQ, rows.seq[row]);
-        writeDifference(out, sensor + Fields.SENSOR_TIME, rows.time[row]);
-        writeDifference(out, track + Fields.TRACK_LAT, rows.latE7[row]);
-        writeDifference(out, track + Fields.TRACK_LON, rows.lonE7[row]);
+        writeDifference(out, last, sensor + Fields.SENSOR_SEQ, rows.seq[row]);
+        writeDifference(out, last, sensor + Fields.SENSOR_TIME, rows.time[row]);
+        writeDifference(out, last, track + Fields.TRACK_LAT, rows.latE7[row]);
+        writeDifference(out, last, track + Fields.TRACK_LON, rows.lonE7[row]);
         lane.latE7 = rows.latE7[row];
         lane.lonE7 = rows.lonE7[row];
         for (int left = changed; left != 0; left &= left - 1) {
@@ -133,45 +149,38 @@ public final class SegmentEncoder {
         }
     }
 
-    private int writeSensor(Lane lane, long key, String name) {
-        int slot = sensorSlots.get(key);
-        if (slot == NEW) {
-            slot = newSlot(lane.sensors);
-            sensorSlots.put(key, slot);
-            lane.added.putVarint(lane.sensors++).putString(name);
-        } else {
-            lane.added.putVarint(numberInLane[slot]);
-        }
-        return slot * Fields.WORDS;
-    }
-
-    private int writeTrack(int laneNumber, long key, long id, int knownSlot) {
+    /** Returns where its last values are, as does the next. */
+    private int writeSensor(int laneNumber, Sensor sensor) {
         Lane lane = lanes[laneNumber];
-        int slot = knownSlot == NEW ? trackSlots.get(key) : knownSlot;
-        if (slot == NEW) {
-            slot = newSlot(lane.tracks);
-            trackSlots.put(key, slot);
-            lane.added.putVarint(lane.tracks++).putSignedVarint(id - lane.newestTrack);
+        int known = sensor.numberByLane[laneNumber];
+        int number = known == NEW ? lane.sensors++ : known - 1;
+        lane.added.putVarint(number);
+        if (known == NEW) {
+            sensor.numberByLane[laneNumber] = number + 1;
+            lane.last = Fields.withRoom(lane.last, number);
+            lane.added.putString(sensor.name);
+        }
+        return Fields.ofSensor(number);
+    }
+
+    private int writeTrack(int laneNumber, long key, long id, int knownBeforeStep) {
+        Lane lane = lanes[laneNumber];
+        int known = knownBeforeStep == NEW ? trackNumbers.get(key) : knownBeforeStep;
+        int number = known == NEW ? lane.tracks++ : known - 1;
+        lane.added.putVarint(number);
+        if (known == NEW) {
+            trackNumbers.put(key, number + 1);
+            lane.last = Fields.withRoom(lane.last, number);
+            lane.last[Fields.ofTrack(number) + Fields.TRACK_LAT] = lane.latE7;
+            lane.last[Fields.ofTrack(number) + Fields.TRACK_LON] = lane.lonE7;
+            lane.added.putSignedVarint(id - lane.newestTrack);
             lane.newestTrack = id;
-            last[slot * Fields.WORDS + Fields.TRACK_LAT] = lane.latE7;
-            last[slot * Fields.WORDS + Fields.TRACK_LON] = lane.lonE7;
             index(id, laneNumber);
-        } else {
-            lane.added.putVarint(numberInLane[slot]);
         }
-        return slot * Fields.WORDS;
+        return Fields.ofTrack(number);
     }
 
-    private int newSlot(int number) {
-        if (slots == numberInLane.length) {
-            numberInLane = Arrays.copyOf(numberInLane, 2 * slots);
-            last = Arrays.copyOf(last, 2 * slots * Fields.WORDS);
-        }
-        numberInLane[slots] = number;
-        return slots++;
-    }
-
-    private void writeDifference(ByteWriter out, int place, long value) {
+    private static void writeDifference(ByteWriter out, long[] last, int place, long value) {
         out.putSignedVarint(value - last[place]);
         last[place] = value;
     }

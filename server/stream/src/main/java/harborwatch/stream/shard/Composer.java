@@ -176,6 +176,10 @@ final class Composer {
     private void begin(Pending record, long clusterTimeMs) {
         logTime = Math.max(logTime, clusterTimeMs);
         tracksBorn += (record.sequence - record.previous - 1) * IDS_PER_SKIPPED_RECORD;
+        if (record.restored != null) {
+            // No cluster can have given out more ids than this by now, so none of the backup's is used again.
+            tracksBorn = Math.max(tracksBorn, logTime * IDS_PER_SKIPPED_RECORD);
+        }
         outgoing.beginRecord(record.sequence);
     }
 
@@ -197,7 +201,10 @@ final class Composer {
                         step.changes(),
                         released,
                         step.lineage(),
-                        observations.encode(step.observations(), logTime),
+                        observations.encode(
+                                step.observations(),
+                                logTime,
+                                record.restored == null ? new byte[0] : record.restored.part()),
                         step.revisions(),
                         ledger)
                 .toEntry(scratch);

@@ -8,11 +8,16 @@ import harborwatch.stream.message.Message.ClaimQuery;
 import harborwatch.stream.message.Message.ToShard;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A record that is not yet committed, and all that may be said only once it is. */
 final class Pending {
     /** An answer, and the node whose router waits for it. */
     record Reply(int node, Answered answer, long arrivedAtMs) {}
+
+    /** A part of a backup, and who waits for its commit. */
+    record Restored(byte[] part, CompletableFuture<Void> committed) {}
 
     final long previous;
     final long sequence;
@@ -23,6 +28,9 @@ final class Pending {
     final List<ClaimQuery> claimQueries = new ArrayList<>();
     /** See {@link TransferSender#onAppend}. */
     ShardCounters announced = ShardCounters.ZERO;
+
+    @Nullable
+    Restored restored;
 
     long appendedAtMs;
 

@@ -6,8 +6,10 @@ import harborwatch.stream.log.ReplicatedLog;
 import harborwatch.stream.message.Message;
 import harborwatch.stream.message.Message.Submit;
 import harborwatch.tracking.SensorEstimate;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -117,6 +119,13 @@ public final class ShardReplica implements LogMachine {
      */
     public boolean moveCell(long cell, int toShard) {
         return worker != null && worker.moveCell(cell, toShard);
+    }
+
+    /** Has the worker put a part of a backup into a record, for history to read. After a failure it may be there or not. */
+    public CompletableFuture<Void> commitRestored(byte[] part) {
+        return worker == null
+                ? CompletableFuture.failedFuture(new IOException("shard " + config.shard() + " has no worker here"))
+                : worker.commitRestored(part);
     }
 
     public ShardSnapshot snapshot() {

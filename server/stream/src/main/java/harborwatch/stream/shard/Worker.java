@@ -21,6 +21,7 @@ import harborwatch.stream.shard.Backlog.Waiting;
 import harborwatch.stream.shard.Quarantine.Trial;
 import harborwatch.tracking.SensorEstimate;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -69,6 +71,7 @@ final class Worker {
     private Composer composer;
     private @Nullable Resumption resumption;
     private @Nullable StepInput failedInput;
+    private Pending.@Nullable Restored restored;
     private boolean hasStarted;
     private long skip;
     private long resumesByMs = Long.MIN_VALUE;
@@ -162,6 +165,9 @@ final class Worker {
         outgoing.onCommit(record.announced);
         outgoing.send(progressAtMs);
         record.notices.forEach(context::send);
+        if (record.restored != null) {
+            record.restored.committed().complete(null);
+        }
         for (ClaimQuery query : record.claimQueries) {
             boolean releasing = state.outbox.transfers().stream().anyMatch(sent -> Cargo.isCell(sent.cargo()));
             context.send(new Claims(
@@ -183,6 +189,15 @@ final class Worker {
             }
         }
         waiting().forEach(submit -> context.network().send(submit.replyNode(), submit.declined()));
+    }
+
+    /** The caller must not wait for ever: a worker that is dropped says nothing. */
+    CompletableFuture<Void> commitRestored(byte[] part) {
+        if (restored != null) {
+            return CompletableFuture.failedFuture(new IOException("another part is waiting"));
+        }
+        restored = new Pending.Restored(part, new CompletableFuture<>());
+        return restored.committed();
     }
 
     boolean moveCell(long cell, int receiver) {
@@ -225,6 +240,7 @@ final class Worker {
         }
         if (!backlog.isEmpty()
                 || failedInput != null
+                || restored != null
                 || !retried.isEmpty()
                 || incoming.hasWork()
                 || !claimQueries.isEmpty()
@@ -351,6 +367,8 @@ final class Worker {
             failedInput = null;
         }
         Pending record = newRecord();
+        record.restored = restored;
+        restored = null;
         ByteBuffer entry = rewrites.isEmpty()
                 ? step(record, majorityTime)
                 : composer.compose(record, majorityTime, rewrites.remove());

@@ -1,0 +1,114 @@
+package harborwatch.cli.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
+import harborwatch.api.http.Replies;
+import harborwatch.cli.UserError;
+import harborwatch.history.BackupItem;
+import harborwatch.storage.disk.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A backup on disk: a manifest, and a file for each part of the items that it names. Every file ends in a line with the
+ * SHA-256 of its name and content. The manifest is replaced last, so an interrupted backup leaves the one before it whole.
+ */
+record BackupFolder(Path path) {
+    static final int FORMAT = 1;
+
+    private static final String MANIFEST = "manifest";
+    private static final int CHECKSUM_BYTES = 66;
+
+    /**
+     * Also what a cluster lists.
+     *
+     * @param time all that had been acknowledged by then is in the items
+     * @param completeFrom no observation from this time on had expired
+     */
+    record Manifest(Integer format, String cluster, long time, long completeFrom, List<BackupItem> items) {}
+
+    Path parts() {
+        return path.resolve("parts");
+    }
+
+    /** Empty if no backup has been finished here. */
+    Optional<Manifest> manifest() throws IOException {
+        Path file = path.resolve(MANIFEST);
+        if (!Files.exists(file)) {
+            return Optional.empty();
+        }
+        byte[] json = read(file).orElseThrow(() -> new UserError(file + " is damaged: its checksum is wrong"));
+        int format = Replies.JSON.readTree(json).path("format").asInt(0);
+        if (format != FORMAT) {
+            throw new UserError("the backup has format %d; this program reads format %d".formatted(format, FORMAT));
+        }
+        return Optional.of(Replies.JSON.readValue(json, Manifest.class));
+    }
+
+    /** Then deletes the parts that it does not name. */
+    void save(Manifest manifest) throws IOException {
+        write(path.resolve(MANIFEST), Replies.JSON.writeValueAsBytes(manifest));
+        Set<Path> needed = manifest.items().stream().flatMap(this::filesOf).collect(Collectors.toSet());
+        try (Stream<Path> files = Files.list(parts())) {
+            for (Path file : files.filter(file -> !needed.contains(file)).toList()) {
+                Files.delete(file);
+            }
+        }
+    }
+
+    Path fileOf(BackupItem item, int part) {
+        if (!item.id().matches("[a-z0-9-]{1,100}")) {
+            throw new UserError("an item of the backup has a bad id");
+        }
+        String version = Hashing.sha256()
+                .hashString(item.version() + "/" + item.parts(), UTF_8)
+                .toString();
+        return parts().resolve(item.id() + "." + version.substring(0, 12) + "." + part);
+    }
+
+    Stream<Path> filesOf(BackupItem item) {
+        return IntStream.range(0, item.parts()).mapToObj(part -> fileOf(item, part));
+    }
+
+    boolean isIntact(BackupItem item) throws IOException {
+        for (Path file : filesOf(item).toList()) {
+            if (read(file).isEmpty()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Empty if the file is missing or damaged. */
+    static Optional<byte[]> read(Path file) throws IOException {
+        try {
+            byte[] all = Files.readAllBytes(file);
+            byte[] content = Arrays.copyOf(all, Math.max(0, all.length - CHECKSUM_BYTES));
+            return Optional.of(content)
+                    .filter(_ -> Arrays.equals(
+                            checksum(file, content), Arrays.copyOfRange(all, content.length, all.length)));
+        } catch (NoSuchFileException e) {
+            return Optional.empty();
+        }
+    }
+
+    static void write(Path file, byte[] content) throws IOException {
+        DurableFiles.write(file, Bytes.concat(content, checksum(file, content)));
+    }
+
+    private static byte[] checksum(Path file, byte[] content) {
+        var hasher = Hashing.sha256().newHasher().putString(file.getFileName().toString(), UTF_8);
+        return ("\n" + hasher.putBytes(content).hash() + "\n").getBytes(UTF_8);
+    }
+}

@@ -1,0 +1,164 @@
+package harborwatch.cli.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.cli.Main;
+import harborwatch.cli.cluster.FreePorts;
+import harborwatch.cli.cluster.LocalCluster;
+import harborwatch.client.Format;
+import harborwatch.client.HarborClient;
+import harborwatch.client.Sender;
+import harborwatch.model.Observations;
+import harborwatch.node.config.ClusterFolder;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Backs a real cluster up, destroys it, and compares a new one of another size with what it had. */
+@Timeout(180)
+final class BackupTest {
+    private static final JsonMapper JSON = JsonMapper.shared();
+    private static final int SHIPS = 20;
+
+    private final Path work;
+    private final Path backup;
+    private long startMs;
+    private long seq;
+
+    BackupTest(@TempDir Path work) {
+        this.work = work;
+        backup = work.resolve("backup");
+    }
+
+    @Test
+    void aNewClusterHasAllThatTheDestroyedOneHad() throws Exception {
+        ClusterFolder old = create("old", "3");
+        String oldAdmin = Files.readString(old.adminToken()).strip();
+        List<String> observations;
+        JsonNode trail;
+        String officer;
+        try (var cluster = new LocalCluster(old, _ -> {})) {
+            cluster.startAll();
+            cluster.awaitReady();
+            try (HarborClient client = cluster.connect()) {
+                startMs = System.currentTimeMillis() - 8_000;
+                report(client, 5);
+                assertThat(run("backup", old, 0)).contains("Backed up");
+                client.post(
+                        "/v1/names",
+                        "{\"names\":[{\"identity\":\"mmsi:240000100\",\"name\":\"ARGO\"}]}".getBytes(UTF_8));
+                officer = JSON.readTree(
+                                client.post("/v1/tokens", "{\"name\":\"n\",\"role\":\"officer\"}".getBytes(UTF_8)))
+                        .required("token")
+                        .asString();
+                report(client, 5);
+                run("backup", old, 0);
+                observations = lines(client, "/v1/observations");
+                trail = JSON.readTree(client.get("/v1/tracks/" + trackOf(observations.getFirst())));
+            }
+            cluster.process(1).destroyForcibly().waitFor();
+        } finally {
+            old.delete();
+        }
+
+        ClusterFolder fresh = create("new", "2");
+        try (var cluster = new LocalCluster(fresh, _ -> {})) {
+            cluster.startAll();
+            cluster.awaitReady();
+            damageIsFoundBeforeAnythingIsLoaded(fresh);
+            run("restore", fresh, 0);
+
+            try (var client = new HarborClient(fresh.urls(), officer)) {
+                assertThat(lines(client, "/v1/observations"))
+                        .hasSize(10 * SHIPS + 1)
+                        .isEqualTo(observations);
+                JsonNode restored = JSON.readTree(
+                        client.get("/v1/tracks/" + trail.required("track").asString()));
+                assertThat(restored.required("status").asString()).isEqualTo("ended");
+                assertThat(restored.required("name").asString()).isEqualTo("ARGO");
+                assertThat(restored.required("trail")).isNotEmpty().isEqualTo(trail.required("trail"));
+            }
+            try (var client = new HarborClient(fresh.urls(), oldAdmin)) {
+                startMs = System.currentTimeMillis() - 8_000;
+                report(client, 1);
+                List<String> all = lines(client, "/v1/observations");
+                assertThat(all.subList(10 * SHIPS, 11 * SHIPS).stream().map(BackupTest::trackOf))
+                        .doesNotContainAnyElementsOf(all.stream()
+                                .limit(10 * SHIPS)
+                                .map(BackupTest::trackOf)
+                                .toList());
+            }
+            assertThat(run("restore", fresh, 1)).contains("already holds");
+            assertThat(run("backup", fresh, 1)).contains("another cluster");
+        } finally {
+            fresh.delete();
+        }
+    }
+
+    private void damageIsFoundBeforeAnythingIsLoaded(ClusterFolder fresh) throws IOException {
+        Path file;
+        try (Stream<Path> files = Files.list(backup.resolve("parts"))) {
+            file = Collections.max(files.toList());
+        }
+        byte[] content = Files.readAllBytes(file);
+        content[3] ^= 1;
+        Files.write(file, content);
+        assertThat(run("restore", fresh, 1)).contains("is damaged", "nothing was restored");
+        content[3] ^= 1;
+        Files.write(file, content);
+    }
+
+    private ClusterFolder create(String name, String shards) throws IOException {
+        return ClusterFolder.create(
+                work.resolve(name),
+                List.of(ClusterFolder.Host.LOCAL),
+                FreePorts.base(),
+                Map.of("shards_per_node", shards));
+    }
+
+    /** Ships far apart, a round a second of event time. */
+    private void report(HarborClient client, int rounds) {
+        try (Sender sender = client.sender(Format.JSON)) {
+            for (int round = 0; round < rounds; round++) {
+                var reports = new Observations();
+                long second = seq / SHIPS;
+                for (int ship = 0; ship < SHIPS; ship++) {
+                    int row = reports.add(
+                            "ais", seq++, startMs + 1_000 * second, 391_000_000 + 900 * (int) second, 3_000_000 * ship);
+                    reports.setIdentity(row, "mmsi:240000" + (100 + ship));
+                }
+                sender.send(reports).join();
+            }
+        }
+    }
+
+    private String run(String command, ClusterFolder cluster, int status) {
+        var output = new StringWriter();
+        int found = Main.commandLine()
+                .setOut(new PrintWriter(output))
+                .setErr(new PrintWriter(output))
+                .execute(command, "--data", cluster.path().toString(), backup.toString());
+        assertThat(found).as(output::toString).isEqualTo(status);
+        return output.toString();
+    }
+
+    private static List<String> lines(HarborClient client, String path) throws IOException {
+        return new String(client.get(path), UTF_8).lines().toList();
+    }
+
+    private static String trackOf(String line) {
+        return JSON.readTree(line).required("track").asString();
+    }
+}

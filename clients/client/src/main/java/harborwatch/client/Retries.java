@@ -1,0 +1,30 @@
+package harborwatch.client;
+
+import java.io.IOException;
+
+/** Lets a long job outlast a failover. */
+public final class Retries {
+    private static final int ATTEMPTS = 8;
+    private static final long PAUSE_MS = 500;
+
+    /** A request that is safe to repeat. */
+    public interface Request {
+        byte[] send() throws IOException;
+    }
+
+    private Retries() {}
+
+    /** Tries for some 15 s, unless the request is refused. */
+    public static byte[] patiently(Request request) throws IOException, InterruptedException {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return request.send();
+            } catch (IOException e) {
+                if (e instanceof RefusedException || attempt == ATTEMPTS) {
+                    throw e;
+                }
+                Thread.sleep(attempt * PAUSE_MS);
+            }
+        }
+    }
+}

@@ -1,0 +1,174 @@
+package harborwatch.api.history;
+
+import harborwatch.api.access.Access;
+import harborwatch.api.access.Tokens;
+import harborwatch.api.http.ApiException;
+import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.Params;
+import harborwatch.api.http.Replies;
+import harborwatch.api.http.Routes;
+import harborwatch.control.registry.Registry;
+import harborwatch.control.state.Change;
+import harborwatch.history.BackupItem;
+import harborwatch.history.Backups;
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import io.vertx.core.Future;
+import io.vertx.ext.web.RoutingContext;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What the commands {@code backup} and {@code restore} call. */
+public final class BackupEndpoints implements Endpoints {
+    private static final Logger LOG = LoggerFactory.getLogger(BackupEndpoints.class);
+    private static final String TOKENS = "tokens";
+    /** The tables of the registry that are worth keeping. */
+    private static final List<String> TABLES = List.of("names", "sensors", "muted-sensors", TOKENS);
+
+    private static final String TABLE_PREFIX = "table-";
+    private static final int ENTRIES_PER_PART = 5_000;
+    private static final int MAX_PARTS = 1 << 20;
+    private static final int MAX_PART_BYTES = 30 << 20;
+    private static final int READS_AT_ONCE = 4;
+
+    // While a restore is under way, the registry says of which backup, so that only that one can carry on.
+    private static final String RESTORE = "restore";
+    private static final String BACKUP = "backup";
+
+    private final String cluster;
+    private final Backups backups;
+    private final Registry registry;
+    private final Tokens tokens;
+    private final InstantSource clock;
+    private final Semaphore reads = new Semaphore(READS_AT_ONCE);
+
+    private record Listing(String cluster, long time, long completeFrom, List<BackupItem> items) {}
+
+    public BackupEndpoints(String cluster, Backups backups, Registry registry, Tokens tokens, InstantSource clock) {
+        this.cluster = cluster;
+        this.backups = backups;
+        this.registry = registry;
+        this.tokens = tokens;
+        this.clock = clock;
+    }
+
+    @Override
+    public void addTo(Routes routes) {
+        routes.get("/v1/backup", Access.MANAGE, this::list);
+        routes.get("/v1/backup/:item", Access.MANAGE, this::read);
+        routes.post("/v1/restore", Access.MANAGE, this::begin);
+        routes.post("/v1/restore/:item", Access.MANAGE, MAX_PART_BYTES, this::load);
+        routes.delete("/v1/restore", Access.MANAGE, this::finish);
+    }
+
+    private void list(RoutingContext request) {
+        LOG.info("backup-listed by={}", Routes.caller(request).id());
+        long now = clock.millis();
+        Replies.bounded(
+                request,
+                reads,
+                "application/json",
+                () -> backups.list().thenApply(stored -> {
+                    var items = new ArrayList<>(stored.items());
+                    for (String name : TABLES) {
+                        Map<String, String> table = table(name);
+                        items.add(new BackupItem(
+                                TABLE_PREFIX + name, "at" + now, 1 + table.size() / ENTRIES_PER_PART, 0));
+                    }
+                    return Replies.JSON.writeValueAsBytes(new Listing(cluster, now, stored.completeFrom(), items));
+                }));
+    }
+
+    private void read(RoutingContext request) {
+        int parts = (int) Params.number(request, "parts", 1, MAX_PARTS, 1);
+        int part = (int) Params.number(request, "part", 0, parts - 1, 0);
+        String version =
+                request.queryParams().getAll("version").stream().findFirst().orElse("");
+        var item = new BackupItem(
+                request.pathParam("item"), version, parts, Params.number(request, "as_of", 0, Long.MAX_VALUE, 0));
+        if (item.id().startsWith(TABLE_PREFIX)) {
+            var out = new ByteWriter();
+            Change.writeTable(
+                    out,
+                    table(tableOf(item.id())).entrySet().stream()
+                            .filter(entry -> Math.floorMod(entry.getKey().hashCode(), parts) == part)
+                            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
+            Replies.bytes(request, "application/octet-stream", out.toBytes());
+        } else {
+            CompletableFuture<byte[]> content = backups.read(item, part);
+            Replies.bounded(request, reads, "application/octet-stream", () -> content);
+        }
+    }
+
+    private void begin(RoutingContext request) {
+        String backup = Params.jsonBody(request).path(BACKUP).asString("");
+        if (backup.isEmpty()) {
+            throw new ApiException(400, "backup must name the backup");
+        }
+        Replies.when(request, backups.list(), held -> {
+            if (!held.items().isEmpty()
+                    && !backup.equals(registry.table(RESTORE).get(BACKUP))) {
+                throw new ApiException(409, "this cluster already holds observations; restore into a new, empty one");
+            }
+            LOG.info("restore-begun by={}", Routes.caller(request).id());
+            answerWhen(
+                    request,
+                    backups.beginRestore()
+                            .thenCompose(_ -> registry.update(RESTORE, Map.of(BACKUP, backup), Set.of())));
+        });
+    }
+
+    private void load(RoutingContext request) {
+        if (registry.table(RESTORE).isEmpty()) {
+            // Not final, since this node's copy of the registry may be a moment behind.
+            throw new ApiException(503, "no restore has been begun");
+        }
+        String id = request.pathParam("item");
+        int part = (int) Params.number(request, "part", 0, MAX_PARTS, 0);
+        long completeFrom = Params.time(request, "complete_from").orElse(0);
+        byte[] content = Params.body(request);
+        answerWhen(
+                request,
+                request.vertx()
+                        .executeBlocking(
+                                () -> id.startsWith(TABLE_PREFIX)
+                                        ? loadTable(tableOf(id), Change.readTable(new ByteReader(content)))
+                                        : backups.restore(id, part, content, completeFrom),
+                                false)
+                        .compose(Future::fromCompletionStage)
+                        .toCompletionStage());
+    }
+
+    private void finish(RoutingContext request) {
+        answerWhen(request, registry.update(RESTORE, Map.of(), Set.of(BACKUP)));
+    }
+
+    private Map<String, String> table(String name) {
+        return name.equals(TOKENS) ? tokens.encodeAll() : registry.table(name);
+    }
+
+    private CompletableFuture<Void> loadTable(String name, Map<String, String> entries) {
+        return name.equals(TOKENS) ? tokens.addAll(entries) : registry.update(name, entries, Set.of());
+    }
+
+    private static String tableOf(String id) {
+        String name = id.substring(TABLE_PREFIX.length());
+        if (!TABLES.contains(name)) {
+            throw new ApiException(400, "a backup has no such table");
+        }
+        return name;
+    }
+
+    private static void answerWhen(RoutingContext request, CompletionStage<Void> done) {
+        Replies.when(request, done, _ -> Replies.json(request, Map.of()));
+    }
+}

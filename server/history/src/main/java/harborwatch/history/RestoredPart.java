@@ -1,0 +1,81 @@
+package harborwatch.history;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import harborwatch.history.observations.SegmentCopy;
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.FormatException;
+import harborwatch.model.TrackRows;
+import harborwatch.stream.commit.Commit;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * A part of a backup as it goes through a shard's log. The node that receives it checks it and does all the decoding, so
+ * that replicas cannot fail on it. Applying it twice changes nothing.
+ */
+final class RestoredPart {
+    /** Only tells the worker that it continues another cluster. */
+    static final byte[] NOTHING = {'N'};
+
+    private static final int OBSERVATIONS = 'O';
+    private static final int TRAILS = 'T';
+
+    private RestoredPart() {}
+
+    /**
+     * @param completeFrom the time from which the backup has all observations
+     * @throws FormatException if it is not such a part
+     */
+    static byte[] prepare(BackupItem item, int part, byte[] content, long completeFrom) {
+        var in = new ByteReader(content).expectVersion("a part of a backup", ShardBackup.VERSION);
+        var out = new ByteWriter(content.length);
+        try {
+            if (item.id().startsWith(ShardBackup.OBSERVATIONS)) {
+                SegmentCopy.read(in).checked().write(out.putByte(OBSERVATIONS).putVarint(completeFrom));
+            } else {
+                long hash = Hashing.farmHashFingerprint64()
+                        .hashString(item.id() + "/" + part, UTF_8)
+                        .asLong();
+                writeTrails(
+                        out, Minute.of(item.number(1)), Archive.restoredGeneration(hash), Chunk.read(in, _ -> true));
+            }
+        } catch (IndexOutOfBoundsException | IllegalArgumentException | IllegalStateException e) {
+            throw new FormatException(item.id() + " is damaged: " + e.getMessage());
+        }
+        return out.toBytes();
+    }
+
+    static void apply(ByteBuffer prepared, Commit commit, ShardHistory history) {
+        var in = new ByteReader(prepared);
+        int kind = in.getByte();
+        if (kind == OBSERVATIONS) {
+            history.observations.addRestored(in.getVarint(), SegmentCopy.read(in), commit);
+        } else if (kind == TRAILS) {
+            long minute = in.getVarint();
+            long generation = in.getVarint();
+            long bytes = in.getVarint();
+            while (in.remaining() > 0) {
+                history.archive.put(in.getBlob(), in.getBlob());
+            }
+            history.archive.onWritten(minute, generation, bytes);
+        }
+    }
+
+    private static void writeTrails(ByteWriter out, long minute, long generation, List<Chunk> chunks) {
+        var rows = new TrackRows();
+        chunks.forEach(chunk -> rows.add(chunk.last(), 0));
+        var entries = new ByteWriter();
+        var writer = new MinuteWriter(
+                minute,
+                rows,
+                chunks::get,
+                generation,
+                (key, value) -> entries.putBlob(key).putBlob(value));
+        writer.writeUpTo(1);
+        out.putByte(TRAILS).putVarint(minute).putVarint(generation).putVarint(writer.bytesWritten());
+        out.putBytes(entries.view());
+    }
+}

@@ -1,0 +1,88 @@
+package harborwatch.history.observations;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.stream.segment.LaneReader;
+import harborwatch.stream.segment.Lanes;
+import harborwatch.stream.segment.Span;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A segment of observations in a backup. */
+public record SegmentCopy(long startedAt, Span span, ByteBuffer[] lanes) {
+    private static final String WHOLE = "whole";
+
+    /** The extent says how much of it there was: for the open segment, the lengths of its lanes. */
+    public record Listed(long number, long startedAt, String extent) {}
+
+    public static List<Listed> list(ObservationStore store) {
+        ObservationStore.View view = store.view();
+        var lengths = new ByteWriter();
+        Arrays.stream(view.openLanes()).forEach(lane -> lengths.putVarint(lane.remaining()));
+        String open = Base64.getUrlEncoder().withoutPadding().encodeToString(lengths.toBytes());
+        return view.segments().stream()
+                .filter(segment -> !segment.span().isEmpty())
+                .map(segment ->
+                        new Listed(segment.number(), segment.startedAt(), segment.equals(view.open()) ? open : WHOLE))
+                .toList();
+    }
+
+    /** As it was when it was listed, however it has grown since. Null if it has expired. */
+    public static @Nullable SegmentCopy of(ObservationStore store, long number, String extent) {
+        ObservationStore.View view = store.view();
+        Segment segment = view.segments().stream()
+                .filter(each -> each.number() == number)
+                .findFirst()
+                .orElse(null);
+        if (segment == null) {
+            return null;
+        }
+        ByteReader lengths = extent.equals(WHOLE)
+                ? null
+                : new ByteReader(Base64.getUrlDecoder().decode(extent));
+        ByteBuffer[] lanes = new ByteBuffer[Lanes.COUNT];
+        for (int lane = 0; lane < Lanes.COUNT; lane++) {
+            ByteBuffer bytes = view.lane(segment, lane);
+            if (bytes == null) {
+                return null;
+            }
+            lanes[lane] = lengths == null ? bytes : bytes.slice(0, lengths.getVarintAsInt());
+        }
+        return new SegmentCopy(segment.startedAt(), segment.span(), lanes);
+    }
+
+    /** Decodes it all, which throws if it is damaged, and gives it the span of what it holds. */
+    public SegmentCopy checked() {
+        Span found = Span.EMPTY;
+        for (int lane = 0; lane < Lanes.COUNT; lane++) {
+            if (lane < Lanes.DATA_LANES) {
+                for (var reader = new LaneReader(lanes[lane]); reader.next(); ) {
+                    found = found.union(new Span(reader.time(), reader.time()));
+                }
+            } else {
+                var _ = Lanes.lookUp(0, lanes[lane]);
+            }
+        }
+        return new SegmentCopy(startedAt, found, lanes);
+    }
+
+    public void write(ByteWriter out) {
+        span.write(out.putVarint(startedAt));
+        for (ByteBuffer lane : lanes) {
+            out.putVarint(lane.remaining()).putBytes(lane);
+        }
+    }
+
+    public static SegmentCopy read(ByteReader in) {
+        var copy = new SegmentCopy(in.getVarint(), Span.read(in), new ByteBuffer[Lanes.COUNT]);
+        Arrays.setAll(copy.lanes, _ -> in.take(in.getCount()));
+        return copy;
+    }
+
+    long bytes() {
+        return Arrays.stream(lanes).mapToLong(ByteBuffer::remaining).sum();
+    }
+}
