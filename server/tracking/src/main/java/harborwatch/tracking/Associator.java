@@ -19,7 +19,7 @@ final class Associator {
     /** The log odds that a look detects an object. */
     private static final double HEAVY_CLUTTER_MARGIN = 2.5;
     /** How often a track's best plot is not its own, because its object was missed or lay further off. */
-    private static final double WRONG_PLOT_ODDS = 0.4;
+    private static final double WRONG_PLOT_ODDS = 1;
 
     /** A track that needs a coarse plot gets it, unless a sharp one fits this much better. */
     private static final double COARSE_MARGIN = 2;
@@ -99,6 +99,7 @@ final class Associator {
         tracks.prefetch.forUpdate(columns);
         weighTracks();
         learnOfSensor();
+        plots.forEach(Report::findClutter);
         for (int row = 0; row < plots.size(); row++) {
             countRivals(row);
             int chosen = assignment.chosenEdge(row);
@@ -133,8 +134,8 @@ final class Associator {
             Report plot = plots.get(row);
             int chosen = assignment.chosenEdge(row);
             Track winner = chosen == Assignment.NONE ? null : columns.get(assignment.column(chosen));
-            if (!plot.isCoarse()) {
-                plot.patch.heavyClutter.count(plot, winner != null && winner.isLive());
+            if (!plot.isCoarse() && !plot.isLate()) {
+                plot.sensor.clutterMap.count(plot, winner != null && winner.isLive());
             }
             calibration.watchForJump(
                     plot,
@@ -168,12 +169,14 @@ final class Associator {
                 continue;
             }
             double cost = gate.cost(track, plot, GATE_SQUARED) + Score.doubt(track) + WEAVING_COST * track.weaving();
-            if (cost < newTrackCost && edges.mayTake(track, plot) && !tracks.looks.isTaken(track, plot)) {
+            if (cost < newTrackCost
+                    && edges.mayTake(track, plot)
+                    && (mayTakeAnother(track, plot) || !tracks.looks.isTaken(track, plot))) {
                 count = keepIfAmongNearest(count, track, cost);
             }
         }
-        if (plot.patch.heavyClutter.isSuspected()) {
-            count = keepSeniorsIfAny(plot, count);
+        if (plot.clutter != null) {
+            count = keepSeniorsIfAny(plot.clutter.alarm, plot.timeMs, count);
         }
         assignment.addRow(newTrackCost);
         for (int i = 0; i < count; i++) {
@@ -187,11 +190,11 @@ final class Associator {
     }
 
     /** In rain there are more false tracks than real ones, and they must not push those off their plots. */
-    private int keepSeniorsIfAny(Report plot, int count) {
+    private int keepSeniorsIfAny(ClutterAlarm alarm, long timeMs, int count) {
         int kept = 0;
         for (int i = 0; i < count; i++) {
             Track track = nearest[i];
-            if (track.isLive() && (plot.heavyClutterPerM2 > 0 || !plot.patch.heavyClutter.isSuspect(track))) {
+            if (track.isLive() && !alarm.doubts(track, timeMs)) {
                 nearest[kept] = track;
                 nearestCosts[kept++] = nearestCosts[i];
             }
@@ -201,7 +204,7 @@ final class Associator {
 
     /** However vague a report is, one that lies on a track must cost less there than as a new track. */
     private double newTrackCost(Report report) {
-        if (report.heavyClutterPerM2 > 0) {
+        if (report.isInHeavyClutter()) {
             return report.clutterCost() + HEAVY_CLUTTER_MARGIN;
         }
         double inThisClutter = Math.max(NEW_TRACK_COST, CLUTTER_MARGIN - Numbers.roughLog(report.clutterPerM2()));
@@ -238,7 +241,7 @@ final class Associator {
             int chosen = assignment.chosenEdge(row);
             if (chosen != Assignment.NONE) {
                 Report plot = plots.get(row);
-                double asClutter = Math.max(plot.clutterCost(), plot.heavyClutterPerM2 > 0 ? 0 : plot.error.cost(8));
+                double asClutter = Math.max(plot.clutterCost(), plot.isInHeavyClutter() ? 0 : plot.error.cost(8));
                 worth[assignment.column(chosen)] = asClutter - assignment.cost(chosen);
                 if (assignment.firstEdge(row + 1) - assignment.firstEdge(row) > 1) {
                     contested.add(row);
@@ -276,7 +279,7 @@ final class Associator {
 
     private void applyChoice(int row, int chosen, Track track) {
         Report plot = plots.get(row);
-        double rainPerM2 = track.isLive() ? plot.patch.heavyClutter.suspectedPerM2(plot.position) : 0;
+        double rainPerM2 = track.isLive() ? plot.suspectedClutterPerM2() : 0;
         double odds = 1;
         for (int edge = assignment.firstEdge(row); edge < assignment.firstEdge(row + 1); edge++) {
             if (edge == chosen) {
@@ -296,6 +299,15 @@ final class Associator {
         if (edges.wasForwarded(plot)) {
             contest.allowForForwarding();
         }
-        updater.apply(track, plot, contest);
+        if (mayTakeAnother(track, plot) && tracks.looks.isTaken(track, plot)) {
+            updater.applyAnother(track, plot, contest);
+        } else {
+            updater.apply(track, plot, contest);
+        }
+    }
+
+    /** In rain, a track may have had a false plot from one piece of a scan before its own comes with the next. */
+    private static boolean mayTakeAnother(Track track, Report plot) {
+        return plot.isInDenseClutter() && track.isLive() && !track.isGhost() && !plot.isLate();
     }
 }

@@ -77,7 +77,7 @@ final class Calibration {
         ErrorModel model = plot.errorModel();
         BiasJump.Known known = plot.sensor.radar == null ? plot.sensor.lastJump : null;
         if (plot.isCoarse()
-                || plot.heavyClutterPerM2 > 0
+                || plot.isInHeavyClutter()
                 || plot.isLate()
                 || Earth.isPolar(plot.position.latE7)
                 || !model.jump().wants(fitsWell, plot.sensor.radar != null, known, clock.awakeMs())) {

@@ -70,7 +70,7 @@ final class Census {
         CrowdedArea area =
                 byTile.isEmpty() ? null : byTile.get(TILING.tileAt(plot.position.latE7, plot.position.lonE7));
         Rhythm rhythm = plot.sensor.rhythm;
-        if (area == null || rhythm.periodMs() == 0 || plot.heavyClutterPerM2 > 0) {
+        if (area == null || rhythm.periodMs() == 0 || plot.isInHeavyClutter()) {
             return;
         }
         if (plot.sensor.radar == null && rhythm.periodMs() < SLOW_SCAN_MS) {

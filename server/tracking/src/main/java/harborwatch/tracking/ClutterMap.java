@@ -1,132 +1,87 @@
 package harborwatch.tracking;
 
-/**
- * Heavy clutter, such as rain, in one {@link Patch}. A patch's usual estimate counts tracks that came to nothing, but in
- * rain any track finds plots, so few do. Here the sign is that scan after scan, most plots go to no live track. A new
- * crowd of ships looks like that only for the three or four scans that it takes to confirm them.
- */
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** Where one sensor has heavy clutter, and how thick it is, in cells of about 730 m. Usually it is empty. */
 final class ClutterMap {
     private static final Tiling CELLS = new Tiling(16);
     private static final double CELL_M2 = Numbers.square(CELLS.sideM());
-    /** A patch touches at most five by five cells, so their low bits tell them apart. */
-    private static final int SIDE = 8;
+    /** A cell at the rim is only partly in the rain, so a place is judged by the densest cell this near. */
+    private static final double MARGIN_M = 400;
 
-    private static final int CELLS_IN_PATCH = 16;
     private static final double SHORTEST_SCAN_MS = 2_000;
-    private static final int LEAST_PLOTS = 10;
-    private static final int SCANS_TO_BELIEVE = 5;
-    /** Where ships were being tracked, a crowd does not appear at once, so two scans are enough. */
-    private static final double LEAST_USUAL = 2;
+    private static final double GAIN = 0.3;
+    private static final long MEMORY_MS = 30_000;
+    private static final long SURGE_SPREADS_MS = 5_000;
+    private static final int MOST_CELLS = 4_096;
 
-    private static final double SURGE = 4;
-    private static final double GAIN = 0.4;
-    private static final double LEAST_PLOTS_IN_CELL = 0.5;
-    private static final double DENSE_PER_M2 = 2e-5;
-    private static final long REVOKING_MS = 3_000;
-    private static final float[] NO_CELLS = {};
+    private final Long2ObjectOpenHashMap<Cell> cells = new Long2ObjectOpenHashMap<>(0);
+    private final LongArrayList near = new LongArrayList(0);
+    private long suspectedMs = Long.MIN_VALUE;
+    private long surgedMs = Long.MIN_VALUE;
 
-    private long scanStartMs;
-    private int plots;
-    private int unexplained;
-    private int scansInARow;
-    /** The plots of live tracks in a scan, before the onset. */
-    private float usualOfLive;
+    /** The unexplained plots in one cell. */
+    static final class Cell {
+        final ClutterAlarm alarm;
+        private long scanStartMs;
+        private double inThisScan;
+        private double mean;
 
-    private boolean hasSurged;
-    private long onsetMs;
-    private long believedMs;
-    /** For each cell, the running mean of its unexplained plots in a look. */
-    private float[] cells = NO_CELLS;
+        Cell(ClutterAlarm alarm) {
+            this.alarm = alarm;
+        }
 
-    /** What the means would be if each look had one plot, since they start from nothing. */
-    private double weight;
-
-    private double densestPerM2;
-
-    /** Call it for each plot, before it is associated. */
-    void advance(Report plot) {
-        if (plot.timeMs - scanStartMs > 0.95 * scanMs(plot)) {
-            closeScan(plot.timeMs);
+        /** False plots in one look. */
+        double perM2() {
+            return Math.max(mean, inThisScan) / CELL_M2;
         }
     }
 
+    /** Call it for each timely plot, once it has been assigned. */
     void count(Report plot, boolean isOfLiveTrack) {
-        if (plot.timeMs < scanStartMs) {
+        double periodMs = plot.sensor.rhythm.periodMs();
+        double scanMs = 0.95 * Math.max(periodMs, SHORTEST_SCAN_MS);
+        ClutterAlarm alarm = plot.patch.clutterAlarm;
+        alarm.count(plot.timeMs, scanMs, isOfLiveTrack, plot.timeMs < surgedMs + SURGE_SPREADS_MS);
+        surgedMs = alarm.hasSurged() ? plot.timeMs : surgedMs;
+        suspectedMs = alarm.isSuspected() ? plot.timeMs : suspectedMs;
+        if (isOfLiveTrack || !alarm.isAlert() || cells.size() >= MOST_CELLS) {
             return;
         }
-        plots++;
-        if (!isOfLiveTrack) {
-            unexplained++;
-            hasSurged |= usualOfLive >= LEAST_USUAL && unexplained > LEAST_PLOTS + SURGE * usualOfLive;
-            if (cells.length > 0) {
-                cells[cellOf(plot.position)] += (float) (GAIN * plot.sensor.rhythm.periodMs() / scanMs(plot));
+        Cell cell = cells.computeIfAbsent(CELLS.tileAt(plot.position.latE7, plot.position.lonE7), _ -> new Cell(alarm));
+        if (plot.timeMs - cell.scanStartMs > scanMs) {
+            // The scans in which it had none count too.
+            double scans = cell.mean == 0 ? 1 : Math.max(1, Math.rint((plot.timeMs - cell.scanStartMs) / scanMs));
+            cell.mean += (cell.mean == 0 ? 1 : GAIN) * (cell.inThisScan / scans - cell.mean);
+            cell.inThisScan = 0;
+            cell.scanStartMs = plot.timeMs;
+        }
+        cell.inThisScan += Math.min(1, periodMs / SHORTEST_SCAN_MS);
+    }
+
+    /** The densest cell near a place in which heavy clutter is suspected. */
+    @Nullable
+    Cell at(int latE7, int lonE7, long timeMs) {
+        if (timeMs > suspectedMs + MEMORY_MS) {
+            return null;
+        }
+        Cell densest = null;
+        CELLS.cover(latE7, lonE7, MARGIN_M, MARGIN_M, near);
+        for (int i = 0; i < near.size(); i++) {
+            Cell cell = cells.get(near.getLong(i));
+            if (cell != null && cell.alarm.isSuspected() && (densest == null || cell.perM2() > densest.perM2())) {
+                densest = cell;
             }
         }
+        return densest;
     }
 
-    /** False plots in one look, or zero where there is no heavy clutter. A cell may be only partly in the rain. */
-    double perM2(Position at) {
-        return scansInARow >= SCANS_TO_BELIEVE && cells[cellOf(at)] > LEAST_PLOTS_IN_CELL * weight ? densestPerM2 : 0;
-    }
-
-    /** As {@link #perM2}, but from the first plots on. It protects the tracks that were there before. */
-    double suspectedPerM2(Position at) {
-        return scansInARow < SCANS_TO_BELIEVE && hasSurged
-                ? Math.max(densestPerM2, unexplained / (CELLS_IN_PATCH * CELL_M2))
-                : perM2(at);
-    }
-
-    /** True where a false plot is likely to lie in a ship's gate. */
-    boolean isDenseAt(Position at) {
-        return suspectedPerM2(at) > DENSE_PER_M2;
-    }
-
-    /** True, just after the clutter was recognised, for a track that may have been confirmed by it. */
-    boolean discredits(Track track, long nowMs) {
-        return scansInARow >= SCANS_TO_BELIEVE && nowMs - believedMs < REVOKING_MS && isSuspect(track);
-    }
-
-    boolean isSuspected() {
-        return hasSurged || scansInARow >= SCANS_TO_BELIEVE;
-    }
-
-    /** True for a track that began no earlier than the clutter. */
-    boolean isSuspect(Track track) {
-        return track.birthMs >= (scansInARow > 0 ? onsetMs : scanStartMs) && !track.hasIdentity();
-    }
-
-    private void closeScan(long timeMs) {
-        if (unexplained >= LEAST_PLOTS && 2 * unexplained > plots) {
-            if (scansInARow == 0) {
-                onsetMs = scanStartMs;
-                cells = new float[SIDE * SIDE];
-            }
-            weight = scansInARow == 0 ? 0 : GAIN + (1 - GAIN) * weight;
-            scansInARow = hasSurged && scansInARow > 0 ? Math.max(scansInARow + 1, SCANS_TO_BELIEVE) : scansInARow + 1;
-            believedMs = scansInARow == SCANS_TO_BELIEVE ? timeMs : believedMs;
-            densestPerM2 = 0;
-            for (int cell = 0; cell < cells.length && weight > 0; cell++) {
-                densestPerM2 = Math.max(densestPerM2, cells[cell] / (CELL_M2 * weight));
-                cells[cell] *= (float) (1 - GAIN);
-            }
-        } else {
-            scansInARow = 0;
-            cells = NO_CELLS;
-            hasSurged = false;
-            densestPerM2 = 0;
-            usualOfLive += (float) (GAIN * (plots - unexplained - usualOfLive));
+    /** Takes the time of the sensor's newest report. */
+    void upkeep(long timeMs) {
+        if (!cells.isEmpty()) {
+            cells.values().removeIf(cell -> timeMs - cell.scanStartMs > MEMORY_MS);
         }
-        scanStartMs = timeMs;
-        plots = 0;
-        unexplained = 0;
-    }
-
-    private static double scanMs(Report plot) {
-        return Math.max(plot.sensor.rhythm.periodMs(), SHORTEST_SCAN_MS);
-    }
-
-    private static int cellOf(Position at) {
-        long cell = CELLS.tileAt(at.latE7, at.lonE7);
-        return Math.floorMod(cell >> 32, SIDE) * SIDE + Math.floorMod((int) cell, SIDE);
     }
 }

@@ -24,6 +24,7 @@ final class Duplicates {
 
     private static final int YOUNG_HITS = 12;
     private static final double YOUNG_NEAR_M = 220;
+    private static final double ERRORS_OF_REACH = 4;
     private static final double NEAR_ERRORS = 18;
     private static final double WIDEST_NEAR_M = 350;
     private static final double NAMESAKE_NEAR_M = 500;
@@ -130,6 +131,15 @@ final class Duplicates {
         return mayStay;
     }
 
+    boolean hasSharpTrackWithinError(Track track) {
+        double variance = square(ERRORS_OF_REACH * track.errM);
+        IntArrayList slots = tracks.index.near(
+                centre.set(track.latE7, track.lonE7), track.timeMs, gap.spread(variance, 0, variance), 1);
+        return slots.intStream()
+                .mapToObj(tracks::at)
+                .anyMatch(other -> other != null && other.isLive() && track.isFarCoarserThan(other));
+    }
+
     /** A young track may have been shown while a failover hid its neighbour, and so never been tested against it. */
     private boolean isUntested(Track track, Track other, IntArrayList around) {
         compare(track, other, Math.max(track.timeMs, other.timeMs));
@@ -192,6 +202,8 @@ final class Duplicates {
                 || (track.hasIdentity() && Identities.areTwoTransponders(track, other))
                 || (track.isMoored() && other.isMoored())
                 || (track.differsInNatureFrom(other) && !Identities.areAliases(track, other))
+                || track.isFarCoarserThan(other)
+                || other.isFarCoarserThan(track)
                 || overflies(track, other)
                 || overflies(other, track);
     }

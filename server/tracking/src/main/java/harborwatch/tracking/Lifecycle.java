@@ -4,6 +4,7 @@ import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Shows, hides and ends our own tracks: by their scores where looks are known to have come, and else by silence. */
 final class Lifecycle {
@@ -62,7 +63,7 @@ final class Lifecycle {
     private final Gaussian belief = new Gaussian();
     private final List<Track> ready = new ArrayList<>();
 
-    Lifecycle(Tracks tracks, Sensors sensors, Changes changes, Edges edges, AwakeClock clock) {
+    Lifecycle(Tracks tracks, Sensors sensors, Changes changes, Edges edges, DoubleOdds doubleOdds, AwakeClock clock) {
         this.tracks = tracks;
         this.sensors = sensors;
         this.changes = changes;
@@ -70,7 +71,7 @@ final class Lifecycle {
         this.clock = clock;
         swaps = new Swaps(tracks, changes);
         wildFixes = new WildFixes(tracks);
-        suspicion = new Suspicion(tracks, sensors, clock);
+        suspicion = new Suspicion(tracks, sensors, doubleOdds, clock);
         duplicates = new Duplicates(tracks, sensors, changes, edges, clock);
     }
 
@@ -122,7 +123,8 @@ final class Lifecycle {
         if (edges.hearsReportsOf(track)) {
             Score.charge(track, tracks.looks.chargeMisses(track, sensors, clock.nowMs()));
         }
-        if (track.patch != null && track.patch.heavyClutter.discredits(track, clock.nowMs())) {
+        ClutterAlarm alarm = clutterAlarmAround(track);
+        if (alarm != null && alarm.isBelieved() && alarm.doubts(track, clock.nowMs())) {
             Score.discredit(track);
         }
         long quietMs = clock.awakeMs() - track.heardAwakeMs;
@@ -154,8 +156,9 @@ final class Lifecycle {
     /** Decides whether a track is published as unconfirmed. */
     private void classify(Track track) {
         long quietMs = clock.awakeMs() - track.heardAwakeMs;
-        boolean unconfirmed =
-                track.isLive() ? suspicion.doubts(track) || wasLostInAnOutage(track) : isProbablyReal(track, quietMs);
+        boolean unconfirmed = track.isLive()
+                ? suspicion.doubts(track) || wasLostInAnOutage(track) || isTooCoarseToTell(track)
+                : isProbablyReal(track, quietMs);
         if (unconfirmed != track.isUnconfirmed) {
             track.isUnconfirmed = unconfirmed;
             changes.touch(track);
@@ -183,6 +186,17 @@ final class Lifecycle {
         }
     }
 
+    private static @Nullable ClutterAlarm clutterAlarmAround(Track track) {
+        ClutterMap.Cell cell = track.patch == null ? null : track.patch.clutterAround(track);
+        return cell == null ? null : cell.alarm;
+    }
+
+    /** Coarse plots cannot tell a track from a sharp one within their reach, nor from any if that exceeds a search. */
+    private boolean isTooCoarseToTell(Track track) {
+        return track.isCoarse()
+                && (track.lastErrorM > SweepGrid.WIDEST_SEARCH_M || duplicates.hasSharpTrackWithinError(track));
+    }
+
     private boolean isVague(Track track) {
         return tracks.filters.predict(track, clock.nowMs(), belief).spreadM()
                 > (track.isFlying() ? LOST_FLIGHT_M : LOST_SHIP_M);
@@ -203,7 +217,7 @@ final class Lifecycle {
                 && track.repeats > 0
                 && !track.isFlying()
                 && !track.isOverdue(clock.awakeMs())
-                && !(track.patch != null && track.patch.heavyClutter.isSuspected())
+                && clutterAlarmAround(track) == null
                 && !wildFixes.mayExplain(track);
     }
 

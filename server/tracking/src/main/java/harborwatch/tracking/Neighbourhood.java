@@ -104,7 +104,7 @@ final class Neighbourhood {
 
     private static boolean mayShareAnObject(Track track, Track other) {
         if (!track.isFlying()) {
-            return !other.isFlying() && !track.differsInNatureFrom(other);
+            return !other.isFlying() && !other.isFarCoarserThan(track) && !track.differsInNatureFrom(other);
         }
         double partingSquared = square(track.eastMps - other.eastMps) + square(track.northMps - other.northMps);
         return partingSquared < track.speedSquared() / 4 && !(Math.abs(track.altM - other.altM) > FLIGHT_LEVEL_M);

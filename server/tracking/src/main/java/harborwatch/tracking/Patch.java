@@ -2,6 +2,7 @@ package harborwatch.tracking;
 
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How one sensor behaves over one tile of its cover: its bias, its errors and its clutter. Range and bearing bias are
@@ -32,7 +33,7 @@ final class Patch implements ErrorModel {
     private static final double MOST_CLUTTER_PER_M2 = 2e-5;
     private static final double AREA_M2 = Numbers.square(TILING.sideM());
 
-    final ClutterMap heavyClutter = new ClutterMap();
+    final ClutterAlarm clutterAlarm = new ClutterAlarm();
 
     private final BiasJump jump = new BiasJump();
     private double biasEast;
@@ -144,6 +145,11 @@ final class Patch implements ErrorModel {
         straysWatchedMs = kept.watchedMs;
         sensor = kept;
         return this;
+    }
+
+    /** The heavy clutter that its sensor has around a track. */
+    ClutterMap.@Nullable Cell clutterAround(Track track) {
+        return sensor.clutterMap.at(track.latE7, track.lonE7, track.timeMs);
     }
 
     /** Counts a plot that fitted no track. */

@@ -19,6 +19,9 @@ final class Report {
     /** This outlasts a storm's silence. */
     private static final long SHARP_FOR_MS = 45_000;
 
+    /** At this density a false plot often lies in a ship's gate. */
+    private static final double DENSE_CLUTTER_PER_M2 = 1e-5;
+
     private static final double REACH_SIGMAS = 4;
     private static final double ASSUMED_REACH_M = 400;
 
@@ -52,8 +55,8 @@ final class Report {
     boolean statesError;
     /** The radius of a circle as large as its error ellipse. */
     float errorM;
-    /** Zero unless the plot fell in rain or the like. */
-    double heavyClutterPerM2;
+    /** Set if the plot fell where rain or the like is suspected. */
+    ClutterMap.@Nullable Cell clutter;
     /** For a coarse plot, the sharp track that it is most likely of. */
     @Nullable
     Track explainedBy;
@@ -99,11 +102,7 @@ final class Report {
             sensor.survey(position.latE7, position.lonE7, sensorTimeMs);
             errorModel().correct(this);
         }
-        heavyClutterPerM2 = 0;
-        if (!hasIdentity()) {
-            patch.heavyClutter.advance(this);
-            heavyClutterPerM2 = patch.heavyClutter.perM2(position);
-        }
+        findClutter();
         errorM = (float) Math.sqrt(Math.sqrt(error.determinant()));
     }
 
@@ -124,13 +123,29 @@ final class Report {
         return late;
     }
 
+    void findClutter() {
+        clutter = hasIdentity() ? null : sensor.clutterMap.at(position.latE7, position.lonE7, timeMs);
+    }
+
+    boolean isInHeavyClutter() {
+        return clutter != null && clutter.alarm.isBelieved();
+    }
+
+    boolean isInDenseClutter() {
+        return suspectedClutterPerM2() > DENSE_CLUTTER_PER_M2;
+    }
+
+    double suspectedClutterPerM2() {
+        return clutter == null ? 0 : clutter.perM2();
+    }
+
     double clutterPerM2() {
-        return Math.max(heavyClutterPerM2, patch.clutterPerM2());
+        return Math.max(isInHeavyClutter() ? suspectedClutterPerM2() : 0, patch.clutterPerM2());
     }
 
     /** What the plot costs as clutter, when it is weighed as evidence. */
     double clutterCost() {
-        return heavyClutterPerM2 > 0 ? -Numbers.roughLog(clutterPerM2()) : patch.clutterCost();
+        return isInHeavyClutter() ? -Numbers.roughLog(clutterPerM2()) : patch.clutterCost();
     }
 
     boolean isCoarse() {

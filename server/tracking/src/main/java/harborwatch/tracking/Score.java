@@ -34,6 +34,7 @@ final class Score {
 
     static void credit(Track track, double evidence) {
         double gain = bounded(evidence);
+        track.lastGain = (float) gain;
         double highest = track.leap == null ? TOP : Math.min(TOP, track.leap.highestScore());
         track.score = (float) Math.min(track.score + gain, highest);
     }
@@ -42,6 +43,13 @@ final class Score {
     static void charge(Track track, double misses) {
         double excused = track.isMoored() ? MOORED_EXCUSE : MERGED_PLOTS * track.anchorage * (1 - track.weaving());
         track.score -= (float) (MISS_SCALE * misses * (1 - excused));
+    }
+
+    /** For a better plot of the scan that was last credited. */
+    static void improve(Track track, double evidence) {
+        float better = (float) Numbers.clamp(evidence, track.lastGain, MOST_EVIDENCE);
+        track.score = (float) Math.min(track.score + better - track.lastGain, TOP);
+        track.lastGain = better;
     }
 
     /** Takes back what a track has earned. */

@@ -35,6 +35,7 @@ final class Sensor {
     final Bias clockS = new Bias(CLOCK_PRIOR_S2, CLOCK_DRIFT_S2, LARGEST_CLOCK_S);
 
     final Long2ObjectOpenHashMap<Patch> patches = new Long2ObjectOpenHashMap<>(4);
+    final ClutterMap clutterMap = new ClutterMap();
     final Scatter fixScatter = new Scatter(5, 20, 60);
     /** Over all its cover, for tiles in which too few plots have fallen to tell. */
     final Scatter plotScatter = new Scatter(10, 40, 180);
@@ -149,6 +150,7 @@ final class Sensor {
 
     void upkeep(long elapsedMs) {
         rhythm.upkeep(elapsedMs);
+        clutterMap.upkeep(progressMs);
         clockS.age(elapsedMs * 1e-3);
         if (radar != null) {
             radar.age(elapsedMs * 1e-3);

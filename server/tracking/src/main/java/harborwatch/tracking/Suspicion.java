@@ -36,14 +36,16 @@ final class Suspicion {
     private final AwakeClock clock;
     private final Gaussian belief = new Gaussian();
     private final Neighbourhood neighbourhood;
+    private final DoubleFeatures features;
     private final DoubleOdds doubleOdds;
 
-    Suspicion(Tracks tracks, Sensors sensors, AwakeClock clock) {
+    Suspicion(Tracks tracks, Sensors sensors, DoubleOdds doubleOdds, AwakeClock clock) {
         this.tracks = tracks;
         this.sensors = sensors;
         this.clock = clock;
         neighbourhood = new Neighbourhood(tracks, clock);
-        doubleOdds = new DoubleOdds(tracks, clock);
+        this.doubleOdds = doubleOdds;
+        features = new DoubleFeatures(tracks, clock);
     }
 
     /** Call it once a second for a live track. */
@@ -103,7 +105,7 @@ final class Suspicion {
             // Aircraft fly this close only in formation, and looks then see both.
             return looks.both() <= FORMATION_SHARE * looks.either() ? 1 : 0;
         }
-        return doubleOdds.of(track, vagueM, rival, neighbourhood, looks);
+        return doubleOdds.of(track.id, features.of(track, vagueM, rival, neighbourhood, looks));
     }
 
     /** A tug and its tow, or ships moored side by side, give one plot, but each says where it is. */

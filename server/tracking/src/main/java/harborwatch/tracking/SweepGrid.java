@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * that it can rule out. A slot is listed with slack, and again only when it outgrows that: a ship at anchor costs nothing.
  */
 final class SweepGrid {
-    private static final double WIDEST_SEARCH_M = 2_500;
+    static final double WIDEST_SEARCH_M = 2_500;
     /** These bound the work when thousands of tracks lie on one spot. */
     private static final int MOST_PER_BUCKET = 1_000;
 

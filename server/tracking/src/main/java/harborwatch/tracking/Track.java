@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Track {
     static final int NONE = -1;
+
+    private static final float COARSE_M = 250;
+    private static final float COARSER = 5;
     /** A row cannot tell ages much above these 40 days apart. */
     private static final long OLDEST_RANKED_MS = 40 * 86_400_000L;
 
@@ -80,6 +83,8 @@ final class Track {
 
     /** The log odds that the object exists. */
     float score;
+    /** What its last plot added to that. */
+    float lastGain;
 
     /** The recent mean of its plots' squared distances, which is 2 if the filter is right. */
     float misfit = 2;
@@ -237,6 +242,15 @@ final class Track {
 
     boolean isLoneFix() {
         return hasIdentity() && hits == 1;
+    }
+
+    /** True if it lives on plots that are far less sharp than ships are apart. */
+    boolean isCoarse() {
+        return lastErrorM > COARSE_M && !hasIdentity() && !isFlying();
+    }
+
+    boolean isFarCoarserThan(Track other) {
+        return isCoarse() && lastErrorM > COARSER * other.lastErrorM;
     }
 
     boolean isFlying() {

@@ -33,9 +33,14 @@ public final class Tracker implements Tracking {
 
     /** {@code newTrackIds} gives ids that no tracker has used, and never zero. */
     public Tracker(Territory territory, LongSupplier newTrackIds) {
+        this(territory, newTrackIds, DoubleOdds.FITTED);
+    }
+
+    /** For fitting and trying other odds. */
+    public Tracker(Territory territory, LongSupplier newTrackIds, DoubleOdds doubleOdds) {
         changes = new Changes(tracks, inbox, newTrackIds);
         edges = new Edges(territory, tracks, sensors, inbox, changes, clock);
-        lifecycle = new Lifecycle(tracks, sensors, changes, edges, clock);
+        lifecycle = new Lifecycle(tracks, sensors, changes, edges, doubleOdds, clock);
         lateReports = new LateReports(tracks, changes, clock);
         var calibration = new Calibration(tracks, clock);
         var fastStarter = new FastStarter();

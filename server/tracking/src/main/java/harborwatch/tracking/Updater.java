@@ -114,6 +114,15 @@ final class Updater {
         }
     }
 
+    /** Weighs in a further plot of a scan, as probabilistic data association does. The scan's best one sets the score. */
+    void applyAnother(Track track, Report plot, Contest contest) {
+        changes.apply(track, plot);
+        if (track.timeMs - plot.timeMs < Trails.PAST_MS) {
+            filter(track, plot, contest);
+            Score.improve(track, contest.evidence);
+        }
+    }
+
     /** Lists a report in a track's lineage, and leaves the track as it is. */
     void list(Track track, Report report) {
         if (track.isGhost()) {
@@ -148,8 +157,7 @@ final class Updater {
         place.at(offset.east, offset.north)
                 .spread(error.ee * doubt, error.en * doubt, error.nn * doubt)
                 .widenAlong(track.eastMps, track.northMps, report.timeVariance);
-        boolean inClutter =
-                track.isLive() && !report.hasIdentity() && report.patch.heavyClutter.isDenseAt(report.position);
+        boolean inClutter = track.isLive() && report.isInDenseClutter();
         if (inClutter) {
             tracks.filters.presumeSteady(track);
         }

@@ -8,7 +8,9 @@ import harborwatch.simulator.scenario.Mishap;
 import harborwatch.simulator.scenario.Scenario;
 import harborwatch.simulator.sensor.Packet;
 import harborwatch.simulator.world.Truth;
+import harborwatch.tracking.DoubleOdds;
 import harborwatch.tracking.Step;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** A scenario played through trackers and scored, in simulated time and with no cluster. */
@@ -25,10 +27,14 @@ public final class OfflineRun {
     private long observations;
 
     public OfflineRun(Scenario scenario, Partitioning partitioning) {
+        this(scenario, partitioning, DoubleOdds.FITTED);
+    }
+
+    public OfflineRun(Scenario scenario, Partitioning partitioning, DoubleOdds doubleOdds) {
         this.scenario = scenario;
         simulation = new Simulation(scenario, START_MS);
         scorer = new PictureScorer(scenario, START_MS);
-        trackers = new TrackerGroup(partitioning);
+        trackers = new TrackerGroup(partitioning, doubleOdds);
     }
 
     public OfflineRun play(int seconds) {
@@ -66,6 +72,10 @@ public final class OfflineRun {
 
     public long observations() {
         return observations;
+    }
+
+    public Set<Long> surplusTracks() {
+        return scorer.surplusTracks();
     }
 
     public Score score() {

@@ -3,6 +3,7 @@ package harborwatch.checker.offline;
 import harborwatch.model.CellMap;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackTable;
+import harborwatch.tracking.DoubleOdds;
 import harborwatch.tracking.SensorEstimate;
 import harborwatch.tracking.Step;
 import harborwatch.tracking.Territory;
@@ -18,6 +19,7 @@ import java.util.stream.IntStream;
 public final class TrackerGroup {
     private static final long TRANSIT_MS = 60;
 
+    private final DoubleOdds doubleOdds;
     private final List<Member> members;
     private final Queue<Delivery> inTransit = new ArrayDeque<>();
     private CellMap cells;
@@ -27,7 +29,8 @@ public final class TrackerGroup {
 
     private record Delivery(long dueMs, LongConsumer arrive) {}
 
-    public TrackerGroup(Partitioning partitioning) {
+    public TrackerGroup(Partitioning partitioning, DoubleOdds doubleOdds) {
+        this.doubleOdds = doubleOdds;
         cells = new CellMap(partitioning.cellLevel(), partitioning.trackers());
         members = IntStream.range(0, partitioning.trackers())
                 .mapToObj(Member::new)
@@ -91,7 +94,7 @@ public final class TrackerGroup {
         }
 
         Tracker newTracker() {
-            return new Tracker(this, () -> ++lastTrackId);
+            return new Tracker(this, () -> ++lastTrackId, doubleOdds);
         }
 
         Step step(long nowMs) {

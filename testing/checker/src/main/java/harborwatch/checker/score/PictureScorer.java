@@ -19,6 +19,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Scores a published picture against a simulation's truth. Tell it of packets, updates and truths in the order of
@@ -151,6 +152,11 @@ public final class PictureScorer {
         if ((truth.timeMs() - startMs) % 10_000 == 0) {
             labels.removeOlderThan(truth.timeMs() - LABELS_KEPT_MS, (_, _, _) -> {});
         }
+    }
+
+    /** The tracks on the screen at the last sample that were an object's second. */
+    public Set<Long> surplusTracks() {
+        return screen.surplusTracks();
     }
 
     public Score score() {

@@ -6,7 +6,9 @@ import harborwatch.simulator.world.Plane.Point;
 import harborwatch.simulator.world.Truth;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,7 @@ final class Sample {
     private final List<Shown> shown;
     private final @Nullable Shown[] bySlot;
     private final List<Shown> unmatched = new ArrayList<>();
+    private final Set<Long> surplus = new HashSet<>();
     private final BitSet nearAircraft = new BitSet();
 
     record Shown(SeenTrack track, Point at) {}
@@ -77,11 +80,18 @@ final class Sample {
      */
     BitSet doubledSlots() {
         var doubled = new BitSet();
+        surplus.clear();
         var firmlyOwned = new BitSet();
         for (Shown one : shown) {
             SeenTrack.Owner owner = one.track().owner();
             if (owner.firm() && truth.isPresent(owner.object())) {
                 int slot = truth.slotOf(owner.object());
+                Shown matched = bySlot[slot];
+                if (matched != null
+                        && one.track().object != owner.object()
+                        && matched.track().owner().equals(owner)) {
+                    surplus.add(one.track().id);
+                }
                 (firmlyOwned.get(slot) ? doubled : firmlyOwned).set(slot);
             }
         }
@@ -89,9 +99,15 @@ final class Sample {
             int slot = blame(one);
             if (slot != Matching.NONE && bySlot[slot] != null) {
                 doubled.set(slot);
+                surplus.add(one.track().id);
             }
         }
         return doubled;
+    }
+
+    /** Of the tracks behind the last {@link #doubledSlots}, those that are not on the doubled object. */
+    Set<Long> surplusTracks() {
+        return surplus;
     }
 
     /** The tracks that match an object, are fed by it or are blamed on it. */

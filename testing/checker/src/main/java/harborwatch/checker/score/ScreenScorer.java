@@ -7,6 +7,7 @@ import harborwatch.model.Status;
 import harborwatch.simulator.world.Truth;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Scores all that an officer sees: the live and the unconfirmed tracks together. */
 final class ScreenScorer {
@@ -19,12 +20,19 @@ final class ScreenScorer {
     private final Mean unmatchedUnconfirmed = new Mean();
     private final Mean losses = new Mean();
 
+    private Set<Long> surplusTracks = Set.of();
+
+    Set<Long> surplusTracks() {
+        return surplusTracks;
+    }
+
     void noteLeaving(SeenTrack track) {
         objectsOfLeavers.add(track.lastObjectOnScreen);
     }
 
     void add(Truth truth, List<Shown> shown, Sample sample, Careers careers, long elapsedMs, boolean warm) {
         doubles.add(truth, sample, elapsedMs);
+        surplusTracks = sample.surplusTracks();
         for (Shown one : shown) {
             SeenTrack track = one.track();
             track.objectOnScreen = track.object;
