@@ -1,5 +1,6 @@
 package harborwatch.control;
 
+import harborwatch.control.state.TopologyEdit;
 import harborwatch.control.plan.Health;
 import harborwatch.control.plan.Placer;
 import harborwatch.control.plan.Probation;
@@ -59,7 +60,7 @@ public final class Controller implements LogMachine {
     private final ReplicatedLog log;
     private final Context context;
     private ClusterState state;
-    private @Nullable Reign reign;
+    private @Nullable Term leading;
 
     public Controller(ReplicatedLog log, Context context) {
         this.log = log;
@@ -69,11 +70,11 @@ public final class Controller implements LogMachine {
 
     /** On the log's thread. Gives the version that has the change, or fails: with {@link Refusal} if for good. */
     public CompletableFuture<Long> submit(Request request) {
-        if (reign == null || reign.waiting.size() >= MAX_WAITING_REQUESTS) {
+        if (leading == null || leading.waiting.size() >= MAX_WAITING_REQUESTS) {
             return CompletableFuture.failedFuture(new IOException("the controller is not taking requests here"));
         }
         var version = new CompletableFuture<Long>();
-        reign.waiting.add(new Waiting(request, version));
+        leading.waiting.add(new Waiting(request, version));
         return version;
     }
 
@@ -86,31 +87,31 @@ public final class Controller implements LogMachine {
         state = state.after(entry);
         context.copy().apply(entry);
         context.copy().install(state);
-        if (reign != null) {
-            reign.onApplied(bytes);
+        if (leading != null) {
+            leading.onApplied(bytes);
         }
     }
 
     @Override
     public void onLeader(long term) {
         onFollower();
-        reign = new Reign(term);
+        leading = new Term(term);
     }
 
     @Override
     public void onFollower() {
-        if (reign != null) {
-            reign.end();
-            reign = null;
+        if (leading != null) {
+            leading.end();
+            leading = null;
         }
     }
 
     @Override
     public long poll() {
-        if (reign == null) {
+        if (leading == null) {
             return FOLLOWER_POLL_MS;
         }
-        reign.poll(context.monotonicMs().getAsLong());
+        leading.poll(context.monotonicMs().getAsLong());
         return LEADER_POLL_MS;
     }
 
@@ -126,21 +127,21 @@ public final class Controller implements LogMachine {
     }
 
     /** What the leader holds for one term. */
-    private final class Reign {
+    private final class Term {
         private final long term;
         private final Queue<Waiting> waiting = new ArrayDeque<>();
         private final Probation probation = new Probation();
-        private final CellKeeper cellKeeper;
+        private final CellMover cellMover;
         private @Nullable Appended appended;
         private long placedAtMs;
         private long spreadAtMs;
         private long behindSinceMs = Long.MAX_VALUE;
         private boolean toldOfLoss;
 
-        Reign(long term) {
+        Term(long term) {
             this.term = term;
             placedAtMs = spreadAtMs = context.monotonicMs().getAsLong();
-            cellKeeper = new CellKeeper(context.workers(), state.topology().cells(), placedAtMs);
+            cellMover = new CellMover(context.workers(), context.health(), state.topology().cells(), placedAtMs);
         }
 
         void poll(long nowMs) {
@@ -200,8 +201,8 @@ public final class Controller implements LogMachine {
 
         private Topology plan(long nowMs) {
             Topology next = state.topology();
-            var cells = cellKeeper.step(next, nowMs);
-            if (!cells.moved().equals(next.cells().moved())) {
+            var cells = cellMover.step(next, nowMs);
+            if (!cells.equals(next.cells())) {
                 next = next.with(cells);
             }
             if (nowMs - placedAtMs >= PLACE_EVERY_MS) {
@@ -220,7 +221,11 @@ public final class Controller implements LogMachine {
 
         private void append(Change change, CompletableFuture<Long> version, long nowMs) {
             var out = new ByteWriter();
-            new Entry(state.version(), change).write(out);
+            // Until the first entry, each node has a topology of its own, so that one must be whole.
+            Change entered = change instanceof Change.NewTopology(Topology next) && state.version() > 0
+                    ? TopologyEdit.between(state.topology(), next)
+                    : change;
+            new Entry(state.version(), entered).write(out);
             appended = new Appended(out.view(), nowMs, version);
             log.append(term, out.view());
         }

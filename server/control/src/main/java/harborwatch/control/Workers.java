@@ -1,5 +1,7 @@
 package harborwatch.control;
 
+import java.util.List;
+import harborwatch.model.CellSet;
 import harborwatch.control.plan.WorkerSpread.Handover;
 import harborwatch.stream.shard.ShardReport;
 import java.util.concurrent.CompletableFuture;
@@ -9,8 +11,11 @@ public interface Workers {
     /** Fails if the shard has no worker that answers. */
     CompletableFuture<ShardReport> report(int shard);
 
-    /** Whether the shard's worker has started to give the cell away. */
-    CompletableFuture<Boolean> moveCell(int shard, long cell, int toShard);
+    /** What workers have sent unasked since the last call: the newest of each. */
+    List<ShardReport> takeReports();
+
+    /** Whether the shard's worker has started to give the cells away. */
+    CompletableFuture<Boolean> moveCells(int shard, CellSet cells, int toShard);
 
     /** Best effort. */
     void handOver(Handover handover);

@@ -1,5 +1,6 @@
 package harborwatch.control;
 
+import harborwatch.model.CellSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -37,7 +38,7 @@ final class ControllerTest implements ReplicatedLog, Workers {
                     .mapToObj(id -> new Member(id, "", "", "", ""))
                     .toList(),
             9,
-            2);
+            new Placer.Policy(2, 5, 60_000));
     private final Map<String, Peers.Responder> responders = new HashMap<>();
     private final Map<Integer, ShardReport> reports = new HashMap<>();
     private final Queue<ByteBuffer> appended = new ArrayDeque<>();
@@ -48,7 +49,7 @@ final class ControllerTest implements ReplicatedLog, Workers {
             this,
             new Controller.Context(
                     founding,
-                    new Placer.Policy(2, 60_000),
+                    new Placer.Policy(2, 5, 60_000),
                     copy,
                     () -> new Health(Map.of(), Map.of(), Map.of()),
                     this,
@@ -166,12 +167,16 @@ final class ControllerTest implements ReplicatedLog, Workers {
 
     @Override
     public CompletableFuture<ShardReport> report(int shard) {
-        ShardReport report = reports.get(shard);
-        return report == null ? new CompletableFuture<>() : CompletableFuture.completedFuture(report);
+        throw new AssertionError("no shard need be asked");
     }
 
     @Override
-    public CompletableFuture<Boolean> moveCell(int shard, long cell, int toShard) {
+    public List<ShardReport> takeReports() {
+        return List.copyOf(reports.values());
+    }
+
+    @Override
+    public CompletableFuture<Boolean> moveCells(int shard, CellSet cells, int toShard) {
         throw new AssertionError("nothing is hot");
     }
 

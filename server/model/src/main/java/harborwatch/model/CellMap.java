@@ -1,44 +1,43 @@
 package harborwatch.model;
 
-import com.google.common.geometry.S2CellId;
+import harborwatch.model.CellSet.Range;
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.Long2IntRBTreeMap;
-import it.unimi.dsi.fastutil.longs.Long2IntSortedMap;
-import it.unimi.dsi.fastutil.longs.Long2IntSortedMaps;
-import it.unimi.dsi.fastutil.longs.LongComparator;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
- * Which shard owns each point on Earth. Base cells are hashed over the founding shards, and moved cells override
- * that. Immutable. Moved cells never overlap: a move splits the cell around it, and joins four siblings that end
- * up with one owner.
+ * Which shard owns each point on Earth. Ranges of the S2 curve are assigned to shards. Wherever none is, base cells are
+ * hashed over the founding shards, so traffic in a new place is spread from its first moment. Immutable.
  */
 public final class CellMap {
     /** The answer of {@link #ownerOfWhole} for a cell with several owners. */
     public static final int MIXED = -1;
 
-    private static final LongComparator CURVE_ORDER = Long::compareUnsigned;
+    private static final int HASHED = -2;
+
+    /** A range with one owner. */
+    public record Run(Range range, int owner) {}
 
     private final int baseLevel;
     private final int foundingShards;
-    private final Long2IntSortedMap moved;
-    // The moved cells again, for binary search. Shifted right by one bit, S2 ids sort as signed numbers.
-    private final long[] firstLeaves;
-    private final long[] cells;
+    // The curve in pieces, each of which ends where the next starts, and has another owner.
+    private final long[] starts;
     private final int[] owners;
 
-    /** A map with no moves. Shards are numbered from 0. */
+    /** A map with nothing assigned. Shards are numbered from 0. */
     public CellMap(int baseLevel, int foundingShards) {
-        this(baseLevel, foundingShards, new Long2IntRBTreeMap(CURVE_ORDER));
+        this(baseLevel, foundingShards, new long[] {0}, new int[] {HASHED});
     }
 
-    private CellMap(int baseLevel, int foundingShards, Long2IntSortedMap moved) {
+    private CellMap(int baseLevel, int foundingShards, long[] starts, int[] owners) {
         this.baseLevel = baseLevel;
         this.foundingShards = foundingShards;
-        this.moved = moved;
-        cells = moved.keySet().toLongArray();
-        owners = moved.values().toIntArray();
-        firstLeaves = Arrays.stream(cells).map(cell -> firstLeaf(cell) >>> 1).toArray();
+        this.starts = starts;
+        this.owners = owners;
     }
 
     public int baseLevel() {
@@ -49,9 +48,17 @@ public final class CellMap {
         return foundingShards;
     }
 
-    /** The cells that are not with their founding owner, and who has them. */
-    public Long2IntSortedMap moved() {
-        return Long2IntSortedMaps.unmodifiable(moved);
+    /** All that is not hashed, in order. */
+    public List<Run> assigned() {
+        return IntStream.range(0, starts.length)
+                .filter(piece -> owners[piece] != HASHED)
+                .mapToObj(piece -> new Run(new Range(starts[piece], endOf(piece)), owners[piece]))
+                .toList();
+    }
+
+    public boolean isAssigned(Range range) {
+        return IntStream.rangeClosed(pieceAt(range.first()), pieceAt(range.end() - 1))
+                .allMatch(piece -> owners[piece] != HASHED);
     }
 
     public int ownerAt(int latE7, int lonE7) {
@@ -59,18 +66,29 @@ public final class CellMap {
     }
 
     public int ownerOf(long leaf) {
-        int index = movedCellAt(leaf);
-        return index < 0 ? foundingOwner(leaf) : owners[index];
+        int owner = owners[pieceAt(CellSet.placeOf(leaf))];
+        return owner == HASHED ? foundingOwner(leaf) : owner;
     }
 
-    /** The one owner of a cell at or below the base level, or {@link #MIXED}. */
+    /** The one owner of a cell, or {@link #MIXED}. */
     public int ownerOfWhole(long cell) {
-        long first = firstLeaf(cell);
-        int index = movedCellAt(first);
-        if (index >= 0) {
-            return new S2CellId(cells[index]).contains(new S2CellId(cell)) ? owners[index] : MIXED;
+        Range range = Range.of(cell);
+        Run first = runFrom(range.first(), range.end());
+        return first.range().equals(range) ? first.owner() : MIXED;
+    }
+
+    public boolean belongsTo(CellSet cells, int shard) {
+        return cells.ranges().stream()
+                .allMatch(range -> runFrom(range.first(), range.end()).equals(new Run(range, shard)));
+    }
+
+    /** Who has what of a range, in order. It takes time for each hashed base cell. */
+    public List<Run> runsIn(Range range) {
+        var runs = new ArrayList<Run>();
+        for (long at = range.first(); at < range.end(); at = runs.getLast().range().end()) {
+            runs.add(runFrom(at, range.end()));
         }
-        return within(moved, cell).isEmpty() ? foundingOwner(first) : MIXED;
+        return runs;
     }
 
     /** The largest cell around a leaf, up to the base cell, that has one owner. */
@@ -82,36 +100,57 @@ public final class CellMap {
         return Cells.parent(leaf, level);
     }
 
-    /** This map with a cell, at or below the base level, given to {@code owner}. */
     public CellMap assign(long cell, int owner) {
-        var id = new S2CellId(cell);
-        if (!id.isValid() || id.level() < baseLevel) {
-            throw new IllegalArgumentException("cell " + id.toToken() + " is not within one base cell");
-        }
-        var next = new Long2IntRBTreeMap(moved);
-        splitDownTo(next, id);
-        within(next, cell).clear();
-        if (owner != foundingOwner(cell)) {
-            next.put(joinUpFrom(next, id, owner), owner);
-        }
-        return new CellMap(baseLevel, foundingShards, next);
+        return assign(CellSet.of(cell), owner);
     }
 
-    public void write(ByteWriter out) {
-        out.putVarint(baseLevel).putVarint(foundingShards).putVarint(cells.length);
-        for (int i = 0; i < cells.length; i++) {
-            out.putLong(cells[i]).putVarint(owners[i]);
+    public CellMap assign(CellSet cells, int owner) {
+        return assign(cells.ranges().stream().map(range -> new Run(range, owner)).toList());
+    }
+
+    /** The runs are in order, and do not overlap. */
+    public CellMap assign(List<Run> runs) {
+        var nextStarts = new LongArrayList();
+        var nextOwners = new IntArrayList();
+        int run = 0;
+        for (long at = 0; at < CellSet.END; ) {
+            long nextRunAt = run < runs.size() ? runs.get(run).range().first() : CellSet.END;
+            int piece = pieceAt(at);
+            int owner = at < nextRunAt ? owners[piece] : runs.get(run).owner();
+            if (nextOwners.isEmpty() || nextOwners.topInt() != owner) {
+                nextStarts.add(at);
+                nextOwners.add(owner);
+            }
+            at = at < nextRunAt ? Math.min(nextRunAt, endOf(piece)) : runs.get(run++).range().end();
         }
+        return new CellMap(baseLevel, foundingShards, nextStarts.toLongArray(), nextOwners.toIntArray());
+    }
+
+    /** As a list of cells, which is what every release's clients read. */
+    public void write(ByteWriter out) {
+        var cells = new ByteWriter();
+        int count = 0;
+        for (Run run : assigned()) {
+            for (long cell : run.range().cells()) {
+                cells.putLong(cell).putVarint(run.owner());
+                count++;
+            }
+        }
+        out.putVarint(baseLevel).putVarint(foundingShards).putVarint(count).putBytes(cells.view());
     }
 
     public static CellMap read(ByteReader in) {
-        int baseLevel = in.getVarintAsInt();
-        int foundingShards = in.getVarintAsInt();
-        var moved = new Long2IntRBTreeMap(CURVE_ORDER);
+        var founding = new CellMap(in.getVarintAsInt(), in.getVarintAsInt());
+        var runs = new ArrayList<Run>();
         for (int left = in.getCount(); left > 0; left--) {
-            moved.put(in.getLong(), in.getVarintAsInt());
+            var run = new Run(Range.of(in.getLong()), in.getVarintAsInt());
+            long earliest = runs.isEmpty() ? 0 : runs.getLast().range().end();
+            if (run.range().first() < earliest || run.range().end() <= run.range().first()) {
+                throw new FormatException("the cells of a cell map are out of order");
+            }
+            runs.add(run);
         }
-        return new CellMap(baseLevel, foundingShards, moved);
+        return founding.assign(runs);
     }
 
     @Override
@@ -119,57 +158,36 @@ public final class CellMap {
         return other instanceof CellMap map
                 && baseLevel == map.baseLevel
                 && foundingShards == map.foundingShards
-                && Arrays.equals(cells, map.cells)
+                && Arrays.equals(starts, map.starts)
                 && Arrays.equals(owners, map.owners);
     }
 
     @Override
     public int hashCode() {
-        return Arrays.hashCode(cells) ^ Arrays.hashCode(owners);
+        return Arrays.hashCode(starts) ^ Arrays.hashCode(owners);
     }
 
-    private int movedCellAt(long leaf) {
-        int found = Arrays.binarySearch(firstLeaves, leaf >>> 1);
-        int index = found >= 0 ? found : -found - 2;
-        return index >= 0 && Cells.contains(cells[index], leaf) ? index : -1;
-    }
-
-    private int foundingOwner(long cell) {
-        return (int) Long.remainderUnsigned(HashCommon.murmurHash3(Cells.parent(cell, baseLevel)), foundingShards);
-    }
-
-    private void splitDownTo(Long2IntSortedMap map, S2CellId cell) {
-        for (int level = baseLevel; level < cell.level(); level++) {
-            S2CellId ancestor = cell.parent(level);
-            if (map.containsKey(ancestor.id())) {
-                int owner = map.remove(ancestor.id());
-                ancestor.children().forEach(child -> map.put(child.id(), owner));
-            }
+    private Run runFrom(long first, long limit) {
+        int owner = ownerOf(CellSet.leafAt(first));
+        long end = first;
+        while (end < limit && ownerOf(CellSet.leafAt(end)) == owner) {
+            int piece = pieceAt(end);
+            long baseCellEnd = Range.of(Cells.parent(CellSet.leafAt(end), baseLevel)).end();
+            end = owners[piece] == HASHED && foundingShards > 1 ? Math.min(endOf(piece), baseCellEnd) : endOf(piece);
         }
+        return new Run(new Range(first, Math.min(end, limit)), owner);
     }
 
-    private long joinUpFrom(Long2IntSortedMap map, S2CellId cell, int owner) {
-        while (cell.level() > baseLevel && siblingsBelongTo(map, cell, owner)) {
-            cell = cell.parent();
-            within(map, cell.id()).clear();
-        }
-        return cell.id();
+    private int pieceAt(long place) {
+        int found = Arrays.binarySearch(starts, place);
+        return found >= 0 ? found : -found - 2;
     }
 
-    private static boolean siblingsBelongTo(Long2IntSortedMap map, S2CellId cell, int owner) {
-        for (S2CellId sibling : cell.parent().children()) {
-            if (!sibling.equals(cell) && map.getOrDefault(sibling.id(), MIXED) != owner) {
-                return false;
-            }
-        }
-        return true;
+    private long endOf(int piece) {
+        return piece + 1 < starts.length ? starts[piece + 1] : CellSet.END;
     }
 
-    private static Long2IntSortedMap within(Long2IntSortedMap map, long cell) {
-        return map.subMap(firstLeaf(cell), cell + Long.lowestOneBit(cell));
-    }
-
-    private static long firstLeaf(long cell) {
-        return cell - Long.lowestOneBit(cell) + 1;
+    private int foundingOwner(long leaf) {
+        return (int) Long.remainderUnsigned(HashCommon.murmurHash3(Cells.parent(leaf, baseLevel)), foundingShards);
     }
 }

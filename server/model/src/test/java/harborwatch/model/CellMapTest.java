@@ -1,5 +1,8 @@
 package harborwatch.model;
 
+import java.util.List;
+import harborwatch.model.CellMap.Run;
+import harborwatch.model.CellSet.Range;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -24,7 +27,7 @@ class CellMapTest {
         int[] expected = LongStream.of(leaves).mapToInt(map::ownerOf).toArray();
 
         for (int move = 0; move < 300; move++) {
-            long cell = Cells.parent(leaves[random.nextInt(leaves.length)], random.nextInt(9, 13));
+            long cell = Cells.parent(leaves[random.nextInt(leaves.length)], random.nextInt(7, 13));
             int owner = random.nextInt(4);
             map = map.assign(cell, owner);
             for (int i = 0; i < leaves.length; i++) {
@@ -46,13 +49,21 @@ class CellMapTest {
             assertThat(map.ownerOfWhole(parent.id())).isNotEqualTo(5);
             map = map.assign(child.id(), 5);
         }
-        assertThat(map.moved().keySet().toLongArray()).containsExactly(parent.id());
+        assertThat(map.assigned()).containsExactly(new Run(Range.of(parent.id()), 5));
         assertThat(map.ownerOfWhole(parent.parent().id())).isEqualTo(CellMap.MIXED);
     }
 
     @Test
-    void refusesACellAboveTheBaseLevel() {
-        long cell = Cells.parent(Cells.leafAt(0, 0), 8);
-        assertThatIllegalArgumentException().isThrownBy(() -> new CellMap(9, 2).assign(cell, 1));
+    void anyRangeIsWrittenAsTheCellsThatMakeItUp() {
+        var random = new SplittableRandom(8);
+        for (int round = 0; round < 200; round++) {
+            long first = random.nextLong(CellSet.END) & -1L << random.nextInt(62);
+            var range = new Range(first, round == 0 ? CellSet.END : random.nextLong(first, CellSet.END) + 1);
+            assertThat(CellSet.of(LongStream.of(range.cells())
+                            .filter(cell -> new S2CellId(cell).isValid())
+                            .mapToObj(Range::of)
+                            .toList()))
+                    .isEqualTo(CellSet.of(List.of(range)));
+        }
     }
 }

@@ -52,7 +52,7 @@ final class Membership {
                 : Placer.found(
                         config.nodes().subList(0, config.founders()),
                         cellLevel,
-                        config.tuning().shardsPerNode());
+                        config.tuning().policy());
     }
 
     /** On one thread. */

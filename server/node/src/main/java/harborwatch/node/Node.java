@@ -112,13 +112,11 @@ public final class Node implements Closeable {
         data = DataPath.create(config, peers, gossip, shards, names);
         var workers = new RemoteWorkers(peers, gossip.directory(), shards);
         logs = startLogs(onFatal);
-        var policy = new Placer.Policy(
-                config.tuning().shardsPerNode(), config.tuning().rebuildAfter().toMillis());
         var metrics = new PrometheusRegistry();
         links.register(metrics);
         var machines = new NodeMachines(
                 logs,
-                new Controller.Context(founding, policy, copy, gossip::health, workers, Timers::monotonicMs),
+                new Controller.Context(founding, config.tuning().policy(), copy, gossip::health, workers, Timers::monotonicMs),
                 new NodeMachines.ShardParts(
                         shards,
                         gossip,
@@ -130,7 +128,7 @@ public final class Node implements Closeable {
         hosting = new Hosting(config.id(), logs, machines, shards);
         ControllerClient.serve(peers, machines::decide);
         ClusterView.serveVouching(peers, logs::vouch);
-        startTimers();
+        startTimers(workers);
         http = new HttpFront(
                 config, new ClusterView(peers, copy, gossip, controller, workers), data, metrics, contact, warmUp);
     }
@@ -208,11 +206,11 @@ public final class Node implements Closeable {
         });
     }
 
-    private void startTimers() {
+    private void startTimers(RemoteWorkers workers) {
         timers.every(Gossip.BEAT_EVERY_MS, "heartbeat", this::beat);
         data.router().onPollWanted(timers.onDemand(Router.POLL_INTERVAL_MS, "router", data.router()::poll));
         timers.every(data.picture()::pollIntervalMs, "picture", data.picture()::poll);
-        timers.every(REFRESH_REPORTS_EVERY_MS, "reports", data.shards()::refresh);
+        timers.every(REFRESH_REPORTS_EVERY_MS, "reports", () -> data.shards().refresh(report -> workers.offer(report, Timers.monotonicMs())));
         timers.every(NOTICE_SILENCE_EVERY_MS, NOTICE_SILENCE_EVERY_MS, "notices", membership::noticeSilence);
         timers.every(RECONCILE_EVERY_MS, "reconcile-due", reconcileSoon);
         copy.listen((_, _) -> reconcileSoon.run());

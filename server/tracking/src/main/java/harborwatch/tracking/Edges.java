@@ -1,5 +1,6 @@
 package harborwatch.tracking;
 
+import harborwatch.model.CellSet;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Cells;
@@ -166,12 +167,12 @@ final class Edges {
         }
     }
 
-    void releaseCell(long cell, int neighbour) {
+    void releaseCells(CellSet cells, int neighbour) {
         shipment(parcels, neighbour).lessons = Lessons.write(sensors, clock.awakeMs());
         tracks.forEach(track -> {
             if (!track.isGhost()
                     && !track.isCandidate()
-                    && Cells.contains(cell, Cells.leafAt(track.latE7, track.lonE7))) {
+                    && cells.contains(Cells.leafAt(track.latE7, track.lonE7))) {
                 release(track, neighbour, 0);
             }
         });

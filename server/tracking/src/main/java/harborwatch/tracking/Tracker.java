@@ -1,5 +1,6 @@
 package harborwatch.tracking;
 
+import harborwatch.model.CellSet;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -91,10 +92,10 @@ public final class Tracker implements Tracking {
     }
 
     @Override
-    public void releaseCell(long cell, int neighbour, long nowMs) {
+    public void releaseCells(CellSet cells, int neighbour, long nowMs) {
         enter(nowMs);
         inbox.drain(associator::associate);
-        edges.releaseCell(cell, neighbour);
+        edges.releaseCells(cells, neighbour);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package harborwatch.tracking;
 
+import harborwatch.model.CellSet;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
 import java.util.List;
@@ -26,7 +27,7 @@ public interface Tracking {
      * Puts every track whose published position lies in an S2 cell into this step's parcel for the neighbour. The
      * territory already names the neighbour as the cell's owner.
      */
-    void releaseCell(long cell, int neighbour, long nowMs);
+    void releaseCells(CellSet cells, int neighbour, long nowMs);
 
     /** Does the upkeep that is due, and ends the step. */
     Step finishStep(long nowMs);

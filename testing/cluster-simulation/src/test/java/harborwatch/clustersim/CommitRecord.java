@@ -226,7 +226,7 @@ final class CommitRecord {
         }
         for (Transfer transfer : ledger.transfers()) {
             if (Cargo.decode(transfer.cargo()) instanceof Cargo.Cell release) {
-                cells = cells.assign(release.cell(), transfer.toShard());
+                cells = cells.assign(release.cells(), transfer.toShard());
                 cellMoves++;
             }
         }

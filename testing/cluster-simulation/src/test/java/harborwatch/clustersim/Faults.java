@@ -1,5 +1,10 @@
 package harborwatch.clustersim;
 
+import harborwatch.stream.shard.ShardReport;
+import harborwatch.stream.shard.ShardReplica;
+import harborwatch.model.CellMap;
+import harborwatch.model.CellSet.Range;
+import harborwatch.model.CellSet;
 import harborwatch.model.Cells;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -199,19 +204,28 @@ final class Faults {
         });
     }
 
-    /** Plays a careless controller: it moves any cell at any time. */
+    /** Plays a careless controller: it has every shard give what it has of any cell, at any time. */
     private void moveCell() {
         List<Long> leaves = cluster.sensors.leaves;
         if (!active || leaves.isEmpty()) {
             return;
         }
         long cell = Cells.parent(
-                leaves.get(random.nextInt(leaves.size())), cluster.foundingCells.baseLevel() + random.nextInt(3));
+                leaves.get(random.nextInt(leaves.size())), cluster.foundingCells.baseLevel() + random.nextInt(-1, 3));
+        Range region = Range.of(cell);
         int receiver = random.nextInt(cluster.shards);
         for (Host host : cluster.hosts) {
             host.run(process ->
-                    process.logs.values().forEach(log -> log.call(replica -> replica.moveCell(cell, receiver))));
+                    process.logs.values().forEach(log -> log.call(replica -> replica.moveCells(ownedBy(replica, region), receiver))));
         }
+    }
+
+    private static CellSet ownedBy(ShardReplica replica, Range region) {
+        ShardReport report = replica.report();
+        return CellSet.of(report.ownership().runsIn(region).stream()
+                .filter(run -> run.owner() == report.shard())
+                .map(CellMap.Run::range)
+                .toList());
     }
 
     private void soon(Runnable undo) {

@@ -114,8 +114,8 @@ class PlantedBugTest {
             new Bug(
                     "a cell moves without its newest ids",
                     "stream/shard/CellMove.java",
-                    "new Cargo.Cell(cell, newestIds,",
-                    "new Cargo.Cell(cell, new IdSet(),",
+                    "new Cargo.Cell(cells, newestIds,",
+                    "new Cargo.Cell(cells, new IdSet(),",
                     "EXACTLY_ONCE|TRUE_ANSWERS"),
             new Bug(
                     "a handoff that names no cause",

@@ -1,5 +1,6 @@
 package harborwatch.api.cluster;
 
+import harborwatch.model.CellSet;
 import com.google.common.geometry.S2CellId;
 import harborwatch.api.access.Access;
 import harborwatch.api.http.ApiException;
@@ -70,10 +71,10 @@ public final class AdminEndpoints implements Endpoints {
         }
         CompletableFuture<Boolean> started = from == to
                 ? CompletableFuture.completedFuture(true)
-                : cluster.workers().moveCell(from, cell, to);
+                : cluster.workers().moveCells(from, CellSet.of(cell), to);
         replyWithStatus(request, started.thenCompose(yes -> {
             if (!yes) {
-                throw new Refusal("shard " + from + " is busy with another move, or has just given that cell away");
+                throw new Refusal("shard " + from + " is moving that cell already, or has just given it away");
             }
             return cluster.await(now -> now.cells().ownerOfWhole(cell) == to, MOVE_TIMEOUT_MS);
         }));

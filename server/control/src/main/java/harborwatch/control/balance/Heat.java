@@ -1,69 +1,60 @@
 package harborwatch.control.balance;
 
-import harborwatch.model.CellMap;
-import harborwatch.model.Cells;
+import harborwatch.model.CellSet;
 import harborwatch.stream.shard.ShardReport;
 import harborwatch.stream.shard.ShardReport.Load;
-import it.unimi.dsi.fastutil.longs.Long2DoubleMap;
-import it.unimi.dsi.fastutil.longs.Long2DoubleOpenHashMap;
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 
 /**
- * Where load has fallen lately, in observations a second. It is kept by place and not by shard, so a move changes
- * the shards' totals at once, with no wait for new reports.
+ * Where the workers' time has gone lately. It is kept by place and not by shard, so a move changes the shards' totals at
+ * once, with no wait for new reports.
  */
 final class Heat {
-    /** About a kilometre. Smaller cells would be all edge. */
-    static final int FINEST_LEVEL = 13;
+    private final int roundsKept;
+    private final int samplesPerLoad;
+    private final Deque<List<Load>> rounds = new ArrayDeque<>();
 
-    private record Round(long atMs, Long2DoubleMap rateByCell) {}
-
-    private final long spanMs;
-    private final long roundEveryMs;
-    private final Deque<Round> rounds = new ArrayDeque<>();
-
-    Heat(long spanMs, long roundEveryMs) {
-        this.spanMs = spanMs;
-        this.roundEveryMs = roundEveryMs;
+    Heat(int roundsKept, int samplesPerLoad) {
+        this.roundsKept = roundsKept;
+        this.samplesPerLoad = samplesPerLoad;
     }
 
-    static int finestLevel(CellMap cells) {
-        return Math.max(FINEST_LEVEL, cells.baseLevel());
-    }
-
-    void add(long nowMs, List<ShardReport> reports, CellMap cells) {
-        rounds.removeIf(round -> round.atMs() <= nowMs - spanMs);
-        if (!rounds.isEmpty() && nowMs - rounds.getLast().atMs() < roundEveryMs) {
-            return;
+    void add(Collection<ShardReport> reports) {
+        rounds.add(reports.stream()
+                .map(ShardReport::load)
+                .filter(Objects::nonNull)
+                .toList());
+        if (rounds.size() > roundsKept) {
+            rounds.remove();
         }
-        var rateByCell = new Long2DoubleOpenHashMap();
-        for (ShardReport report : reports) {
-            Load load = report.load();
-            if (load != null) {
-                for (long leaf : load.sampledLeaves()) {
-                    double rate = load.observationsPerSecond() / load.sampledLeaves().length;
-                    rateByCell.addTo(Cells.parent(leaf, finestLevel(cells)), rate);
+    }
+
+    /** True once a third of the rounds are in. */
+    boolean isWarm() {
+        return 3 * rounds.size() >= roundsKept;
+    }
+
+    Profile profile() {
+        var places = new LongArrayList();
+        var costs = new DoubleArrayList();
+        var rates = new DoubleArrayList();
+        for (List<Load> round : rounds) {
+            for (Load load : round) {
+                long[] leaves = load.sampledLeaves();
+                int taken = Math.min(leaves.length, samplesPerLoad);
+                for (int sample = 0; sample < taken; sample++) {
+                    places.add(CellSet.placeOf(leaves[sample * leaves.length / taken]));
+                    costs.add((double) load.busyFraction() / taken / rounds.size());
+                    rates.add((double) load.observationsPerSecond() / taken / rounds.size());
                 }
             }
         }
-        rounds.add(new Round(nowMs, rateByCell));
-    }
-
-    /** True once a third of the span is covered. */
-    boolean isWarm() {
-        return !rounds.isEmpty() && rounds.getLast().atMs() - rounds.getFirst().atMs() >= spanMs / 3;
-    }
-
-    /** The mean rate of each finest cell that has any. */
-    Long2DoubleMap rateByCell() {
-        var mean = new Long2DoubleOpenHashMap();
-        for (Round round : rounds) {
-            for (Long2DoubleMap.Entry cell : round.rateByCell().long2DoubleEntrySet()) {
-                mean.addTo(cell.getLongKey(), cell.getDoubleValue() / rounds.size());
-            }
-        }
-        return mean;
+        return new Profile(places.toLongArray(), costs.toDoubleArray(), rates.toDoubleArray());
     }
 }

@@ -1,10 +1,11 @@
 package harborwatch.control.plan;
 
-import com.google.common.geometry.S2CellId;
 import harborwatch.model.CellMap;
-import harborwatch.model.Cells;
+import harborwatch.model.CellMap.Run;
+import harborwatch.model.CellSet;
 import harborwatch.stream.shard.ShardReport;
-import java.util.stream.LongStream;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Corrects the cell map from what shards say they own. The shards hold the truth, so the controller need remember no
@@ -16,26 +17,14 @@ public final class Claims {
     /** The map with all of the reporting shard's cells given to it: the same object if they already are. */
     public static CellMap accept(CellMap hint, ShardReport report) {
         CellMap truth = report.ownership();
-        long[] baseCells = LongStream.concat(
-                        hint.moved().keySet().longStream(),
-                        truth.moved().keySet().longStream())
-                .map(cell -> Cells.parent(cell, truth.baseLevel()))
-                .distinct()
-                .toArray();
-        for (long baseCell : baseCells) {
-            hint = accept(hint, truth, report.shard(), new S2CellId(baseCell));
-        }
-        return hint;
-    }
-
-    private static CellMap accept(CellMap hint, CellMap truth, int shard, S2CellId cell) {
-        int owner = truth.ownerOfWhole(cell.id());
-        if (owner == CellMap.MIXED) {
-            for (S2CellId child : cell.children()) {
-                hint = accept(hint, truth, shard, child);
-            }
-            return hint;
-        }
-        return owner == shard && hint.ownerOfWhole(cell.id()) != shard ? hint.assign(cell.id(), shard) : hint;
+        CellSet assignedInEither = CellSet.of(Stream.concat(hint.assigned().stream(), truth.assigned().stream())
+                .map(Run::range)
+                .toList());
+        List<Run> news = assignedInEither.ranges().stream()
+                .flatMap(range -> truth.runsIn(range).stream())
+                .filter(run -> run.owner() == report.shard()
+                        && !hint.runsIn(run.range()).equals(List.of(run)))
+                .toList();
+        return news.isEmpty() ? hint : hint.assign(news);
     }
 }

@@ -25,9 +25,12 @@ public final class Placer {
     /**
      * What the operator has chosen.
      *
+     * @param mostCopies of a shard, 3 or 5. The controller's log is small, and has as many as the cluster's size allows.
      * @param rebuildAfterMs how long a node may be down before its copies are made again elsewhere
      */
-    public record Policy(int shardsPerNode, long rebuildAfterMs) {}
+    public record Policy(int shardsPerNode, int mostCopies, long rebuildAfterMs) {
+ public static final int DEFAULT_MOST_COPIES = 5;
+}
 
     private static final int MAX_INCOMING_COPIES = 2;
 
@@ -35,12 +38,14 @@ public final class Placer {
     private final Policy policy;
     private final Map<Integer, Integer> copies = new HashMap<>();
     private final Map<Integer, Integer> incoming = new HashMap<>();
+    private final int copiesWanted;
     private Topology topology;
 
     private Placer(Topology topology, Health health, Policy policy) {
         this.topology = topology;
         this.health = health;
         this.policy = policy;
+copiesWanted = copiesFor(topology.nodesThatAre(Standing.ACTIVE).size());
         topology.groups().values().forEach(placement -> count(placement, 1));
     }
 
@@ -50,14 +55,14 @@ public final class Placer {
     }
 
     /** The topology of a new cluster, which each of its founders works out alike. */
-    public static Topology found(List<Member> founders, int cellLevel, int shardsPerNode) {
-        Topology topology = Topology.empty(new CellMap(cellLevel, shardsPerNode * founders.size()));
+    public static Topology found(List<Member> founders, int cellLevel, Policy policy) {
+        Topology topology = Topology.empty(new CellMap(cellLevel, policy.shardsPerNode() * founders.size()));
         var up = new HashMap<Integer, Long>();
         for (Member founder : founders) {
             topology = topology.with(founder);
             up.put(founder.id(), Health.WARM_UP_MS);
         }
-        return next(topology, new Health(up, Map.of(), Map.of()), new Policy(shardsPerNode, Long.MAX_VALUE));
+        return next(topology, new Health(up, Map.of(), Map.of()), policy);
     }
 
     /** The next step toward a good placement: an equal topology if there is nothing to do. */
@@ -98,7 +103,7 @@ public final class Placer {
             firsts.put(group, active.get(Math.max(group, 0) / policy.shardsPerNode()));
         }
         if (!firsts.values().stream().allMatch(health::isUp)
-                || active.stream().filter(health::isUp).count() < wanted()) {
+                || active.stream().filter(health::isUp).count() < wanted(Topology.CONTROLLER)) {
             return;
         }
         firsts.forEach((group, node) -> set(group, Placement.on(List.of(node))));
@@ -110,7 +115,7 @@ public final class Placer {
         List<Integer> replicas = topology.placement(group).replicas();
         var kept = new ArrayList<>(replicas);
         kept.removeIf(node -> !topology.is(node, Standing.ACTIVE) || isLost(node));
-        while (kept.size() > wanted()) {
+        while (kept.size() > wanted(group)) {
             kept.remove(/* element */ leastNeeded(kept));
         }
         List<Integer> target = filled(kept, group);
@@ -118,11 +123,11 @@ public final class Placer {
         replicas.stream()
                 .filter(node -> !target.contains(node))
                 .sorted(Comparator.comparing(node -> !topology.is(node, Standing.ACTIVE)))
-                .limit(wanted() - target.size())
+                .limit(wanted(group) - target.size())
                 .toList()
                 .forEach(target::add);
         // An even number of copies survives no more failures than one fewer, so growing waits for all of them.
-        if (target.size() == wanted()) {
+        if (target.size() == wanted(group)) {
             begin(group, target);
         }
     }
@@ -130,7 +135,7 @@ public final class Placer {
     /** Swaps one copy, if that spreads the group over more zones or evens out the nodes. */
     private void improve(int group) {
         List<Integer> replicas = topology.placement(group).replicas();
-        if (replicas.size() != wanted() || !replicas.stream().allMatch(this::isUsable)) {
+        if (replicas.size() != wanted(group) || !replicas.stream().allMatch(this::isUsable)) {
             return;
         }
         Integer first = leastNeeded(replicas);
@@ -183,7 +188,7 @@ public final class Placer {
 
     private List<Integer> filled(List<Integer> start, int group) {
         var nodes = new ArrayList<>(start);
-        for (int missing = wanted() - start.size(); missing > 0; missing--) {
+        for (int missing = wanted(group) - start.size(); missing > 0; missing--) {
             best(nodes, group).ifPresent(nodes::add);
         }
         return nodes;
@@ -213,8 +218,8 @@ public final class Placer {
                 .count();
     }
 
-    private int wanted() {
-        return copiesFor(topology.nodesThatAre(Standing.ACTIVE).size());
+    private int wanted(int group) {
+        return group == Topology.CONTROLLER ? copiesWanted : Math.min(copiesWanted, policy.mostCopies());
     }
 
     private boolean isUsable(int node) {

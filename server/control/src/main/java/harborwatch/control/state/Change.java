@@ -10,13 +10,14 @@ import java.util.Map;
 import java.util.Set;
 
 /** One step from a {@link ClusterState} to the next. */
-public sealed interface Change {
+public sealed interface Change permits Change.NewTopology, Change.TableEdit, TopologyEdit {
     void write(ByteWriter out);
 
     static Change read(ByteReader in) {
         int tag = in.getByte();
         return switch (tag) {
             case NewTopology.TAG -> new NewTopology(Topology.read(in));
+            case TopologyEdit.TAG -> TopologyEdit.read(in);
             case TableEdit.TAG ->
                 new TableEdit(in.getString(), readTable(in), Set.copyOf(Lists.read(in, ByteReader::getString)));
             default -> throw new FormatException("unknown kind of change " + tag);

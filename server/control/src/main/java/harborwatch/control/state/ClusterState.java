@@ -39,6 +39,7 @@ public record ClusterState(long version, Topology topology, Map<String, Map<Stri
         }
         return switch (entry.change()) {
             case Change.NewTopology(Topology next) -> new ClusterState(version + 1, next, tables);
+            case TopologyEdit edit -> new ClusterState(version + 1, edit.applyTo(topology), tables);
             case Change.TableEdit edit -> {
                 var table = new HashMap<>(table(edit.table()));
                 edit.removals().forEach(table::remove);

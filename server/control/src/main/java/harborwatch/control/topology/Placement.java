@@ -38,12 +38,12 @@ public record Placement(List<Integer> replicas, List<Integer> target) {
         return target.stream().filter(node -> !replicas.contains(node)).toList();
     }
 
-    void write(ByteWriter out) {
+    public void write(ByteWriter out) {
         Lists.writeInts(out, replicas);
         Lists.writeInts(out, target);
     }
 
-    static Placement read(ByteReader in) {
+    public static Placement read(ByteReader in) {
         return new Placement(Lists.readInts(in), Lists.readInts(in));
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.control.balance.Balancer.Move;
 import harborwatch.model.CellMap;
+import harborwatch.model.CellMap.Run;
 import harborwatch.model.Cells;
 import harborwatch.model.Degrees;
 import harborwatch.stream.commit.LogPosition;
@@ -12,17 +13,22 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BalancerTest {
-    private static final int SAMPLES = 3_000;
+    private static final int SAMPLES_PER_SHARD = 500;
     private static final double WORKER_CAPACITY = 500_000;
 
     private final Balancer balancer = new Balancer();
     private CellMap cells = new CellMap(9, 6);
     private int shards = 6;
+    private int coasts = 1;
+    private IntToDoubleFunction speeds = _ -> 1;
     private long nowMs;
     private double[] rates = new double[0];
 
@@ -41,11 +47,13 @@ class BalancerTest {
     @ValueSource(longs = {1, 2, 3})
     void joinsFragmentsOnceTheHotSpotIsGone(long seed) {
         var random = new SplittableRandom(seed);
+        run(random, 30, 400_000, 0);
+        int usual = cells.assigned().size();
         run(random, 30, 2_000_000, 0.5);
-        assertThat(fragments()).isPositive();
-
-        run(random, 200, 0, 0);
-        assertThat(fragments()).isZero();
+        int split = cells.assigned().size();
+        run(random, 200, 400_000, 0);
+        assertThat(split).isGreaterThan(usual + 3);
+        assertThat(cells.assigned().size()).isLessThan(split).isLessThanOrEqualTo(usual + 3);
     }
 
     @ParameterizedTest
@@ -55,55 +63,85 @@ class BalancerTest {
         run(random, 60, 150_000, 0);
         shards = 12;
         run(random, 40, 150_000, 0);
-
         assertThat(Arrays.stream(rates).min().orElseThrow()).isPositive();
         assertThat(Arrays.stream(rates).max().orElseThrow()).isLessThan(1.6 * 150_000 / shards);
         assertThat(run(random, 120, 150_000, 0)).hasSizeLessThan(3);
     }
 
-    private long fragments() {
-        return cells.moved()
-                .keySet()
-                .longStream()
-                .filter(cell -> Cells.parent(cell, 9) != cell)
-                .count();
+    @Test
+    void gathersHashedCoastsSoThatEachHasAFewShards() {
+        var random = new SplittableRandom(1);
+        shards = 48;
+        coasts = 12;
+        cells = new CellMap(9, shards);
+        assertThat(ownersOnTheFirstCoast(random)).isGreaterThan(30);
+
+        run(random, 20, 5_000_000, 0);
+        assertThat(ownersOnTheFirstCoast(random)).isLessThan(10);
+        assertThat(Arrays.stream(rates).max().orElseThrow()).isLessThan(1.4 * 5_000_000 / shards);
+        assertThat(cells.assigned().stream().map(Run::owner).distinct()).hasSize(shards);
+        assertThat(run(random, 40, 5_000_000, 0)).hasSizeLessThan(shards / 2);
     }
 
-    /** Offers load along a coast, part of it in one 10 km square, and carries each move out at once. */
+    @Test
+    void givesASlowWorkerLessWater() {
+        var random = new SplittableRandom(1);
+        run(random, 30, 900_000, 0);
+        speeds = shard -> shard == 2 ? 0.25 : 1;
+        run(random, 5, 900_000, 0);
+        assertThat(rates[2]).isLessThan(0.7 * 0.25 * WORKER_CAPACITY);
+
+        speeds = _ -> 1;
+        run(random, 60, 900_000, 0);
+        assertThat(rates[2]).isGreaterThan(0.55 * 900_000 / shards);
+    }
+
+    private long ownersOnTheFirstCoast(SplittableRandom random) {
+        return owners(LongStream.range(0, 1_000).map(_ -> leafNear(random, 0, 0.5, 3)));
+    }
+
+    private long owners(LongStream leaves) {
+        return leaves.mapToInt(cells::ownerOf).distinct().count();
+    }
+
+    /** Offers load along the coasts, part of it in one 10 km square, and carries each move out at once. */
     private List<Move> run(SplittableRandom random, int seconds, double rate, double hotShare) {
         var all = new ArrayList<Move>();
         for (int second = 0; second < seconds; second++) {
-            long[] leaves = LongStream.range(0, rate == 0 ? 0 : SAMPLES)
-                    .map(_ -> random.nextDouble() < hotShare ? leafNear(random, 0.09, 0.11) : leafNear(random, 0.5, 3))
+            long[] leaves = LongStream.range(0, (long) SAMPLES_PER_SHARD * shards)
+                    .map(_ -> random.nextDouble() < hotShare
+                            ? leafNear(random, 0, 0.09, 0.11)
+                            : leafNear(random, random.nextInt(coasts), 0.5, 3))
                     .toArray();
+            int[] owners = Arrays.stream(leaves).mapToInt(cells::ownerOf).toArray();
             rates = new double[shards];
             var reports = new ArrayList<ShardReport>();
             for (int shard = 0; shard < shards; shard++) {
-                reports.add(report(shard, leaves, rate / SAMPLES));
+                reports.add(report(shard, leaves, owners, rate / leaves.length));
             }
             nowMs += 1_000;
-            for (Move move : balancer.plan(nowMs, reports, cells, List.of())) {
-                assertThat(cells.ownerOfWhole(move.cell())).isEqualTo(move.from());
-                cells = cells.assign(move.cell(), move.to());
-                all.add(move);
-            }
+            List<Move> moves = balancer.plan(nowMs, reports, cells, List.of());
+            assertThat(moves).allMatch(move -> cells.belongsTo(move.cells(), move.from()));
+            moves.forEach(move -> cells = cells.assign(move.cells(), move.to()));
+            all.addAll(moves);
         }
         return all;
     }
 
-    private ShardReport report(int shard, long[] leaves, double ratePerSample) {
-        long[] own = Arrays.stream(leaves)
-                .filter(leaf -> cells.ownerOf(leaf) == shard)
+    private ShardReport report(int shard, long[] leaves, int[] owners, double ratePerSample) {
+        long[] own = IntStream.range(0, leaves.length)
+                .filter(i -> owners[i] == shard)
+                .mapToLong(i -> leaves[i])
                 .toArray();
         rates[shard] = own.length * ratePerSample;
-        float busy = (float) Math.min(1, rates[shard] / WORKER_CAPACITY);
+        float busy = (float) Math.min(1, rates[shard] / WORKER_CAPACITY / speeds.applyAsDouble(shard));
         var load = new ShardReport.Load((float) rates[shard], busy, 0, false, own);
         return new ShardReport(shard, 1, LogPosition.START, nowMs, 0, 0, cells, load);
     }
 
-    private static long leafNear(SplittableRandom random, double latSpan, double lonSpan) {
+    private static long leafNear(SplittableRandom random, int coast, double latSpan, double lonSpan) {
         return Cells.leafAt(
                 Degrees.toE7(39.1 + latSpan * (random.nextDouble() - 0.5)),
-                Degrees.toE7(23.2 + lonSpan * (random.nextDouble() - 0.5)));
+                Degrees.toE7(23.2 + 7 * coast + lonSpan * (random.nextDouble() - 0.5)));
     }
 }

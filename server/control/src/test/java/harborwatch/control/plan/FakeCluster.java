@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 /** Logs that do at once whatever is planned for them, if they have a quorum. */
 final class FakeCluster {
     static final long REBUILD_AFTER_MS = 60_000;
-    static final Placer.Policy POLICY = new Placer.Policy(2, REBUILD_AFTER_MS);
+    static final Placer.Policy POLICY = new Placer.Policy(2, 5, REBUILD_AFTER_MS);
     private static final int MAX_ROUNDS = 500;
 
     final Set<Integer> down = new HashSet<>();
@@ -27,7 +27,7 @@ final class FakeCluster {
     FakeCluster(int nodes, int zones) {
         this.zones = zones;
         topology = Placer.found(
-                IntStream.rangeClosed(1, nodes).mapToObj(this::member).toList(), 9, POLICY.shardsPerNode());
+                IntStream.rangeClosed(1, nodes).mapToObj(this::member).toList(), 9, POLICY);
     }
 
     Member member(int id) {

@@ -1,5 +1,6 @@
 package harborwatch.node.config;
 
+import harborwatch.control.plan.Placer;
 import harborwatch.control.topology.Member;
 import harborwatch.node.link.Address;
 import harborwatch.node.tls.Credentials;
@@ -38,10 +39,15 @@ public record NodeConfig(
     public record Tuning(
             int cellLevel,
             int shardsPerNode,
+int mostCopies,
             int tickMs,
             Duration rebuildAfter,
             Duration historyAge,
-            long historyBytes) {}
+            long historyBytes) {
+ public Placer.Policy policy() {
+ return new Placer.Policy(shardsPerNode, mostCopies, rebuildAfter.toMillis());
+}
+}
 
     /** What the officers' map draws under the tracks. */
     public record Chart(Optional<Path> geojson, Optional<String> tiles, Optional<String> attribution) {}

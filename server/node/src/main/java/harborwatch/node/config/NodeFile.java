@@ -1,5 +1,6 @@
 package harborwatch.node.config;
 
+import harborwatch.control.plan.Placer;
 import static harborwatch.node.config.Section.matching;
 import static harborwatch.node.config.Section.whole;
 
@@ -74,7 +75,7 @@ public final class NodeFile {
         var top = new Section(
                 tree,
                 "",
-                "id data pid_file listen nodes founders replaces cell_level shards_per_node tick_ms"
+                "id data pid_file listen nodes founders replaces cell_level shards_per_node copies tick_ms"
                         + " serve_in_minority rebuild_after_s history_hours history_gib map https admin_token_sha256 tls");
         int id = top.required("id", whole(1, MAX_NODE_ID));
         int founders = top.required("founders", whole(1, MAX_NODE_ID));
@@ -129,6 +130,7 @@ public final class NodeFile {
         return new NodeConfig.Tuning(
                 top.optional("cell_level", whole(4, 16)).orElse(DEFAULT_CELL_LEVEL),
                 top.optional("shards_per_node", whole(1, 16)).orElse(DEFAULT_SHARDS_PER_NODE),
+top.optional("copies", matching("[35]", "3 or 5").andThen(Integer::valueOf)).orElse(Placer.Policy.DEFAULT_MOST_COPIES),
                 top.optional("tick_ms", whole(1, 200)).orElse((int) ShardConfig.DEFAULT_TICK_MS),
                 Duration.ofSeconds(
                         top.optional("rebuild_after_s", whole(5, 604_800)).orElse(DEFAULT_REBUILD_AFTER_S)),

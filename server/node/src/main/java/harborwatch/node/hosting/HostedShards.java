@@ -1,5 +1,6 @@
 package harborwatch.node.hosting;
 
+import java.util.function.Consumer;
 import harborwatch.picture.port.LocalShards;
 import harborwatch.storage.Replica;
 import harborwatch.stream.log.LogReader;
@@ -62,11 +63,13 @@ public final class HostedShards implements LocalShards {
     }
 
     /** Has the workers here renew their reports and estimates, each when its thread is free. */
-    public void refresh() {
+    public void refresh(Consumer<ShardReport> renewed) {
         shards.values().forEach(hosted -> {
             if (hosted.replica.status().leads()) {
                 hosted.replica.post(_ -> {
-                    hosted.report = hosted.shard.report();
+                    ShardReport report = hosted.shard.report();
+hosted.report = report;
+renewed.accept(report);
                     hosted.estimates = hosted.shard.sensorEstimates();
                 });
             } else {

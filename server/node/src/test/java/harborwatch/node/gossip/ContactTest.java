@@ -233,7 +233,7 @@ final class ContactTest {
         List<Member> members = IntStream.rangeClosed(1, count)
                 .mapToObj(id -> new Member(id, "", "", "", ""))
                 .toList();
-        ClusterState founding = ClusterState.initial(Placer.found(members, 9, 2));
+        ClusterState founding = ClusterState.initial(Placer.found(members, 9, new Placer.Policy(2, 5, 60_000)));
         for (Member member : members) {
             var peers = network.peersOf(member.id());
             var others = members.stream()

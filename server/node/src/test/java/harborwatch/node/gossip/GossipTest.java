@@ -92,7 +92,7 @@ final class GossipTest {
         var peers = network.peersOf(id);
         var members =
                 NODES.stream().map(node -> new Member(node, "", "", "", "")).toList();
-        var copy = new StateCopy(ClusterState.initial(Placer.found(members, 9, 2)), peers, Runnable::run);
+        var copy = new StateCopy(ClusterState.initial(Placer.found(members, 9, new Placer.Policy(2, 5, 60_000))), peers, Runnable::run);
         long bootMs = trueTimeMs - id * 1000L;
         var others = NODES.stream().filter(node -> node != id).collect(Collectors.toSet());
         running.put(id, new Gossip(peers, () -> others, copy, () -> trueTimeMs, () -> trueTimeMs - bootMs));

@@ -1,5 +1,6 @@
 package harborwatch.stream.commit;
 
+import harborwatch.model.CellSet;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.TrackRows;
@@ -18,11 +19,11 @@ public sealed interface Cargo {
     record Ids(IdSet savedIds) implements Cargo {}
 
     /**
-     * The right to admit observations in a cell. Its tracks and older ids are in the transfers before this one.
+     * The right to admit observations in some cells. Their tracks and older ids are in the transfers before this one.
      *
      * @param logTime the old owner's, which sets the watermark
      */
-    record Cell(long cell, IdSet newestIds, long logTime) implements Cargo {}
+    record Cell(CellSet cells, IdSet newestIds, long logTime) implements Cargo {}
 
     default byte[] encode() {
         var out = new ByteWriter();
@@ -32,8 +33,9 @@ public sealed interface Cargo {
                 causes.write(out.putBlob(parcel.detail()));
             }
             case Ids(IdSet savedIds) -> savedIds.write(out.putByte('I'));
-            case Cell(long cell, IdSet newestIds, long logTime) -> {
-                newestIds.write(out.putByte('C').putLong(cell));
+            case Cell(CellSet cells, IdSet newestIds, long logTime) -> {
+                cells.write(out.putByte('R'));
+newestIds.write(out);
                 out.putLong(logTime);
             }
         }
@@ -41,7 +43,7 @@ public sealed interface Cargo {
     }
 
     static boolean isCell(byte[] encoded) {
-        return encoded[0] == 'C';
+        return encoded[0] == 'R' || encoded[0] == 'C';
     }
 
     static Cargo decode(byte[] bytes) {
@@ -50,7 +52,9 @@ public sealed interface Cargo {
         return switch (type) {
             case 'T' -> new Tracks(new Parcel(TrackRows.read(in), in.getBlob()), ShardCounters.read(in));
             case 'I' -> new Ids(IdSet.read(in));
-            case 'C' -> new Cell(in.getLong(), IdSet.read(in), in.getLong());
+            case 'R' -> new Cell(CellSet.read(in), IdSet.read(in), in.getLong());
+// As stored by releases before 0.5.0.
+case 'C' -> new Cell(CellSet.of(in.getLong()), IdSet.read(in), in.getLong());
             default -> throw new IllegalStateException("a transfer has cargo of unknown type " + type);
         };
     }

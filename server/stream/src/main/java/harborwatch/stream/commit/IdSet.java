@@ -1,5 +1,6 @@
 package harborwatch.stream.commit;
 
+import java.util.function.LongPredicate;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Verdict;
@@ -71,9 +72,9 @@ public final class IdSet {
         return source.size();
     }
 
-    public List<Group> groupsIn(long baseCell) {
+    public List<Group> groupsIn(LongPredicate baseCells) {
         return groups.keySet().stream()
-                .filter(group -> group.baseCell() == baseCell)
+                .filter(group -> baseCells.test(group.baseCell()))
                 .toList();
     }
 

@@ -1,6 +1,7 @@
 package harborwatch.stream.shard;
 
-import harborwatch.model.Cells;
+import harborwatch.model.CellSet;
+import harborwatch.model.CellSet.Range;
 import harborwatch.stream.commit.Cargo;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.IdSet.Group;
@@ -9,7 +10,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * The preparation for giving a cell away. The saved ids go ahead in chunks while the cell is still served, so the
+ * The preparation for giving cells away. The saved ids go ahead in chunks while the cells are still served, so the
  * release carries only those saved since. None of this needs to survive the worker: an id that reaches a shard
  * which never gets the cell is still a saved id.
  */
@@ -17,32 +18,33 @@ final class CellMove {
     private static final int WORDS_PER_CHUNK = 50_000;
     private static final long GIVE_UP_AFTER_MS = 10_000;
 
-    final long cell;
+    final CellSet cells;
     final int receiver;
+    /** When the move began. */
+    final int tracks;
 
-    private final long baseCell;
-    private final long startedAtMs;
     private final IdSet committedIds;
     private final Deque<Group> groupsToSend;
     private final IdSet newestIds = new IdSet();
+    private long progressAtMs;
     private long lastChunk;
 
-    CellMove(long cell, int receiver, ShardState state, long nowMs) {
-        this.cell = cell;
+    CellMove(CellSet cells, int receiver, int tracks, IdSet committedIds, long nowMs) {
+        this.cells = cells;
         this.receiver = receiver;
-        baseCell = Cells.parent(cell, state.ownership.baseLevel());
-        startedAtMs = nowMs;
-        committedIds = state.savedIds;
-        groupsToSend = new ArrayDeque<>(committedIds.groupsIn(baseCell));
+        this.tracks = tracks;
+        this.committedIds = committedIds;
+        progressAtMs = nowMs;
+        groupsToSend = new ArrayDeque<>(committedIds.groupsIn(this::touches));
     }
 
     /** To be called with the ids of every record that was not committed when the move began. */
     void noteSaved(IdSet ids) {
-        ids.groupsIn(baseCell).forEach(group -> newestIds.addGroup(ids, group));
+        ids.groupsIn(this::touches).forEach(group -> newestIds.addGroup(ids, group));
     }
 
     boolean isOverdue(long nowMs) {
-        return nowMs - startedAtMs > GIVE_UP_AFTER_MS;
+        return nowMs - progressAtMs > GIVE_UP_AFTER_MS;
     }
 
     boolean awaitsReceipt(TransferSender outgoing) {
@@ -54,7 +56,7 @@ final class CellMove {
         return lastChunk == 0 || !groupsToSend.isEmpty();
     }
 
-    Transfer nextChunk(TransferSender outgoing) {
+    Transfer nextChunk(TransferSender outgoing, long nowMs) {
         var chunk = new IdSet();
         int words = 0;
         while (!groupsToSend.isEmpty() && words < WORDS_PER_CHUNK) {
@@ -62,11 +64,16 @@ final class CellMove {
         }
         Transfer transfer = outgoing.compose(receiver, new Cargo.Ids(chunk));
         lastChunk = transfer.number();
+        progressAtMs = nowMs;
         return transfer;
     }
 
     Transfer release(TransferSender outgoing, long logTime) {
         newestIds.addExpired(committedIds);
-        return outgoing.compose(receiver, new Cargo.Cell(cell, newestIds, logTime));
+        return outgoing.compose(receiver, new Cargo.Cell(cells, newestIds, logTime));
+    }
+
+    private boolean touches(long baseCell) {
+        return cells.intersects(Range.of(baseCell));
     }
 }

@@ -1,5 +1,6 @@
 package harborwatch.stream.shard;
 
+import harborwatch.model.CellSet;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.CellMap;
 import harborwatch.model.Lineage;
@@ -43,6 +44,7 @@ final class Composer {
     private final TransferSender outgoing;
     private final LoadMeter meter;
     private final ShardTerritory territory;
+    private final CellMoves moves;
     private final Observations admitted = new Observations();
     private final SegmentEncoder observations = new SegmentEncoder();
     private final ByteWriter scratch = new ByteWriter();
@@ -52,7 +54,6 @@ final class Composer {
     private long logTime;
     private long tracksBorn;
     private ShardCounters dependencies;
-    private @Nullable CellMove move;
     private boolean published;
     private boolean forgetsSensors;
 
@@ -63,6 +64,7 @@ final class Composer {
         this.context = context;
         this.state = state;
         this.outgoing = outgoing;
+moves = new CellMoves(outgoing);
         this.meter = meter;
         logTime = context.time().disproves(state.logTime) ? context.time().nowMs() : state.logTime;
         tracksBorn = state.tracksBorn;
@@ -105,12 +107,10 @@ final class Composer {
         readIncoming(record, input);
         admit(record, input.batches(), earlierIds);
         tracking.observe(admitted, logTime);
-        CellMove releasing = advanceMove(record);
+        List<CellMove> releasing = advanceMoves(record);
         Step step = tracking.finishStep(logTime);
         long[] released = writeToNeighbours(record, step);
-        if (releasing != null) {
-            record.transfers.add(releasing.release(outgoing, logTime));
-        }
+        releasing.forEach(move -> record.transfers.add(move.release(outgoing, logTime)));
         published = step.changes().size() > 0;
         CellMap ownership = territory.ownership().equals(recordedOwnership) ? null : territory.ownership();
         recordedOwnership = territory.ownership();
@@ -125,7 +125,7 @@ final class Composer {
 
     /** Does nothing if the map has changed since, or is about to. */
     void correct(OwnershipCheck.Correction correction) {
-        if (move == null && territory.ownership().equals(correction.replaces())) {
+        if (moves.isEmpty() && territory.ownership().equals(correction.replaces())) {
             territory.replace(correction.corrected());
         }
     }
@@ -137,7 +137,7 @@ final class Composer {
 
     /** Standbys learn of a commit from the append after it, so a record with updates is followed promptly. */
     boolean wantsRecord() {
-        return published || (move != null && !move.awaitsReceipt(outgoing));
+        return published || moves.wantsRecord();
     }
 
     long logTime() {
@@ -149,16 +149,13 @@ final class Composer {
         return received;
     }
 
-    boolean owns(long cell) {
-        return territory.ownership().ownerOfWhole(cell) == shard;
+    boolean isMovingCells() {
+        return !moves.isEmpty();
     }
 
-    boolean isMovingCell() {
-        return move != null;
-    }
-
-    void startMove(CellMove newMove) {
-        move = newMove;
+    boolean startMove(CellSet cells, int receiver, List<IdSet> pendingIds) {
+        return territory.ownership().belongsTo(cells, shard)
+                && moves.start(cells, receiver, state, pendingIds, context.monotonicMs());
     }
 
     List<SensorEstimate> sensorEstimates() {
@@ -222,13 +219,13 @@ final class Composer {
                     tracker().acceptParcel(delivery.fromShard(), parcel, logTime);
                 }
                 case Cargo.Ids(IdSet savedIds) -> record.savedIds.addAll(savedIds);
-                case Cargo.Cell(long cell, IdSet newestIds, long releasedAt) -> {
+                case Cargo.Cell(CellSet cells, IdSet newestIds, long releasedAt) -> {
                     record.savedIds.addAll(newestIds);
                     // From further ahead, it is a wrong clock's, or this shard's own clock is about to jump.
                     if (releasedAt - logTime <= ClusterTime.LONGEST_WAIT_MS) {
                         logTime = Math.max(logTime, releasedAt);
                     }
-                    territory.assign(cell, shard);
+                    territory.assign(cells, shard);
                 }
             }
         }
@@ -243,25 +240,14 @@ final class Composer {
         }
     }
 
-    /** Takes the cell move one step further, and returns it if this record releases the cell. */
-    private @Nullable CellMove advanceMove(Pending record) {
-        CellMove current = move;
-        if (current == null || current.isOverdue(context.monotonicMs())) {
-            move = null;
-            return null;
+    /** Returns the moves whose cells this record releases. */
+    private List<CellMove> advanceMoves(Pending record) {
+        List<CellMove> releasing = moves.advance(record, context.monotonicMs());
+        for (CellMove move : releasing) {
+            territory.assign(move.cells, move.receiver);
+            tracker().releaseCells(move.cells, move.receiver, logTime);
         }
-        current.noteSaved(record.savedIds);
-        if (current.awaitsReceipt(outgoing)) {
-            return null;
-        }
-        if (current.hasChunks()) {
-            record.transfers.add(current.nextChunk(outgoing));
-            return null;
-        }
-        move = null;
-        territory.assign(current.cell, current.receiver);
-        tracker().releaseCell(current.cell, current.receiver, logTime);
-        return current;
+        return releasing;
     }
 
     /** Turns the tracker's parcels into transfers and its ghosts into notices. Returns the tracks that leave. */

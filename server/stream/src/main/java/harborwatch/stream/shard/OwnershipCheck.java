@@ -1,5 +1,9 @@
 package harborwatch.stream.shard;
 
+import java.util.stream.LongStream;
+import harborwatch.model.CellMap.Run;
+import harborwatch.model.CellSet.Range;
+import harborwatch.model.CellSet;
 import com.google.common.geometry.S2CellId;
 import harborwatch.model.CellMap;
 import harborwatch.model.Cells;
@@ -92,7 +96,8 @@ final class OwnershipCheck {
     /** A map can name a shard that this node has not heard of yet. */
     private IntStream missing() {
         int named = answers.values().stream()
-                .flatMapToInt(answer -> answer.ownership().moved().values().intStream())
+                .flatMap(answer -> answer.ownership().assigned().stream())
+.mapToInt(Run::owner)
                 .max()
                 .orElse(0);
         return IntStream.range(0, Math.max(context.directory().shardCount(), named + 1))
@@ -114,21 +119,30 @@ final class OwnershipCheck {
             this.byShard = byShard;
             own = byShard.get(shard).ownership();
             corrected = own;
-            byShard.stream()
-                    .flatMapToLong(claims -> claims.ownership().moved().keySet().longStream())
-                    .map(cell -> Cells.parent(cell, own.baseLevel()))
+            List<Range> assigned = byShard.stream()
+                    .flatMap(claims -> claims.ownership().assigned().stream())
+                    .map(Run::range)
+                    .toList();
+            CellSet anywhere = CellSet.of(assigned);
+            long[] bounds = assigned.stream()
+                    .flatMapToLong(range -> LongStream.of(range.first(), range.end()))
+                    .sorted()
                     .distinct()
-                    .forEach(cell -> judge(new S2CellId(cell)));
+                    .toArray();
+            var founding = new CellMap(own.baseLevel(), own.foundingShards());
+            IntStream.range(1, bounds.length)
+                    .mapToObj(i -> new Range(bounds[i - 1], bounds[i]))
+                    .filter(anywhere::intersects)
+                    .flatMap(range -> founding.runsIn(range).stream())
+                    .forEach(run -> judge(run.range()));
         }
 
-        private void judge(S2CellId cell) {
+        /** Each map gives the whole range to one shard. */
+        private void judge(Range range) {
+            CellSet cells = CellSet.of(List.of(range));
             int[] pointers = byShard.stream()
-                    .mapToInt(claims -> claims.ownership().ownerOfWhole(cell.id()))
+                    .mapToInt(claims -> claims.ownership().ownerOf(CellSet.leafAt(range.first())))
                     .toArray();
-            if (IntStream.of(pointers).anyMatch(pointer -> pointer == CellMap.MIXED)) {
-                cell.children().forEach(this::judge);
-                return;
-            }
             List<Claims> claimants = byShard.stream()
                     .filter(claims -> pointers[claims.fromShard()] == claims.fromShard())
                     .toList();
@@ -138,9 +152,9 @@ final class OwnershipCheck {
             isSound = false;
             if (!claimants.isEmpty()) {
                 corrected = corrected.assign(
-                        cell.id(), Collections.max(claimants, OLDEST_FIRST).fromShard());
+                        cells, Collections.max(claimants, OLDEST_FIRST).fromShard());
             } else if (Collections.min(byShard, OLDEST_FIRST).fromShard() == shard) {
-                corrected = corrected.assign(cell.id(), shard);
+                corrected = corrected.assign(cells, shard);
             }
         }
 

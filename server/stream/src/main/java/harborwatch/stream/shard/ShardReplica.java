@@ -1,5 +1,6 @@
 package harborwatch.stream.shard;
 
+import harborwatch.model.CellSet;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.log.LogMachine;
 import harborwatch.stream.log.ReplicatedLog;
@@ -113,12 +114,11 @@ public final class ShardReplica implements LogMachine {
     }
 
     /**
-     * Starts giving a cell, at or below the base level, to another shard. Returns false unless this is the worker,
-     * owns the whole cell and is moving no other. The move may still be dropped; it is done when the receiver's
-     * {@link #report} shows the cell as its own.
+     * Starts giving cells to another shard. Returns false unless this is the worker, owns them all and is moving none of
+     * them. The move may still be dropped, whole or in part; it is done when the receiver's {@link #report} shows the cells as its own.
      */
-    public boolean moveCell(long cell, int toShard) {
-        return worker != null && worker.moveCell(cell, toShard);
+    public boolean moveCells(CellSet cells, int toShard) {
+        return worker != null && worker.moveCells(cells, toShard);
     }
 
     /** Has the worker put a part of a backup into a record, for history to read. After a failure it may be there or not. */

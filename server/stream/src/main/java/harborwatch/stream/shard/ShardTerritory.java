@@ -1,5 +1,6 @@
 package harborwatch.stream.shard;
 
+import harborwatch.model.CellSet;
 import harborwatch.model.CellMap;
 import harborwatch.model.Cells;
 import harborwatch.tracking.Territory;
@@ -25,8 +26,8 @@ final class ShardTerritory implements Territory {
         return ownership;
     }
 
-    void assign(long cell, int owner) {
-        replace(ownership.assign(cell, owner));
+    void assign(CellSet cells, int owner) {
+        replace(ownership.assign(cells, owner));
     }
 
     void replace(CellMap corrected) {

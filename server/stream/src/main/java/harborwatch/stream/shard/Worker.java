@@ -1,5 +1,6 @@
 package harborwatch.stream.shard;
 
+import harborwatch.model.CellSet;
 import harborwatch.model.Cells;
 import harborwatch.model.TrackRows;
 import harborwatch.stream.commit.Cargo;
@@ -48,8 +49,6 @@ final class Worker {
     private static final int MAX_PENDING_RECORDS = 3;
     // The log hands over sooner when it can see the cause. This catches an append that was lost in silence.
     private static final long STALL_LIMIT_MS = 5_000;
-    // A cell's tracks travel in one record, so a fuller cell must be moved in parts.
-    private static final int MAX_TRACKS_PER_MOVE = 30_000;
 
     final long epoch;
 
@@ -200,21 +199,13 @@ final class Worker {
         return restored.committed();
     }
 
-    boolean moveCell(long cell, int receiver) {
-        if (receiver == config.shard()
-                || composer.isMovingCell()
-                || !composer.owns(cell)
-                || tracksIn(cell) > MAX_TRACKS_PER_MOVE) {
-            return false;
-        }
-        var move = new CellMove(cell, receiver, state, context.monotonicMs());
-        pending.forEach(record -> move.noteSaved(record.savedIds));
-        composer.startMove(move);
-        return true;
+    boolean moveCells(CellSet cells, int receiver) {
+        return receiver != config.shard() && !cells.isEmpty()
+                && composer.startMove(cells, receiver, pending.stream().map(record -> record.savedIds).toList());
     }
 
     ShardReport.Load load() {
-        return meter.load(composer.isMovingCell());
+        return meter.load(composer.isMovingCells());
     }
 
     List<SensorEstimate> sensorEstimates() {
@@ -254,7 +245,7 @@ final class Worker {
     private boolean mayRest() {
         return context.monotonicMs() - lastMessageAtMs > REST_AFTER_MS
                 && pending.isEmpty()
-                && !composer.isMovingCell()
+                && !composer.isMovingCells()
                 && state.tracks().size() == 0
                 && state.outbox.transfers().isEmpty();
     }
@@ -390,14 +381,5 @@ final class Worker {
         tick.noteRecord(composer.admittedRows(), sinceLastMs);
         backlog.notePace(composer.admittedRows(), (lastStepEndNanos - pacedFromNanos) / 1e6);
         meter.noteStep((lastStepEndNanos - startNanos) / 1e6, context.monotonicMs());
-    }
-
-    private int tracksIn(long cell) {
-        TrackRows rows = state.tracks();
-        int count = 0;
-        for (int row = 0; row < rows.size(); row++) {
-            count += Cells.contains(cell, Cells.leafAt(rows.latE7(row), rows.lonE7(row))) ? 1 : 0;
-        }
-        return count;
     }
 }

@@ -1,5 +1,6 @@
 package harborwatch.checker.offline;
 
+import harborwatch.model.CellSet;
 import harborwatch.model.CellMap;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackTable;
@@ -68,7 +69,7 @@ public final class TrackerGroup {
         if (from != to) {
             cells = cells.assign(cell, to);
             revision++;
-            members.get(from).tracker.releaseCell(cell, to, nowMs);
+            members.get(from).tracker.releaseCells(CellSet.of(cell), to, nowMs);
         }
     }
 

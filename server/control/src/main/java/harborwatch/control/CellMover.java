@@ -1,0 +1,98 @@
+package harborwatch.control;
+
+import harborwatch.control.balance.Balancer;
+import harborwatch.control.balance.Balancer.Move;
+import harborwatch.control.plan.Claims;
+import harborwatch.control.plan.Health;
+import harborwatch.control.topology.Topology;
+import harborwatch.model.CellMap;
+import harborwatch.stream.shard.ShardReport;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** For one term of the controller: keeps the cell map true from the workers' reports, and has the balancer's moves made. */
+final class CellMover {
+    private static final Logger log = LoggerFactory.getLogger(CellMover.class);
+    private static final long FORGET_MOVE_AFTER_MS = 12_000;
+
+    private final Workers workers;
+    private final Supplier<Health> health;
+    private final Balancer balancer = new Balancer();
+    private final Queue<ShardReport> answers = new ConcurrentLinkedQueue<>();
+    private final Queue<Move> declined = new ConcurrentLinkedQueue<>();
+    private final Map<Integer, ShardReport> newest = new TreeMap<>();
+    private final Map<Move, Long> startedAtMs = new LinkedHashMap<>();
+    private CellMap cells;
+    private long plannedAtMs;
+
+    CellMover(Workers workers, Supplier<Health> health, CellMap cells, long nowMs) {
+        this.workers = workers;
+        this.health = health;
+        this.cells = cells;
+        plannedAtMs = nowMs;
+    }
+
+    /** Returns the cell map as now known. */
+    CellMap step(Topology topology, long nowMs) {
+        workers.takeReports().forEach(this::take);
+        for (ShardReport report; (report = answers.poll()) != null; ) {
+            take(report);
+        }
+        for (Move move; (move = declined.poll()) != null; ) {
+            startedAtMs.remove(move);
+        }
+        startedAtMs
+                .entrySet()
+                .removeIf(move -> cells.belongsTo(move.getKey().cells(), move.getKey().to())
+                        || nowMs - move.getValue() > FORGET_MOVE_AFTER_MS);
+        // Until the map shows a move, the cells' observations take a detour through their old owner.
+        startedAtMs.keySet().stream().map(Move::to).distinct().forEach(this::ask);
+        if (topology.balancing() && nowMs - plannedAtMs >= ReportSchedule.roundMs(topology.shardCount())) {
+            plannedAtMs = nowMs;
+            Set<Integer> led = health.get().reports().keySet();
+            List<ShardReport> current = newest.values().stream()
+                    .filter(report -> led.contains(report.shard()))
+                    .toList();
+            balancer.plan(nowMs, current, cells, List.copyOf(startedAtMs.keySet()))
+                    .forEach(move -> start(move, nowMs));
+        }
+        return cells;
+    }
+
+    /** One that was overtaken may claim cells that its shard has since given away. */
+    private void take(ShardReport report) {
+        ShardReport last = newest.get(report.shard());
+        if (last == null || last.epoch() != report.epoch() || last.position().sequence() <= report.position().sequence()) {
+            newest.put(report.shard(), report);
+            cells = Claims.accept(cells, report);
+        }
+    }
+
+    private void ask(int shard) {
+        var _ = workers.report(shard).thenAccept(answers::add);
+    }
+
+    private void start(Move move, long nowMs) {
+        if (move.from() == move.to()) {
+            cells = cells.assign(move.cells(), move.to());
+            return;
+        }
+        log.info("moving-cells ranges={} from={} to={}", move.cells().ranges().size(), move.from(), move.to());
+        startedAtMs.put(move, nowMs);
+        var _ = workers.moveCells(move.from(), move.cells(), move.to())
+                .exceptionally(_ -> false)
+                .thenAccept(started -> {
+                    if (!started) {
+                        declined.add(move);
+                    }
+                });
+    }
+}

@@ -1,0 +1,102 @@
+package harborwatch.control.balance;
+
+import harborwatch.control.balance.Balancer.Move;
+import harborwatch.model.CellMap;
+import harborwatch.model.CellMap.Run;
+import harborwatch.model.CellSet;
+import harborwatch.model.CellSet.Range;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** A cell map that is being edited, and how a {@link Profile} falls on the shards under it. */
+final class Layout {
+    final Profile profile;
+
+    private final CellMap original;
+    private final Set<Integer> shards;
+    private final Map<Integer, Double> costs = new HashMap<>();
+    private final Map<Integer, List<Range>> originalRanges = new HashMap<>();
+    private final List<Range> edited = new ArrayList<>();
+    private CellMap cells;
+
+    /** {@code shards} are those that have a worker. */
+    Layout(Profile profile, CellMap cells, Set<Integer> shards) {
+        this.profile = profile;
+        this.cells = cells;
+        this.shards = shards;
+        original = cells;
+        CellSet inUse = CellSet.of(Stream.concat(
+                        cells.assigned().stream().map(Run::range), profile.loadedCells(cells.baseLevel()).stream())
+                .toList());
+        inUse.ranges().stream().flatMap(range -> cells.runsIn(range).stream()).forEach(run -> {
+            costs.merge(run.owner(), profile.cost(run.range()), Double::sum);
+            originalRanges.computeIfAbsent(run.owner(), _ -> new ArrayList<>()).add(run.range());
+        });
+    }
+
+    CellMap cells() {
+        return cells;
+    }
+
+    double costOf(int shard) {
+        return costs.getOrDefault(shard, 0.0);
+    }
+
+    double rateOf(int shard) {
+        return rangesOf(shard).stream().mapToDouble(profile::rate).sum();
+    }
+
+    double meanCost() {
+        return shards.stream().mapToDouble(this::costOf).average().orElse(0);
+    }
+
+    List<Integer> coldestFirst() {
+        return shards.stream().sorted(Comparator.comparingDouble(this::costOf)).toList();
+    }
+
+    /** What a shard had at the start, and still has. */
+    List<Range> rangesOf(int shard) {
+        return originalRanges.getOrDefault(shard, List.of()).stream()
+                .flatMap(range -> cells.runsIn(range).stream())
+                .filter(run -> run.owner() == shard)
+                .map(Run::range)
+                .toList();
+    }
+
+    /** The shard with a worker to which this place is assigned. */
+    OptionalInt assigneeAt(long place) {
+        boolean assigned = place >= 0 && place < CellSet.END && cells.isAssigned(new Range(place, place + 1));
+        int owner = assigned ? cells.ownerOf(CellSet.leafAt(place)) : CellMap.MIXED;
+        return shards.contains(owner) ? OptionalInt.of(owner) : OptionalInt.empty();
+    }
+
+    void give(Range range, int shard) {
+        cells.runsIn(range).forEach(run -> costs.merge(run.owner(), -profile.cost(run.range()), Double::sum));
+        costs.merge(shard, profile.cost(range), Double::sum);
+        cells = cells.assign(CellSet.of(List.of(range)), shard);
+        edited.add(range);
+    }
+
+    /** One for each pair of shards. */
+    List<Move> moves() {
+        var byPair = new LinkedHashMap<List<Integer>, List<Range>>();
+        CellSet.of(edited).ranges().stream()
+                .flatMap(range -> cells.runsIn(range).stream())
+                .forEach(to -> original.runsIn(to.range())
+                        .forEach(from -> byPair.computeIfAbsent(List.of(from.owner(), to.owner()), _ -> new ArrayList<>())
+                                .add(from.range())));
+        return byPair.entrySet().stream()
+                .map(pair -> new Move(
+                        CellSet.of(pair.getValue()),
+                        pair.getKey().getFirst(),
+                        pair.getKey().getLast()))
+                .toList();
+    }
+}

@@ -1,0 +1,107 @@
+package harborwatch.stream.shard;
+
+import harborwatch.model.CellSet;
+import harborwatch.model.CellSet.Range;
+import harborwatch.model.Cells;
+import harborwatch.model.TrackRows;
+import harborwatch.stream.commit.IdSet;
+import harborwatch.stream.commit.Transfer;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** A worker's moves that are under way. A large one goes in slices, so that no record is held up for long. */
+final class CellMoves {
+    private static final int MAX_MOVES = 128;
+    private static final int TRACKS_PER_RECORD = 2_000;
+    private static final int CHUNK_BYTES_PER_RECORD = 200_000;
+    /** About a kilometre. */
+    private static final int SLICE_LEVEL = 13;
+
+    private final List<CellMove> moves = new ArrayList<>();
+    private final TransferSender outgoing;
+
+    CellMoves(TransferSender outgoing) {
+        this.outgoing = outgoing;
+    }
+
+    boolean isEmpty() {
+        return moves.isEmpty();
+    }
+
+    boolean wantsRecord() {
+        return moves.stream().anyMatch(move -> !move.awaitsReceipt(outgoing));
+    }
+
+    /**
+     * False if some of the cells are moving already, or too many others are.
+     *
+     * @param pendingIds those of the records that are not yet in {@code state}
+     */
+    boolean start(CellSet cells, int receiver, ShardState state, List<IdSet> pendingIds, long nowMs) {
+        if (moves.size() >= MAX_MOVES
+                || moves.stream().anyMatch(move -> cells.ranges().stream().anyMatch(move.cells::intersects))) {
+            return false;
+        }
+        long[] places = placesOfTracks(state.tracks(), cells);
+        long first = 0;
+        for (int from = 0; first < CellSet.END; ) {
+            long end = endOfSlice(places, from);
+            int to = from;
+            while (to < places.length && places[to] < end) {
+                to++;
+            }
+            var move = new CellMove(cells.within(new Range(first, end)), receiver, to - from, state.savedIds, nowMs);
+            pendingIds.forEach(move::noteSaved);
+            moves.add(move);
+            first = end;
+            from = to;
+        }
+        return true;
+    }
+
+    /** Takes the moves one step further with this record, and returns those whose cells it must release. */
+    List<CellMove> advance(Pending record, long nowMs) {
+        var releasing = new ArrayList<CellMove>();
+        int tracks = 0;
+        int chunkBytes = 0;
+        for (Iterator<CellMove> each = moves.iterator(); each.hasNext(); ) {
+            CellMove move = each.next();
+            move.noteSaved(record.savedIds);
+            if (move.isOverdue(nowMs)) {
+                each.remove();
+            } else if (move.awaitsReceipt(outgoing)) {
+                continue;
+            } else if (move.hasChunks() && chunkBytes < CHUNK_BYTES_PER_RECORD) {
+                Transfer chunk = move.nextChunk(outgoing, nowMs);
+                chunkBytes += chunk.cargo().length;
+                record.transfers.add(chunk);
+            } else if (!move.hasChunks() && (tracks == 0 || tracks + move.tracks <= TRACKS_PER_RECORD)) {
+                tracks += move.tracks;
+                releasing.add(move);
+                each.remove();
+            }
+        }
+        return releasing;
+    }
+
+    private static long[] placesOfTracks(TrackRows rows, CellSet cells) {
+        return IntStream.range(0, rows.size())
+                .mapToLong(row -> Cells.leafAt(rows.latE7(row), rows.lonE7(row)))
+                .filter(cells::contains)
+                .map(CellSet::placeOf)
+                .sorted()
+                .toArray();
+    }
+
+    /** At the edge of a cell, unless that one cell has too many tracks. */
+    private static long endOfSlice(long[] places, int from) {
+        if (from + TRACKS_PER_RECORD >= places.length) {
+            return CellSet.END;
+        }
+        long place = places[from + TRACKS_PER_RECORD];
+        long edge = Range.of(Cells.parent(CellSet.leafAt(place), SLICE_LEVEL)).first();
+        return edge > places[from] ? edge : place + 1;
+    }
+}
