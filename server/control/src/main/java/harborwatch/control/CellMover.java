@@ -51,8 +51,9 @@ final class CellMover {
         }
         startedAtMs
                 .entrySet()
-                .removeIf(move -> cells.belongsTo(move.getKey().cells(), move.getKey().to())
-                        || nowMs - move.getValue() > FORGET_MOVE_AFTER_MS);
+                .removeIf(move ->
+                        cells.belongsTo(move.getKey().cells(), move.getKey().to())
+                                || nowMs - move.getValue() > FORGET_MOVE_AFTER_MS);
         // Until the map shows a move, the cells' observations take a detour through their old owner.
         startedAtMs.keySet().stream().map(Move::to).distinct().forEach(this::ask);
         if (topology.balancing() && nowMs - plannedAtMs >= ReportSchedule.roundMs(topology.shardCount())) {
@@ -70,7 +71,9 @@ final class CellMover {
     /** One that was overtaken may claim cells that its shard has since given away. */
     private void take(ShardReport report) {
         ShardReport last = newest.get(report.shard());
-        if (last == null || last.epoch() != report.epoch() || last.position().sequence() <= report.position().sequence()) {
+        if (last == null
+                || last.epoch() != report.epoch()
+                || last.position().sequence() <= report.position().sequence()) {
             newest.put(report.shard(), report);
             cells = Claims.accept(cells, report);
         }

@@ -1,6 +1,5 @@
 package harborwatch.control;
 
-import harborwatch.control.state.TopologyEdit;
 import harborwatch.control.plan.Health;
 import harborwatch.control.plan.Placer;
 import harborwatch.control.plan.Probation;
@@ -9,6 +8,7 @@ import harborwatch.control.state.Change;
 import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.Entry;
 import harborwatch.control.state.StateCopy;
+import harborwatch.control.state.TopologyEdit;
 import harborwatch.control.topology.Topology;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
@@ -141,7 +141,8 @@ public final class Controller implements LogMachine {
         Term(long term) {
             this.term = term;
             placedAtMs = spreadAtMs = context.monotonicMs().getAsLong();
-            cellMover = new CellMover(context.workers(), context.health(), state.topology().cells(), placedAtMs);
+            cellMover = new CellMover(
+                    context.workers(), context.health(), state.topology().cells(), placedAtMs);
         }
 
         void poll(long nowMs) {

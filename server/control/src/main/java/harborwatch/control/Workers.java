@@ -1,9 +1,9 @@
 package harborwatch.control;
 
-import java.util.List;
-import harborwatch.model.CellSet;
 import harborwatch.control.plan.WorkerSpread.Handover;
+import harborwatch.model.CellSet;
 import harborwatch.stream.shard.ShardReport;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The shards' workers, wherever they run. Thread-safe, and no call blocks. */

@@ -1,6 +1,5 @@
 package harborwatch.control;
 
-import harborwatch.model.CellSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +12,7 @@ import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.StateCopy;
 import harborwatch.control.topology.Member;
 import harborwatch.control.topology.Topology;
+import harborwatch.model.CellSet;
 import harborwatch.model.Cells;
 import harborwatch.stream.cluster.Peers;
 import harborwatch.stream.commit.LogPosition;

@@ -85,7 +85,9 @@ public final class CellMap {
     /** Who has what of a range, in order. It takes time for each hashed base cell. */
     public List<Run> runsIn(Range range) {
         var runs = new ArrayList<Run>();
-        for (long at = range.first(); at < range.end(); at = runs.getLast().range().end()) {
+        for (long at = range.first();
+                at < range.end();
+                at = runs.getLast().range().end()) {
             runs.add(runFrom(at, range.end()));
         }
         return runs;
@@ -105,7 +107,8 @@ public final class CellMap {
     }
 
     public CellMap assign(CellSet cells, int owner) {
-        return assign(cells.ranges().stream().map(range -> new Run(range, owner)).toList());
+        return assign(
+                cells.ranges().stream().map(range -> new Run(range, owner)).toList());
     }
 
     /** The runs are in order, and do not overlap. */
@@ -121,7 +124,9 @@ public final class CellMap {
                 nextStarts.add(at);
                 nextOwners.add(owner);
             }
-            at = at < nextRunAt ? Math.min(nextRunAt, endOf(piece)) : runs.get(run++).range().end();
+            at = at < nextRunAt
+                    ? Math.min(nextRunAt, endOf(piece))
+                    : runs.get(run++).range().end();
         }
         return new CellMap(baseLevel, foundingShards, nextStarts.toLongArray(), nextOwners.toIntArray());
     }
@@ -145,7 +150,8 @@ public final class CellMap {
         for (int left = in.getCount(); left > 0; left--) {
             var run = new Run(Range.of(in.getLong()), in.getVarintAsInt());
             long earliest = runs.isEmpty() ? 0 : runs.getLast().range().end();
-            if (run.range().first() < earliest || run.range().end() <= run.range().first()) {
+            if (run.range().first() < earliest
+                    || run.range().end() <= run.range().first()) {
                 throw new FormatException("the cells of a cell map are out of order");
             }
             runs.add(run);
@@ -172,7 +178,8 @@ public final class CellMap {
         long end = first;
         while (end < limit && ownerOf(CellSet.leafAt(end)) == owner) {
             int piece = pieceAt(end);
-            long baseCellEnd = Range.of(Cells.parent(CellSet.leafAt(end), baseLevel)).end();
+            long baseCellEnd =
+                    Range.of(Cells.parent(CellSet.leafAt(end), baseLevel)).end();
             end = owners[piece] == HASHED && foundingShards > 1 ? Math.min(endOf(piece), baseCellEnd) : endOf(piece);
         }
         return new Run(new Range(first, Math.min(end, limit)), owner);

@@ -24,7 +24,8 @@ public final class CellSet {
         public long[] cells() {
             var cells = new LongArrayList();
             for (long at = first; at < end; ) {
-                int bits = Math.min(Long.numberOfTrailingZeros(at | 1L << 60), 63 - Long.numberOfLeadingZeros(end - at));
+                int bits =
+                        Math.min(Long.numberOfTrailingZeros(at | 1L << 60), 63 - Long.numberOfLeadingZeros(end - at));
                 long size = 1L << (bits & ~1);
                 cells.add((at << 1) + size);
                 at += size;

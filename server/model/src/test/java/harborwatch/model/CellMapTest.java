@@ -1,12 +1,11 @@
 package harborwatch.model;
 
-import java.util.List;
-import harborwatch.model.CellMap.Run;
-import harborwatch.model.CellSet.Range;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.google.common.geometry.S2CellId;
+import harborwatch.model.CellMap.Run;
+import harborwatch.model.CellSet.Range;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;

@@ -4,7 +4,6 @@ import harborwatch.api.monitoring.PromiseWatch;
 import harborwatch.api.standards.NameDirectory;
 import harborwatch.control.Controller;
 import harborwatch.control.ControllerClient;
-import harborwatch.control.plan.Placer;
 import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.StateCopy;
 import harborwatch.control.topology.Placement;
@@ -116,7 +115,8 @@ public final class Node implements Closeable {
         links.register(metrics);
         var machines = new NodeMachines(
                 logs,
-                new Controller.Context(founding, config.tuning().policy(), copy, gossip::health, workers, Timers::monotonicMs),
+                new Controller.Context(
+                        founding, config.tuning().policy(), copy, gossip::health, workers, Timers::monotonicMs),
                 new NodeMachines.ShardParts(
                         shards,
                         gossip,
@@ -196,7 +196,12 @@ public final class Node implements Closeable {
 
             @Override
             public boolean canServe() {
-                return contact.canServe();
+                return contact.canServe() && !gossip.isSlow();
+            }
+
+            @Override
+            public void onAppended(int follower, long tookNanos) {
+                gossip.pace().onAppended(follower, tookNanos / 1e6);
             }
 
             @Override
@@ -210,14 +215,17 @@ public final class Node implements Closeable {
         timers.every(Gossip.BEAT_EVERY_MS, "heartbeat", this::beat);
         data.router().onPollWanted(timers.onDemand(Router.POLL_INTERVAL_MS, "router", data.router()::poll));
         timers.every(data.picture()::pollIntervalMs, "picture", data.picture()::poll);
-        timers.every(REFRESH_REPORTS_EVERY_MS, "reports", () -> data.shards().refresh(report -> workers.offer(report, Timers.monotonicMs())));
+        timers.every(
+                REFRESH_REPORTS_EVERY_MS,
+                "reports",
+                () -> data.shards().refresh(report -> workers.offer(report, Timers.monotonicMs())));
         timers.every(NOTICE_SILENCE_EVERY_MS, NOTICE_SILENCE_EVERY_MS, "notices", membership::noticeSilence);
         timers.every(RECONCILE_EVERY_MS, "reconcile-due", reconcileSoon);
         copy.listen((_, _) -> reconcileSoon.run());
     }
 
     private void beat() {
-        peers.review(links.nodes());
+        peers.review(links.nodes(), gossip.neighbours());
         gossip.describe(hosting.condition(stopping || !warmUp.isDone()));
         gossip.beat();
         contact.review();

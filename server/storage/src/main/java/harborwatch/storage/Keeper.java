@@ -358,6 +358,11 @@ final class Keeper implements RaftMember.Owner {
     }
 
     @Override
+    public void onAppended(int follower, long tookNanos) {
+        services.listener().onAppended(follower, tookNanos);
+    }
+
+    @Override
     public void onTooFarBehind(long leastIndex) {
         boolean news = neededIndex < 0;
         neededIndex = leastIndex;

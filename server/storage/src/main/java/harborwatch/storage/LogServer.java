@@ -79,6 +79,9 @@ public final class LogServer implements Closeable {
             return true;
         }
 
+        /** A follower has stored entries of a log that is led from here. */
+        default void onAppended(int follower, long tookNanos) {}
+
         /** A machine threw, or its store cannot be written. That replica has stopped, and the node should. */
         void onFatal(int group, Throwable failure);
     }

@@ -1,8 +1,8 @@
 package harborwatch.tracking;
 
-import harborwatch.model.CellSet;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.CellSet;
 import harborwatch.model.Cells;
 import harborwatch.model.ObservationCodec;
 import harborwatch.model.Observations;
@@ -170,9 +170,7 @@ final class Edges {
     void releaseCells(CellSet cells, int neighbour) {
         shipment(parcels, neighbour).lessons = Lessons.write(sensors, clock.awakeMs());
         tracks.forEach(track -> {
-            if (!track.isGhost()
-                    && !track.isCandidate()
-                    && cells.contains(Cells.leafAt(track.latE7, track.lonE7))) {
+            if (!track.isGhost() && !track.isCandidate() && cells.contains(Cells.leafAt(track.latE7, track.lonE7))) {
                 release(track, neighbour, 0);
             }
         });

@@ -1,11 +1,11 @@
 package harborwatch.clustersim;
 
-import harborwatch.stream.shard.ShardReport;
-import harborwatch.stream.shard.ShardReplica;
 import harborwatch.model.CellMap;
-import harborwatch.model.CellSet.Range;
 import harborwatch.model.CellSet;
+import harborwatch.model.CellSet.Range;
 import harborwatch.model.Cells;
+import harborwatch.stream.shard.ShardReplica;
+import harborwatch.stream.shard.ShardReport;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -215,8 +215,9 @@ final class Faults {
         Range region = Range.of(cell);
         int receiver = random.nextInt(cluster.shards);
         for (Host host : cluster.hosts) {
-            host.run(process ->
-                    process.logs.values().forEach(log -> log.call(replica -> replica.moveCells(ownedBy(replica, region), receiver))));
+            host.run(process -> process.logs
+                    .values()
+                    .forEach(log -> log.call(replica -> replica.moveCells(ownedBy(replica, region), receiver))));
         }
     }
 

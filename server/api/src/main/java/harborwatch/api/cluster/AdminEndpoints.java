@@ -1,6 +1,5 @@
 package harborwatch.api.cluster;
 
-import harborwatch.model.CellSet;
 import com.google.common.geometry.S2CellId;
 import harborwatch.api.access.Access;
 import harborwatch.api.http.ApiException;
@@ -14,6 +13,7 @@ import harborwatch.control.Request;
 import harborwatch.control.topology.Standing;
 import harborwatch.control.topology.Topology;
 import harborwatch.model.CellMap;
+import harborwatch.model.CellSet;
 import io.vertx.ext.web.RoutingContext;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

@@ -75,7 +75,8 @@ public final class Balancer {
 
     private List<Move> relieveStrained(Layout layout, Set<Integer> free) {
         double mean = layout.meanCost();
-        IntPredicate gives = shard -> isStrained(shard) && layout.costOf(shard) > Math.max(STRAINED_OVER_MEAN * mean, EASY_BUSY_FRACTION);
+        IntPredicate gives = shard ->
+                isStrained(shard) && layout.costOf(shard) > Math.max(STRAINED_OVER_MEAN * mean, EASY_BUSY_FRACTION);
         // When every worker is short of time, a move only adds work.
         IntPredicate takes = shard -> free.contains(shard) && !isStrained(shard);
         layout.coldestFirst().reversed().stream()
@@ -100,7 +101,9 @@ public final class Balancer {
         }
         if (layout.moves().isEmpty() && nowMs - movedAtMs >= JOIN_EVERY_MS) {
             movedAtMs = nowMs;
-            layout.coldestFirst().stream().filter(free::contains).forEach(shard -> Levelling.join(layout, shard, takes));
+            layout.coldestFirst().stream()
+                    .filter(free::contains)
+                    .forEach(shard -> Levelling.join(layout, shard, takes));
         }
     }
 

@@ -24,10 +24,13 @@ final class Gathering {
 
     /** Returns false if there is nothing to gather, now or soon. */
     boolean plan(Layout layout, Set<Integer> shards, long nowMs) {
-        List<Range> busy = layout.profile.loadedCells(Math.max(0, layout.cells().baseLevel() - LEVELS_ABOVE_BASE)).stream()
-                .filter(region -> layout.profile.rate(region) >= LEAST_RATE && !layout.cells().isAssigned(region))
-                .filter(region -> layout.cells().runsIn(region).stream().allMatch(run -> shards.contains(run.owner())))
-                .toList();
+        List<Range> busy =
+                layout.profile.loadedCells(Math.max(0, layout.cells().baseLevel() - LEVELS_ABOVE_BASE)).stream()
+                        .filter(region -> layout.profile.rate(region) >= LEAST_RATE
+                                && !layout.cells().isAssigned(region))
+                        .filter(region ->
+                                layout.cells().runsIn(region).stream().allMatch(run -> shards.contains(run.owner())))
+                        .toList();
         busySinceMs.keySet().retainAll(Set.copyOf(busy));
         busy.forEach(region -> busySinceMs.putIfAbsent(region, nowMs));
         if (busySinceMs.values().stream().anyMatch(sinceMs -> nowMs - sinceMs >= LASTING_MS)) {
@@ -76,7 +79,8 @@ final class Gathering {
         boolean emptyOnesLeft = true;
         while (count < emptiestFirst.size() && (count == 0 || total > count * fullest || emptyOnesLeft)) {
             total += kept.getOrDefault(emptiestFirst.get(count++), 0.0);
-            emptyOnesLeft = count < emptiestFirst.size() && kept.getOrDefault(emptiestFirst.get(count), 0.0) < total / count / 2;
+            emptyOnesLeft = count < emptiestFirst.size()
+                    && kept.getOrDefault(emptiestFirst.get(count), 0.0) < total / count / 2;
         }
         return emptiestFirst.subList(0, count).stream()
                 .sorted(Comparator.<Integer>comparingInt(shard -> shard % 2).thenComparing(Comparator.naturalOrder()))

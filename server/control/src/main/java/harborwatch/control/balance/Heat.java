@@ -26,10 +26,8 @@ final class Heat {
     }
 
     void add(Collection<ShardReport> reports) {
-        rounds.add(reports.stream()
-                .map(ShardReport::load)
-                .filter(Objects::nonNull)
-                .toList());
+        rounds.add(
+                reports.stream().map(ShardReport::load).filter(Objects::nonNull).toList());
         if (rounds.size() > roundsKept) {
             rounds.remove();
         }

@@ -90,7 +90,8 @@ final class Layout {
         CellSet.of(edited).ranges().stream()
                 .flatMap(range -> cells.runsIn(range).stream())
                 .forEach(to -> original.runsIn(to.range())
-                        .forEach(from -> byPair.computeIfAbsent(List.of(from.owner(), to.owner()), _ -> new ArrayList<>())
+                        .forEach(from -> byPair.computeIfAbsent(
+                                        List.of(from.owner(), to.owner()), _ -> new ArrayList<>())
                                 .add(from.range())));
         return byPair.entrySet().stream()
                 .map(pair -> new Move(

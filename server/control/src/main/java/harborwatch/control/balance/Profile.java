@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 /** Load along the S2 curve. A cost is a share of one worker's time, and a rate is in observations a second. */
 final class Profile {
     /** Of a cell about a kilometre wide. Smaller ones would be all edge. */
-    private static final long FINEST_CUT = 1L << 2 * (30 - 13);
+    private static final long FINEST_CUT = 1L << (2 * (30 - 13));
     /** A cut may miss its aim by this share, to follow the edge of a larger cell. */
     private static final double SLACK = 0.12;
 

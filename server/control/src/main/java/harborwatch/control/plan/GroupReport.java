@@ -4,6 +4,7 @@ import harborwatch.control.topology.Lists;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import java.util.List;
+import java.util.Set;
 
 /**
  * What the leader of a replicated log says of it.
@@ -24,6 +25,12 @@ public record GroupReport(
         long lagMs) {
     public GroupReport laggingBy(long moreMs) {
         return new GroupReport(group, leader, epoch, members, successors, tracks, cells, load, lagMs + moreMs);
+    }
+
+    public GroupReport withoutSuccessors(Set<Integer> nodes) {
+        List<Integer> left =
+                successors.stream().filter(node -> !nodes.contains(node)).toList();
+        return new GroupReport(group, leader, epoch, members, left, tracks, cells, load, lagMs);
     }
 
     public void write(ByteWriter out) {

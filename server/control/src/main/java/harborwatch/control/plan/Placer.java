@@ -29,8 +29,8 @@ public final class Placer {
      * @param rebuildAfterMs how long a node may be down before its copies are made again elsewhere
      */
     public record Policy(int shardsPerNode, int mostCopies, long rebuildAfterMs) {
- public static final int DEFAULT_MOST_COPIES = 5;
-}
+        public static final int DEFAULT_MOST_COPIES = 5;
+    }
 
     private static final int MAX_INCOMING_COPIES = 2;
 
@@ -45,7 +45,7 @@ public final class Placer {
         this.topology = topology;
         this.health = health;
         this.policy = policy;
-copiesWanted = copiesFor(topology.nodesThatAre(Standing.ACTIVE).size());
+        copiesWanted = copiesFor(topology.nodesThatAre(Standing.ACTIVE).size());
         topology.groups().values().forEach(placement -> count(placement, 1));
     }
 

@@ -55,9 +55,18 @@ public record TopologyEdit(
     @Override
     public void write(ByteWriter out) {
         Lists.write(out.putByte(TAG), members, Member::write);
-        Lists.write(out, standings, (standing, _) -> out.putVarint(standing.getKey()).putByte(standing.getValue().ordinal()));
+        Lists.write(
+                out,
+                standings,
+                (standing, _) -> out.putVarint(standing.getKey())
+                        .putByte(standing.getValue().ordinal()));
         Lists.write(out, groups, (group, _) -> group.getValue().write(out.putSignedVarint(group.getKey())));
-        Lists.write(out, cells, (run, _) -> out.putLong(run.range().first()).putLong(run.range().end()).putVarint(run.owner()));
+        Lists.write(
+                out,
+                cells,
+                (run, _) -> out.putLong(run.range().first())
+                        .putLong(run.range().end())
+                        .putVarint(run.owner()));
         out.putByte(balancing ? 1 : 0);
     }
 

@@ -39,15 +39,15 @@ public record NodeConfig(
     public record Tuning(
             int cellLevel,
             int shardsPerNode,
-int mostCopies,
+            int mostCopies,
             int tickMs,
             Duration rebuildAfter,
             Duration historyAge,
             long historyBytes) {
- public Placer.Policy policy() {
- return new Placer.Policy(shardsPerNode, mostCopies, rebuildAfter.toMillis());
-}
-}
+        public Placer.Policy policy() {
+            return new Placer.Policy(shardsPerNode, mostCopies, rebuildAfter.toMillis());
+        }
+    }
 
     /** What the officers' map draws under the tracks. */
     public record Chart(Optional<Path> geojson, Optional<String> tiles, Optional<String> attribution) {}

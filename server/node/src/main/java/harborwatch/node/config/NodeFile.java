@@ -1,9 +1,9 @@
 package harborwatch.node.config;
 
-import harborwatch.control.plan.Placer;
 import static harborwatch.node.config.Section.matching;
 import static harborwatch.node.config.Section.whole;
 
+import harborwatch.control.plan.Placer;
 import harborwatch.control.topology.Member;
 import harborwatch.model.FormatException;
 import harborwatch.node.link.Address;
@@ -130,7 +130,8 @@ public final class NodeFile {
         return new NodeConfig.Tuning(
                 top.optional("cell_level", whole(4, 16)).orElse(DEFAULT_CELL_LEVEL),
                 top.optional("shards_per_node", whole(1, 16)).orElse(DEFAULT_SHARDS_PER_NODE),
-top.optional("copies", matching("[35]", "3 or 5").andThen(Integer::valueOf)).orElse(Placer.Policy.DEFAULT_MOST_COPIES),
+                top.optional("copies", matching("[35]", "3 or 5").andThen(Integer::valueOf))
+                        .orElse(Placer.Policy.DEFAULT_MOST_COPIES),
                 top.optional("tick_ms", whole(1, 200)).orElse((int) ShardConfig.DEFAULT_TICK_MS),
                 Duration.ofSeconds(
                         top.optional("rebuild_after_s", whole(5, 604_800)).orElse(DEFAULT_REBUILD_AFTER_S)),

@@ -28,11 +28,11 @@ public final class ClusterDirectory implements Directory {
         leaders.remove(group, leader);
     }
 
-    List<Heartbeat.Reading> ledBy(int node) {
+    List<Heartbeat.Claim> ledBy(int node) {
         return leaders.entrySet().stream()
                 .filter(entry -> entry.getValue().node() == node)
                 .map(entry ->
-                        new Heartbeat.Reading(entry.getKey(), entry.getValue().epoch()))
+                        new Heartbeat.Claim(entry.getKey(), entry.getValue().epoch()))
                 .toList();
     }
 

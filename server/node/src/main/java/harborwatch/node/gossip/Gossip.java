@@ -4,28 +4,41 @@ import harborwatch.control.plan.GroupReport;
 import harborwatch.control.plan.Health;
 import harborwatch.control.state.StateCopy;
 import harborwatch.node.Release;
+import harborwatch.node.gossip.Digest.Entry;
+import harborwatch.node.gossip.Heartbeat.Claim;
 import harborwatch.node.gossip.Heartbeat.Condition;
 import harborwatch.node.link.Lane;
 import harborwatch.stream.cluster.Peers;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
-/** Sends this node's heartbeats, and knows from the others' who is up, who leads and what time it is. Thread-safe. */
+/**
+ * Knows who is up, who leads, who is slow and what time it is. A node gossips with a few neighbours, who pass on what they
+ * have heard. Only a change that others act on, such as an election, goes straight to all. Thread-safe.
+ */
 public final class Gossip {
     public static final long BEAT_EVERY_MS = 200;
     static final long DOWN_AFTER_MS = 1500;
+
     private static final String CHANNEL = Lane.HEARTBEAT.channel("gossip");
+    private static final int HEARTBEATS_PASSED_ON = 6;
     private static final Logger log = LoggerFactory.getLogger(Gossip.class);
 
-    private record Heard(Heartbeat heartbeat, long atMs, long upSinceMs) {}
+    private record Heard(Entry entry, Heartbeat heartbeat, long willingSinceMs) {}
 
     private record Reported(GroupReport report, long atMs) {}
 
@@ -34,12 +47,22 @@ public final class Gossip {
     private final StateCopy copy;
     private final ClusterDirectory directory;
     private final ClusterClock clock;
+    private final FollowerPace pace = new FollowerPace();
+    private final Liveness liveness = new Liveness();
     private final LongSupplier monotonicMs;
     private final long startedAtMs;
     private final Map<Integer, Heard> heard = new ConcurrentHashMap<>();
     private final Map<Integer, Reported> reported = new ConcurrentHashMap<>();
-    private final Set<Integer> announcedUp = ConcurrentHashMap.newKeySet();
+    private final Set<Integer> accusers = ConcurrentHashMap.newKeySet();
+    private final Set<Integer> owedReply = ConcurrentHashMap.newKeySet();
+    private final BitSet announcedUp = new BitSet();
     private volatile Condition condition = Condition.STARTING;
+    private volatile Set<Integer> neighbours = Set.of();
+    private volatile boolean slow;
+    private Set<Integer> nodes = Set.of();
+    private List<Integer> inTurn = List.of();
+    private Object announced = List.of();
+    private int turn;
 
     public Gossip(
             Peers peers, Supplier<Set<Integer>> others, StateCopy copy, LongSupplier wallMs, LongSupplier monotonicMs) {
@@ -50,7 +73,7 @@ public final class Gossip {
         directory = new ClusterDirectory(copy);
         clock = new ClusterClock(wallMs, monotonicMs);
         startedAtMs = monotonicMs.getAsLong();
-        peers.listen(CHANNEL, (from, bytes) -> onHeartbeat(from, Heartbeat.decode(bytes)));
+        peers.listen(CHANNEL, (from, bytes) -> onDigest(from, Digest.decode(bytes)));
     }
 
     public ClusterDirectory directory() {
@@ -59,6 +82,15 @@ public final class Gossip {
 
     public ClusterClock clock() {
         return clock;
+    }
+
+    public FollowerPace pace() {
+        return pace;
+    }
+
+    /** As of the last beat. */
+    public Set<Integer> neighbours() {
+        return neighbours;
     }
 
     /** Sets what the next heartbeats say of this node. */
@@ -74,27 +106,36 @@ public final class Gossip {
         }
     }
 
-    /** Tells every node how this one is. Synchronized, so that heartbeats leave in the order they were made. */
+    /** Tells others how this node is. Synchronized, so that heartbeats leave in the order they were made. */
     public synchronized void beat() {
-        Set<Integer> nodes = others.get();
-        for (int node : nodes) {
-            if (!isUp(node)) {
-                if (announcedUp.remove(node)) {
-                    log.warn("node-down node={}", node);
-                }
-            } else if (announcedUp.add(node)) {
-                log.info("node-up node={}", node);
-            }
-        }
+        long nowMs = monotonicMs.getAsLong();
+        followMembers();
+        int self = peers.self();
         var heartbeat = new Heartbeat(
-                clock.review(nodes.size() + 1),
-                directory.ledBy(peers.self()),
-                copy.get().version(),
-                condition,
-                Release.VERSION);
-        onHeartbeat(peers.self(), heartbeat);
-        ByteBuffer bytes = heartbeat.encode();
-        nodes.forEach(node -> peers.send(node, CHANNEL, bytes));
+                directory.ledBy(self), copy.get().version(), condition, pace.review(nowMs), Release.VERSION);
+        var own = new Entry(self, liveness.beatOf(self) + 1, heartbeat.encode());
+        liveness.hear(self, own.beat(), nowMs);
+        take(own, heartbeat, nowMs);
+        int[] beats = liveness.beats(nowMs);
+        logChanges(beats);
+
+        ClockNews time = clock.review(nodes.size() + 1);
+        var recipients = new TreeSet<>(heartbeat.essentials().equals(announced) ? neighbours : nodes);
+        announced = heartbeat.essentials();
+        List<Integer> askers = List.copyOf(owedReply);
+        askers.forEach(owedReply::remove);
+        recipients.addAll(askers);
+        var digest = new Digest(false, time, List.of(own), new int[0]);
+        if (neighbours.size() < nodes.size()) {
+            turn++;
+            digest = new Digest(false, time, withOthersInTurn(own), beats);
+            // In case all its neighbours are down, or do not know of it yet.
+            int stranger = inTurn.get(Math.floorMod(turn + 7 * self, inTurn.size()));
+            recipients.remove(stranger);
+            peers.send(stranger, CHANNEL, digest.wantingReply().encode());
+        }
+        ByteBuffer bytes = digest.encode();
+        recipients.forEach(node -> peers.send(node, CHANNEL, bytes));
     }
 
     /** Whether this node is the newest leader that it knows the group to have had. */
@@ -106,10 +147,30 @@ public final class Gossip {
         return current(node).isPresent();
     }
 
+    /** Whether the others find this node slow, as of the last beat. */
+    public boolean isSlow() {
+        return slow;
+    }
+
+    /** Whether most of the nodes that can judge this one find it slow. */
+    public boolean isSlow(int node) {
+        long against = accusers.stream()
+                .flatMap(judge -> current(judge).stream())
+                .filter(heartbeat -> heartbeat.followers().slow().contains(node))
+                .count();
+        return against > 0
+                && against
+                        > heard.keySet().stream()
+                                .flatMap(judge -> current(judge).stream())
+                                .filter(heartbeat ->
+                                        heartbeat.followers().prompt().contains(node))
+                                .count();
+    }
+
     /** A node's newest heartbeat, if it is up. */
     public Optional<Heartbeat> current(int node) {
         return Optional.ofNullable(heard.get(node))
-                .filter(last -> monotonicMs.getAsLong() - last.atMs() < DOWN_AFTER_MS)
+                .filter(_ -> liveness.isUp(node, monotonicMs.getAsLong()))
                 .map(Heard::heartbeat);
     }
 
@@ -137,6 +198,7 @@ public final class Gossip {
                         .map(last -> last.report().laggingBy(monotonicMs.getAsLong() - last.atMs())));
     }
 
+    /** A slow node is nobody's successor. */
     public Health health() {
         long nowMs = monotonicMs.getAsLong();
         var topology = copy.get().topology();
@@ -145,32 +207,87 @@ public final class Gossip {
         for (int node : topology.members().keySet()) {
             Heard last = heard.get(node);
             if (last == null || !isUp(node)) {
-                downForMs.put(node, nowMs - (last == null ? startedAtMs : last.atMs()));
+                downForMs.put(node, nowMs - Math.max(startedAtMs, liveness.heardAtMs(node)));
             } else if (!last.heartbeat().condition().standingBy()) {
-                upForMs.put(node, nowMs - last.upSinceMs());
+                upForMs.put(node, nowMs - Math.max(last.willingSinceMs(), liveness.upSinceMs(node)));
             }
         }
+        Set<Integer> slowNodes = heard.keySet().stream().filter(this::isSlow).collect(Collectors.toSet());
         var reports = new HashMap<Integer, GroupReport>();
-        topology.groups().keySet().forEach(group -> currentReport(group).ifPresent(now -> reports.put(group, now)));
+        for (int group : topology.groups().keySet()) {
+            currentReport(group).ifPresent(now -> reports.put(group, now.withoutSuccessors(slowNodes)));
+        }
         return new Health(upForMs, downForMs, reports);
     }
 
-    private void onHeartbeat(int from, Heartbeat heartbeat) {
-        long nowMs = monotonicMs.getAsLong();
-        if (from != peers.self()) {
-            clock.hear(from, heartbeat.clock());
+    private void followMembers() {
+        Set<Integer> now = others.get();
+        if (!now.equals(nodes)) {
+            nodes = now;
+            inTurn = now.stream().sorted().toList();
+            neighbours = Neighbours.of(peers.self(), now);
         }
-        Heard last = heard.get(from);
-        long upSinceMs =
-                last != null && isUp(from) && !last.heartbeat().condition().standingBy() ? last.upSinceMs() : nowMs;
-        heard.put(from, new Heard(heartbeat, nowMs, upSinceMs));
-        heartbeat.claims().forEach(claim -> noteLeader(claim.of(), from, claim.value()));
+    }
+
+    private void logChanges(int[] beats) {
+        for (int node = 0; node < beats.length; node++) {
+            boolean up = beats[node] > 0 && node != peers.self();
+            if (up != announcedUp.get(node)) {
+                announcedUp.set(node, up);
+                log.atLevel(up ? Level.INFO : Level.WARN).log("node-{} node={}", up ? "up" : "down", node);
+            }
+        }
+        if (slow != isSlow(peers.self())) {
+            slow = !slow;
+            log.warn(slow ? "slow why=\"others wait for its disk, link or CPU\"" : "no-longer-slow");
+        }
+    }
+
+    private List<Entry> withOthersInTurn(Entry own) {
+        var entries = new ArrayList<>(List.of(own));
+        for (int i = 0; i < HEARTBEATS_PASSED_ON; i++) {
+            long place = (long) (turn + peers.self()) * HEARTBEATS_PASSED_ON + i;
+            Heard last = heard.get(inTurn.get(Math.floorMod(place, inTurn.size())));
+            if (last != null) {
+                entries.add(last.entry());
+            }
+        }
+        return entries;
+    }
+
+    private void onDigest(int from, Digest digest) {
+        long nowMs = monotonicMs.getAsLong();
+        clock.hear(from, digest.clock());
+        liveness.hear(from, digest.entries().getFirst().beat(), nowMs);
+        liveness.merge(digest.beats(), nowMs);
+        if (digest.wantsReply()) {
+            owedReply.add(from);
+        }
+        for (Entry entry : digest.entries()) {
+            Heard last = heard.get(entry.node());
+            boolean isNews = last == null || entry.beat() > last.entry().beat();
+            if (entry.node() == from) {
+                Heartbeat heartbeat = Heartbeat.decode(entry.heartbeat());
+                take(entry, heartbeat, nowMs);
+                copy.onPeerAt(from, heartbeat.stateVersion());
+            } else if (isNews && entry.node() != peers.self() && liveness.isUp(entry.node(), nowMs)) {
+                take(entry, Heartbeat.decode(entry.heartbeat()), nowMs);
+            }
+        }
+    }
+
+    private void take(Entry entry, Heartbeat heartbeat, long nowMs) {
+        int node = entry.node();
+        Heard last = heard.get(node);
+        long willingSinceMs = last == null || last.heartbeat().condition().standingBy() ? nowMs : last.willingSinceMs();
+        heard.put(node, new Heard(entry, heartbeat, willingSinceMs));
+        var _ = heartbeat.followers().slow().isEmpty() ? accusers.remove(node) : accusers.add(node);
+        heartbeat.claims().forEach(claim -> noteLeader(claim.group(), node, claim.epoch()));
         for (GroupReport report : heartbeat.condition().reports()) {
             if (report.epoch() >= directory.leader(report.group()).epoch()) {
                 reported.put(report.group(), new Reported(report, nowMs));
             }
         }
-        copy.onPeerAt(from, heartbeat.stateVersion());
     }
 
     /** A log that was rewound starts again from a lower epoch, which counts once nobody claims the higher one. */
@@ -180,7 +297,7 @@ public final class Gossip {
                 && known.node() != peers.self()
                 && (node != known.node() || epoch != known.epoch())
                 && current(known.node())
-                        .filter(beat -> beat.claims().contains(new Heartbeat.Reading(group, known.epoch())))
+                        .filter(beat -> beat.claims().contains(new Claim(group, known.epoch())))
                         .isEmpty()) {
             directory.forget(group, known);
         }

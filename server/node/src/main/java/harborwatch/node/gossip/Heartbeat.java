@@ -4,25 +4,23 @@ import harborwatch.control.plan.GroupReport;
 import harborwatch.control.topology.Lists;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
-import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
- * What each node tells every other, several times a second.
+ * What a node says of itself, several times a second. Others pass it on.
  *
- * @param claims the groups that the sender was last elected to lead
+ * @param claims the groups that the node was last elected to lead
+ * @param followers how the nodes that follow its logs keep up
  */
-public record Heartbeat(ClockNews clock, List<Reading> claims, long stateVersion, Condition condition, String release) {
-    private static final int VERSION = 1;
-
-    /** A group and its epoch. */
-    public record Reading(int of, long value) {
+public record Heartbeat(
+        List<Claim> claims, long stateVersion, Condition condition, FollowerPace.Verdicts followers, String release) {
+    public record Claim(int group, long epoch) {
         private void write(ByteWriter out) {
-            out.putSignedVarint(of).putSignedVarint(value);
+            out.putSignedVarint(group).putVarint(epoch);
         }
 
-        private static Reading read(ByteReader in) {
-            return new Reading((int) in.getSignedVarint(), in.getSignedVarint());
+        private static Claim read(ByteReader in) {
+            return new Claim((int) in.getSignedVarint(), in.getVarint());
         }
     }
 
@@ -37,22 +35,34 @@ public record Heartbeat(ClockNews clock, List<Reading> claims, long stateVersion
         public static final Condition STARTING = new Condition(true, "", List.of());
     }
 
-    ByteBuffer encode() {
-        var out = new ByteWriter().putByte(VERSION);
-        clock.write(out);
-        Lists.write(out, claims, Reading::write);
-        out.putVarint(stateVersion).putByte(condition.standingBy() ? 1 : 0).putString(condition.waiting());
-        Lists.write(out, condition.reports(), GroupReport::write);
-        return out.putString(release).view();
+    /** What others act on, and so must hear of at once. The rest is figures. */
+    Object essentials() {
+        return List.of(
+                claims,
+                condition.standingBy(),
+                followers.slow(),
+                condition.reports().stream()
+                        .map(report -> List.of(report.group(), report.epoch(), report.members()))
+                        .toList());
     }
 
-    static Heartbeat decode(ByteBuffer bytes) {
-        var in = new ByteReader(bytes).expectVersion("a heartbeat", VERSION);
+    byte[] encode() {
+        var out = new ByteWriter();
+        Lists.write(out, claims, Claim::write);
+        out.putVarint(stateVersion).putByte(condition.standingBy() ? 1 : 0).putString(condition.waiting());
+        Lists.write(out, condition.reports(), GroupReport::write);
+        Lists.writeInts(out, followers.slow());
+        Lists.writeInts(out, followers.prompt());
+        return out.putString(release).toBytes();
+    }
+
+    static Heartbeat decode(byte[] bytes) {
+        var in = new ByteReader(bytes);
         return new Heartbeat(
-                ClockNews.read(in),
-                Lists.read(in, Reading::read),
+                Lists.read(in, Claim::read),
                 in.getVarint(),
                 new Condition(in.getByte() == 1, in.getString(), Lists.read(in, GroupReport::read)),
+                new FollowerPace.Verdicts(Lists.readInts(in), Lists.readInts(in)),
                 in.getString());
     }
 }

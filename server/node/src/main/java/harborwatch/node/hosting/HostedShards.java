@@ -1,6 +1,5 @@
 package harborwatch.node.hosting;
 
-import java.util.function.Consumer;
 import harborwatch.picture.port.LocalShards;
 import harborwatch.storage.Replica;
 import harborwatch.stream.log.LogReader;
@@ -17,6 +16,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -68,8 +68,8 @@ public final class HostedShards implements LocalShards {
             if (hosted.replica.status().leads()) {
                 hosted.replica.post(_ -> {
                     ShardReport report = hosted.shard.report();
-hosted.report = report;
-renewed.accept(report);
+                    hosted.report = report;
+                    renewed.accept(report);
                     hosted.estimates = hosted.shard.sensorEstimates();
                 });
             } else {

@@ -1,23 +1,23 @@
 package harborwatch.node.hosting;
 
-import harborwatch.stream.cluster.Directory.Leader;
-import harborwatch.control.topology.Topology;
 import harborwatch.control.ReportSchedule;
-import java.util.stream.Stream;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
-import java.util.List;
-import harborwatch.model.CellSet;
 import harborwatch.control.Workers;
 import harborwatch.control.plan.WorkerSpread.Handover;
+import harborwatch.control.topology.Topology;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.CellSet;
 import harborwatch.stream.cluster.Directory;
+import harborwatch.stream.cluster.Directory.Leader;
 import harborwatch.stream.cluster.Peers;
 import harborwatch.stream.shard.ShardReport;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /** Both ends of the calls that the controller and operators make on workers. */
 public final class RemoteWorkers implements Workers {
@@ -89,7 +89,11 @@ public final class RemoteWorkers implements Workers {
     public CompletableFuture<Boolean> moveCells(int shard, CellSet cells, int toShard) {
         ByteWriter request = call(shard);
         cells.write(request);
-        return peers.request(directory.leader(shard).node(), MOVE_CELLS, request.putVarint(toShard).view(), TIMEOUT_MS)
+        return peers.request(
+                        directory.leader(shard).node(),
+                        MOVE_CELLS,
+                        request.putVarint(toShard).view(),
+                        TIMEOUT_MS)
                 .thenApply(bytes -> open(bytes).getVarint() == 1);
     }
 

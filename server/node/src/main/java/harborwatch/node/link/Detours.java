@@ -72,22 +72,27 @@ public final class Detours implements Peers {
         direct.respond(VIA, (_, bytes) -> answer(bytes));
     }
 
-    /** Tells the other nodes whom this one hears, and chooses relays afresh. To be called with each heartbeat. */
-    public void review(Set<Integer> others) {
+    /**
+     * Tells the neighbours whom this node hears, and chooses relays among them afresh. To be called with each heartbeat.
+     *
+     * @param neighbours some of the {@code others}, which have this node as their neighbour too
+     */
+    public void review(Set<Integer> others, Set<Integer> neighbours) {
         long nowMs = monotonicMs.getAsLong();
         Map<Integer, Reach> heard = reaches.entrySet().stream()
                 .filter(reach -> nowMs - reach.getValue().atMs() < SILENT_AFTER_MS && connected.test(reach.getKey()))
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (first, _) -> first, HashMap::new));
-        List<Integer> unheard =
-                others.stream().filter(node -> !heard.containsKey(node)).toList();
+        List<Integer> unheard = others.stream()
+                .filter(node -> neighbours.contains(node) ? !heard.containsKey(node) : !connected.test(node))
+                .toList();
         var out = new ByteWriter().putByte(VERSION);
         Lists.writeInts(out, unheard);
-        others.forEach(node -> direct.send(node, REACH, out.view()));
+        neighbours.forEach(node -> direct.send(node, REACH, out.view()));
 
         heard.values().removeIf(reach -> reach.unheard().contains(self()));
         var chosen = new HashMap<Integer, Integer>();
         for (int node : others) {
-            if (!heard.containsKey(node)) {
+            if (neighbours.contains(node) ? !heard.containsKey(node) : unheard.contains(node)) {
                 List<Integer> able = heard.entrySet().stream()
                         .filter(relay -> !relay.getValue().unheard().contains(node))
                         .map(Map.Entry::getKey)

@@ -71,8 +71,50 @@ final class GossipTest {
         assertThat(node(1).health().downForMs()).isEmpty();
     }
 
+    @Test
+    void aNodeThatOthersWaitForIsSlowUntilItHasBeenPromptForTenSeconds() {
+        NODES.forEach(this::start);
+        lead(1, 4);
+        replicate(3, 2, 2, 2);
+        replicate(1, 2, 2, 300);
+        replicate(3, 2, 2, 2);
+        assertThat(node(3).isSlow()).as("one hiccup").isFalse();
+
+        replicate(3, 2, 2, 50);
+        assertThat(NODES).filteredOn(node -> node(node).isSlow()).containsExactly(3);
+        assertThat(node(2).health().reports().values())
+                .flatMap(GroupReport::successors)
+                .containsExactly(2);
+
+        replicate(8, 2, 2, 2);
+        assertThat(node(3).isSlow()).isTrue();
+        replicate(4, 2, 2, 2);
+        assertThat(node(3).isSlow()).isFalse();
+    }
+
+    @Test
+    void nobodyIsSlowWhereAllAreStrained() {
+        NODES.forEach(this::start);
+        replicate(20, 40, 40, 400);
+        assertThat(NODES).noneMatch(node -> node(node).isSlow());
+    }
+
+    /** Each node leads a log, and an append takes as long as the slower of its two ends. */
+    private void replicate(int seconds, double... msByNode) {
+        for (long passed = 0; passed < seconds * 1000L; passed += Gossip.BEAT_EVERY_MS) {
+            for (int leader : NODES) {
+                NODES.stream()
+                        .filter(follower -> follower != leader)
+                        .forEach(follower -> node(leader)
+                                .pace()
+                                .onAppended(follower, Math.max(msByNode[leader - 1], msByNode[follower - 1])));
+            }
+            pass(Gossip.BEAT_EVERY_MS);
+        }
+    }
+
     private void lead(int node, long epoch) {
-        var report = new GroupReport(0, node, epoch, NODES, List.of(), 0, 0, 0, 0);
+        var report = new GroupReport(0, node, epoch, NODES, List.of(2, 3), 0, 0, 0, 0);
         node(node).describe(new Condition(false, "", List.of(report)));
         node(node).onElected(0, node, epoch);
     }
@@ -92,7 +134,8 @@ final class GossipTest {
         var peers = network.peersOf(id);
         var members =
                 NODES.stream().map(node -> new Member(node, "", "", "", "")).toList();
-        var copy = new StateCopy(ClusterState.initial(Placer.found(members, 9, new Placer.Policy(2, 5, 60_000))), peers, Runnable::run);
+        var copy = new StateCopy(
+                ClusterState.initial(Placer.found(members, 9, new Placer.Policy(2, 5, 60_000))), peers, Runnable::run);
         long bootMs = trueTimeMs - id * 1000L;
         var others = NODES.stream().filter(node -> node != id).collect(Collectors.toSet());
         running.put(id, new Gossip(peers, () -> others, copy, () -> trueTimeMs, () -> trueTimeMs - bootMs));

@@ -45,10 +45,13 @@ final class DetoursTest {
     private void passTwoSeconds() {
         for (int beat = 0; beat < 10; beat++) {
             nowMs += 200;
-            nodes.forEach(node -> node.review(nodes.stream()
-                    .map(Detours::self)
-                    .filter(id -> id != node.self())
-                    .collect(Collectors.toSet())));
+            for (Detours node : nodes) {
+                var others = nodes.stream()
+                        .map(Detours::self)
+                        .filter(id -> id != node.self())
+                        .collect(Collectors.toSet());
+                node.review(others, others);
+            }
         }
     }
 }

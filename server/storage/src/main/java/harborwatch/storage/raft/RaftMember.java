@@ -61,6 +61,8 @@ public final class RaftMember implements Closeable {
         /** Whether the rest of the node could make use of leading. */
         boolean canServe();
 
+        void onAppended(int follower, long tookNanos);
+
         /** The leader can carry on only from a checkpoint as of this index or later. */
         void onTooFarBehind(long leastIndex);
 
@@ -336,6 +338,10 @@ public final class RaftMember implements Closeable {
         if (!gate.admits(end(request.getCandidateLastEntry()))) {
             throw new IOException("log " + group + " is gated: " + gate.waitingFor());
         }
+    }
+
+    void onAppended(int follower, long tookNanos) {
+        owner.onAppended(follower, tookNanos);
     }
 
     void onLeader(int node) {

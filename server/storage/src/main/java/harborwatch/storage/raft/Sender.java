@@ -122,7 +122,8 @@ final class Sender extends LogAppenderBase {
         if (committed != null) {
             member.beforeRevealing(new LogEnd(committed.getTerm(), committed.getIndex()));
         }
-        heartbeatDueNs = System.nanoTime() + HEARTBEAT.toNanos();
+        long sentNs = System.nanoTime();
+        heartbeatDueNs = sentNs + HEARTBEAT.toNanos();
         long argument = inReach ? IN_REACH : leastIndexInReach();
         AppendEntriesReplyProto reply = links.call(
                         Ids.node(getFollowerId()),
@@ -142,6 +143,9 @@ final class Sender extends LogAppenderBase {
             return moveTo(
                     Math.max(inReach ? reply.getNextIndex() : 0, reply.getFollowerCommit() + 1),
                     reply.getFollowerCommit());
+        }
+        if (!entries.isEmpty()) {
+            member.onAppended(Ids.node(getFollowerId()), System.nanoTime() - sentNs);
         }
         follower.setNextIndex(next + entries.size());
         follower.updateCommitIndex(reply.getFollowerCommit());

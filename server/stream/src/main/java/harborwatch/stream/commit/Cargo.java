@@ -1,8 +1,8 @@
 package harborwatch.stream.commit;
 
-import harborwatch.model.CellSet;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.CellSet;
 import harborwatch.model.TrackRows;
 import harborwatch.tracking.Parcel;
 
@@ -35,7 +35,7 @@ public sealed interface Cargo {
             case Ids(IdSet savedIds) -> savedIds.write(out.putByte('I'));
             case Cell(CellSet cells, IdSet newestIds, long logTime) -> {
                 cells.write(out.putByte('R'));
-newestIds.write(out);
+                newestIds.write(out);
                 out.putLong(logTime);
             }
         }
@@ -53,8 +53,8 @@ newestIds.write(out);
             case 'T' -> new Tracks(new Parcel(TrackRows.read(in), in.getBlob()), ShardCounters.read(in));
             case 'I' -> new Ids(IdSet.read(in));
             case 'R' -> new Cell(CellSet.read(in), IdSet.read(in), in.getLong());
-// As stored by releases before 0.5.0.
-case 'C' -> new Cell(CellSet.of(in.getLong()), IdSet.read(in), in.getLong());
+            // As stored by releases before 0.5.0.
+            case 'C' -> new Cell(CellSet.of(in.getLong()), IdSet.read(in), in.getLong());
             default -> throw new IllegalStateException("a transfer has cargo of unknown type " + type);
         };
     }

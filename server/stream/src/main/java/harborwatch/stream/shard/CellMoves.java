@@ -69,15 +69,14 @@ final class CellMoves {
         for (Iterator<CellMove> each = moves.iterator(); each.hasNext(); ) {
             CellMove move = each.next();
             move.noteSaved(record.savedIds);
+            boolean isReady = !move.awaitsReceipt(outgoing);
             if (move.isOverdue(nowMs)) {
                 each.remove();
-            } else if (move.awaitsReceipt(outgoing)) {
-                continue;
-            } else if (move.hasChunks() && chunkBytes < CHUNK_BYTES_PER_RECORD) {
+            } else if (isReady && move.hasChunks() && chunkBytes < CHUNK_BYTES_PER_RECORD) {
                 Transfer chunk = move.nextChunk(outgoing, nowMs);
                 chunkBytes += chunk.cargo().length;
                 record.transfers.add(chunk);
-            } else if (!move.hasChunks() && (tracks == 0 || tracks + move.tracks <= TRACKS_PER_RECORD)) {
+            } else if (isReady && !move.hasChunks() && (tracks == 0 || tracks + move.tracks <= TRACKS_PER_RECORD)) {
                 tracks += move.tracks;
                 releasing.add(move);
                 each.remove();

@@ -1,8 +1,8 @@
 package harborwatch.stream.shard;
 
-import harborwatch.model.CellSet;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.CellMap;
+import harborwatch.model.CellSet;
 import harborwatch.model.Lineage;
 import harborwatch.model.Observations;
 import harborwatch.model.Revisions;
@@ -64,7 +64,7 @@ final class Composer {
         this.context = context;
         this.state = state;
         this.outgoing = outgoing;
-moves = new CellMoves(outgoing);
+        moves = new CellMoves(outgoing);
         this.meter = meter;
         logTime = context.time().disproves(state.logTime) ? context.time().nowMs() : state.logTime;
         tracksBorn = state.tracksBorn;

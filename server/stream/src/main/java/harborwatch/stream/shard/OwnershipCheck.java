@@ -1,12 +1,9 @@
 package harborwatch.stream.shard;
 
-import java.util.stream.LongStream;
-import harborwatch.model.CellMap.Run;
-import harborwatch.model.CellSet.Range;
-import harborwatch.model.CellSet;
-import com.google.common.geometry.S2CellId;
 import harborwatch.model.CellMap;
-import harborwatch.model.Cells;
+import harborwatch.model.CellMap.Run;
+import harborwatch.model.CellSet;
+import harborwatch.model.CellSet.Range;
 import harborwatch.stream.message.Message.ClaimQuery;
 import harborwatch.stream.message.Message.Claims;
 import java.util.Collections;
@@ -16,6 +13,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,7 +95,7 @@ final class OwnershipCheck {
     private IntStream missing() {
         int named = answers.values().stream()
                 .flatMap(answer -> answer.ownership().assigned().stream())
-.mapToInt(Run::owner)
+                .mapToInt(Run::owner)
                 .max()
                 .orElse(0);
         return IntStream.range(0, Math.max(context.directory().shardCount(), named + 1))

@@ -1,7 +1,7 @@
 package harborwatch.stream.shard;
 
-import harborwatch.model.CellSet;
 import harborwatch.model.CellMap;
+import harborwatch.model.CellSet;
 import harborwatch.model.Cells;
 import harborwatch.tracking.Territory;
 import java.util.function.IntPredicate;

@@ -1,8 +1,6 @@
 package harborwatch.stream.shard;
 
 import harborwatch.model.CellSet;
-import harborwatch.model.Cells;
-import harborwatch.model.TrackRows;
 import harborwatch.stream.commit.Cargo;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.IdSet;
@@ -200,8 +198,12 @@ final class Worker {
     }
 
     boolean moveCells(CellSet cells, int receiver) {
-        return receiver != config.shard() && !cells.isEmpty()
-                && composer.startMove(cells, receiver, pending.stream().map(record -> record.savedIds).toList());
+        return receiver != config.shard()
+                && !cells.isEmpty()
+                && composer.startMove(
+                        cells,
+                        receiver,
+                        pending.stream().map(record -> record.savedIds).toList());
     }
 
     ShardReport.Load load() {

@@ -1,7 +1,7 @@
 package harborwatch.checker.offline;
 
-import harborwatch.model.CellSet;
 import harborwatch.model.CellMap;
+import harborwatch.model.CellSet;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackTable;
 import harborwatch.tracking.DoubleOdds;
