@@ -51,6 +51,10 @@ Geometry cannot tell a relay from a second ship with the same MMSI in line aster
 keeps them, with no state for each track. A real drift recording has a relay 17 minutes late, which this catches. The wake serves only for a sensor that has never reported that track.
 A repeat counts only while the track is being heard: otherwise a recording that is fed twice would show nothing.
 
+That first version passed the reproducer, and failed 90 of 200 random variants: lost messages, ships that stop or get under way, fixes 30 s apart. A
+good fit proves nothing after 30 s, so the table is now asked unless a fix follows the last one. A track also remembers where its relay has got to, and a shadow that a relay
+drew ends at the first exact repeat. Then 6 and 7 of 200 failed, on two new seeds. Requiring a fix to lie nearer the relay's course than the ship's made that 9 and 8.
+
 ## Names that boats carry off
 
 `CensusTest` failed in 9 of 240 layouts, where the census had lost the berth. The ship that stays gets a new track within seconds, so the name now goes to

@@ -60,7 +60,7 @@ final class Associator {
     private final int[] firstCandidate = new int[PLOTS_AT_ONCE + 1];
     private double[] worth = new double[0];
 
-    Associator(Tracks tracks, Edges edges, Updater updater, Births births, Calibration calibration) {
+    Associator(Tracks tracks, Changes changes, Edges edges, Updater updater, Births births, Calibration calibration) {
         this.calibration = calibration;
         this.tracks = tracks;
         this.edges = edges;
@@ -69,7 +69,7 @@ final class Associator {
         gate = new Gate(tracks);
         jumps = new Jumps(tracks);
         coarsePlots = new CoarsePlots(tracks, edges);
-        fixes = new FixAssociator(tracks, edges, updater, births);
+        fixes = new FixAssociator(tracks, changes, edges, updater, births);
     }
 
     void associate(List<Report> look) {

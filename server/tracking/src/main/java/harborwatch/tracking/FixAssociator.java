@@ -1,6 +1,9 @@
 package harborwatch.tracking;
 
+import static harborwatch.tracking.Numbers.square;
+
 import harborwatch.model.Kind;
+import harborwatch.model.Status;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -13,8 +16,13 @@ final class FixAssociator {
     private static final double POOR_FIX_M = 200;
 
     private static final double SHARP_FIX_SIGMAS = 6;
+    private static final double STRAY_SHARE = 0.3;
+    // A little above the longest time between a ship's reports.
+    private static final double AT_REST_INTERVAL_S = 200;
+    private static final double UNDER_WAY_INTERVAL_S = 35;
 
     private final Tracks tracks;
+    private final Changes changes;
     private final Edges edges;
     private final Updater updater;
     private final Births births;
@@ -22,8 +30,9 @@ final class FixAssociator {
     private final Contest contest = new Contest();
     private boolean isRelayed;
 
-    FixAssociator(Tracks tracks, Edges edges, Updater updater, Births births) {
+    FixAssociator(Tracks tracks, Changes changes, Edges edges, Updater updater, Births births) {
         this.tracks = tracks;
+        this.changes = changes;
         this.edges = edges;
         this.updater = updater;
         this.births = births;
@@ -41,7 +50,7 @@ final class FixAssociator {
             // Its owner did not hear the first reception, and would take this one for news.
             births.startAndEnd(fix);
         } else {
-            updater.list(track, fix);
+            changes.apply(track, fix);
         }
     }
 
@@ -61,14 +70,22 @@ final class FixAssociator {
             }
             double cost = gate.cost(holder, fix, HOLDER_GATE_SQUARED) + Score.doubt(holder);
             boolean fits = cost != Gate.NO_FIT && gate.distanceSquared < GOOD_FIT_SQUARED;
-            if (!fits && tracks.relays.isOldFixOf(holder, fix)) {
+            boolean follows = Identities.followsItsLastFix(holder, fix);
+            boolean isPlain = follows && movesAlike(holder, fix) && holder == first && holder.nextWithIdentity == null;
+            if (!isPlain && tracks.relays.isRepeat(holder, fix)) {
+                holder.relayedFix = Course.of(fix, holder);
+                endShadows(holder, fix);
                 isRelayed = true;
                 return holder;
             }
-            if (cost == Gate.NO_FIT && (Identities.followsItsLastFix(holder, fix) || couldHaveReached(holder, fix))) {
+            if (!follows && tracks.relays.seemsOld(holder, fix)) {
+                isRelayed = true;
+                return holder;
+            }
+            if (cost == Gate.NO_FIT && (follows || couldHaveReached(holder, fix))) {
                 cost = HOLDER_GATE_SQUARED / 2;
             }
-            if (cost < least && edges.mayTake(holder, fix) && !hasNotMoved(holder, fix)) {
+            if (cost < least && edges.mayTake(holder, fix) && !contradictsLastFix(holder, fix)) {
                 least = cost;
                 best = holder;
                 fitsWell = fits && holder.isLive();
@@ -80,6 +97,22 @@ final class FixAssociator {
             return best;
         }
         return bestNearby(fix, best, best == null ? newTrackCost : least - SAME_IDENTITY_BONUS);
+    }
+
+    private static boolean movesAlike(Track track, Report fix) {
+        return !fix.hasVelocity()
+                || square(fix.velocity.east - track.eastMps) + square(fix.velocity.north - track.northMps)
+                        < 2 * fix.velocity.ee;
+    }
+
+    /** Ends the tracks that a relay drew before it was known for one. */
+    private void endShadows(Track holder, Report repeat) {
+        for (Track other = tracks.holders.first(repeat.identity), next; other != null; other = next) {
+            next = other.nextWithIdentity;
+            if (other != holder && !other.isGhost() && Identities.followsItsLastFix(other, repeat)) {
+                changes.finish(other, Status.ENDED, 0);
+            }
+        }
     }
 
     private @Nullable Track bestNearby(Report fix, @Nullable Track bestSoFar, double costToBeat) {
@@ -94,7 +127,7 @@ final class FixAssociator {
             double cost = gate.cost(track, fix, Associator.GATE_SQUARED)
                     + Score.doubt(track)
                     - (track.identity == fix.identity ? SAME_IDENTITY_BONUS : 0);
-            if (cost < least && !hasNotMoved(track, fix)) {
+            if (cost < least && !contradictsLastFix(track, fix)) {
                 least = cost;
                 best = track;
             }
@@ -102,16 +135,25 @@ final class FixAssociator {
         return best;
     }
 
-    /** Minutes between fixes open a wide gate, but a ship that is at rest at both has hardly gone far in between. */
-    private static boolean hasNotMoved(Track track, Report fix) {
+    /**
+     * A silence opens a wide gate. But a ship that has the same velocity at two fixes has hardly strayed far in between,
+     * and one that is at rest at both has hardly moved.
+     */
+    private static boolean contradictsLastFix(Track track, Report fix) {
         Course last = track.fixCourse;
-        return last != null
-                && isSharp(fix)
-                && last.speedMps() + fix.velocity.length() < Identities.AT_REST_MPS
+        if (last == null || !isSharp(fix) || track.identity != fix.identity) {
+            return false;
+        }
+        double seconds = Math.abs(fix.timeMs - last.timeMs()) * 1e-3;
+        double speedMps = Math.max(last.speedMps(), fix.velocity.length());
+        double changeMps =
+                Math.sqrt(square(fix.velocity.east - last.eastMps()) + square(fix.velocity.north - last.northMps()));
+        double strayMps = Identities.AT_REST_MPS + STRAY_SHARE * speedMps + changeMps;
+        return seconds < (speedMps < Identities.AT_REST_MPS ? AT_REST_INTERVAL_S : UNDER_WAY_INTERVAL_S)
                 && last.distanceTo(fix.timeMs, fix.position.latE7, fix.position.lonE7)
                         > 2 * SHARP_FIX_SIGMAS * Math.sqrt(fix.error.ee)
-                                + Identities.AT_REST_MPS * Math.abs(fix.timeMs - last.timeMs()) * 1e-3
-                && Math.abs(fix.timeMs - last.timeMs()) < Identities.FIX_AT_REST_HOLDS_MS / 2;
+                                + Identities.MISTIMING_S * speedMps
+                                + strayMps * seconds;
     }
 
     /** True if an object could have got from its track to a fix, by any manoeuvre. */
@@ -126,13 +168,13 @@ final class FixAssociator {
             return distanceM < Motion.FASTEST_AIRCRAFT_MPS * seconds + POOR_FIX_M;
         }
         // Beyond a sharp fix's reach lies a second ship with the same identity, unless plots have led the track off.
-        boolean sharp = isSharp(fix) && Identities.hadAFixLast(track) && (track.fixSensors & fix.sensor.bit()) != 0;
+        boolean sharp = isSharp(fix) && Identities.hadAFixLast(track);
         double offM =
                 sharp ? SHARP_FIX_SIGMAS * Math.sqrt(fix.error.ee) + Identities.MISTIMING_S * speedMps : POOR_FIX_M;
         return gate.residual.length() < offM + Motion.swerveM(speedMps, seconds);
     }
 
     private static boolean isSharp(Report fix) {
-        return fix.kind == Kind.VESSEL && fix.statesError && fix.hasVelocity();
+        return !fix.isAirborne() && fix.kind != Kind.DRONE && fix.statesError && fix.hasVelocity();
     }
 }

@@ -30,7 +30,7 @@ final class Identities {
     private static final double FIX_TOLERANCE_M = 30;
     private static final double OFF_COURSE_SHARE = 0.25;
     static final double AT_REST_MPS = 0.5;
-    static final long FIX_AT_REST_HOLDS_MS = 400_000;
+    private static final long FIX_AT_REST_HOLDS_MS = 400_000;
     private static final long FIX_UNDER_WAY_HOLDS_MS = 75_000;
 
     private static final double LEAVING_M = 150;
@@ -58,6 +58,11 @@ final class Identities {
         return track.hasIdentity() && timeMs - track.identityTimeMs < 2_500 * intervalS + 2_000;
     }
 
+    /** As {@link #isFresh}, but allowing for a transponder that has just slowed its reports. */
+    static boolean isBeingHeard(Track track, long timeMs) {
+        return isFresh(track, timeMs) || (track.fixCourse != null && holdsAt(track.fixCourse, timeMs));
+    }
+
     static boolean hadAFixLast(Track track) {
         return (track.hasIdentity() && track.identityTimeMs >= track.timeMs) || track.claimTimeMs >= track.timeMs;
     }
@@ -74,8 +79,15 @@ final class Identities {
                 && !track.isLive()
                 && track.identity == fix.identity
                 && track.identityTimeMs - fix.timeMs < ECHO_MS;
-        return (fix.fingerprint == track.lastFix || fix.fingerprint == track.fixBefore || mayBeForgotten)
+        boolean echoesFixBefore = fix.fingerprint == track.fixBefore
+                && (track.lastFix == 0 || 1_000 * track.identityIntervalS < 2 * ECHO_MS || !isUpToDate(track, fix));
+        return (fix.fingerprint == track.lastFix || echoesFixBefore || mayBeForgotten)
                 && fix.timeMs - Math.max(track.identityTimeMs, track.claimTimeMs) < ECHO_MS;
+    }
+
+    /** False for a fix that says itself that it is older than the track's last. */
+    static boolean isUpToDate(Track track, Report fix) {
+        return fix.timeMs > track.identityTimeMs - ECHO_MS;
     }
 
     /** True if the track is some other transponder's than the fix's. */
@@ -104,10 +116,14 @@ final class Identities {
 
     /** Ships lie and sail side by side, so for them even identities of two schemes are taken for two objects. */
     private static boolean canCarryBoth(Track track, long identity, @Nullable String text, Kind kind, float altM) {
-        return (track.kind == Kind.AIRCRAFT || track.kind == Kind.DRONE)
-                && (kind == Kind.AIRCRAFT || kind == Kind.DRONE)
+        return flies(track.kind, track.identity)
+                && flies(kind, identity)
                 && !(Math.abs(track.altM - altM) > SAME_HEIGHT_M)
                 && !scheme(track.identity, track.identityText).equals(scheme(identity, text));
+    }
+
+    private static boolean flies(Kind kind, long identity) {
+        return kind == Kind.UNKNOWN ? identity >= Identity.icao(0) && Identity.isPacked(identity) : kind != Kind.VESSEL;
     }
 
     private static String scheme(long identity, @Nullable String text) {
@@ -189,15 +205,23 @@ final class Identities {
     }
 
     /**
-     * True if two tracks with one identity have each gone on getting fixes, in two places, and one receiver hears both.
-     * Two sensors that merely disagree about one object would each feed a track of their own.
+     * True if two tracks with one identity have each gone on getting fixes, in two places. Two sensors that merely
+     * disagree about one object would each feed a track too, so one receiver must hear both, or the fixes be sharp.
      */
     static boolean areTwoTransponders(Track track, Track namesake) {
         return track.identity == namesake.identity
                 && hasReportedSince(track, namesake.namedMs)
                 && hasReportedSince(namesake, track.namedMs)
-                && (track.fixSensors == 0 || namesake.fixSensors == 0 || (track.fixSensors & namesake.fixSensors) != 0)
+                && (mayShareAReceiver(track, namesake) || (hasSharpFixes(track) && hasSharpFixes(namesake)))
                 && Course.of(track).distanceTo(namesake) > RESOLUTION_M + MISTIMING_S * track.speedMps();
+    }
+
+    private static boolean mayShareAReceiver(Track track, Track other) {
+        return track.fixSensors == 0 || other.fixSensors == 0 || (track.fixSensors & other.fixSensors) != 0;
+    }
+
+    static boolean hasSharpFixes(Track track) {
+        return track.fixReachM < RESOLUTION_M && !flies(track.kind, track.identity);
     }
 
     private static boolean hasReportedSince(Track track, long timeMs) {

@@ -11,6 +11,7 @@ final class Relays {
     private static final int REMEMBERED = 1 << 18;
 
     private static final double LONGEST_DELAY_S = 1_800;
+    private static final double LONGEST_RELAY_GAP_S = 200;
     private static final double WAKE_M = 50;
     private static final double WAKE_SPREAD = 0.15;
 
@@ -27,15 +28,35 @@ final class Relays {
         fixes[(int) hash & (REMEMBERED - 1)] = entry(hash, track);
     }
 
-    /** True if a fix that does not fit a track of its identity is an old position of that track's object. */
-    boolean isOldFixOf(Track holder, Report fix) {
-        if (!Identities.isFresh(holder, fix.timeMs) || Identities.followsItsLastFix(holder, fix)) {
+    /** True if a track that is being heard has taken this very fix before. */
+    boolean isRepeat(Track holder, Report fix) {
+        // A transponder whose position has frozen repeats its own last fix.
+        return Identities.isBeingHeard(holder, fix.timeMs)
+                && (isFromAStranger(holder, fix) || fix.fingerprint != holder.lastFix)
+                && Identities.isUpToDate(holder, fix)
+                && wasTakenBy(holder, fix);
+    }
+
+    /** True if a fix that does not follow a track's last seems to be an old one, whose first reception was missed or is forgotten. */
+    boolean seemsOld(Track holder, Report fix) {
+        return Identities.isBeingHeard(holder, fix.timeMs)
+                && Identities.isUpToDate(holder, fix)
+                && (followsARepeat(holder, fix) || (isFromAStranger(holder, fix) && liesInTheWakeOf(holder, fix)));
+    }
+
+    private static boolean followsARepeat(Track track, Report fix) {
+        Course repeat = track.relayedFix;
+        if (repeat == null) {
             return false;
         }
-        boolean fromAStranger = holder.fixSensors != 0 && (holder.fixSensors & fix.sensor.bit()) == 0;
-        // A transponder whose position has frozen repeats its own last fix.
-        return (wasTakenBy(holder, fix) && (fromAStranger || fix.fingerprint != holder.lastFix))
-                || (fromAStranger && liesInTheWakeOf(holder, fix));
+        double seconds = Math.abs(fix.timeMs - repeat.timeMs()) * 1e-3;
+        double missM = repeat.distanceTo(fix.timeMs, fix.position.latE7, fix.position.lonE7);
+        return seconds < LONGEST_RELAY_GAP_S
+                && missM < WAKE_M + seconds * Math.max(repeat.speedMps(), fix.velocity.length());
+    }
+
+    private static boolean isFromAStranger(Track track, Report fix) {
+        return track.fixSensors != 0 && (track.fixSensors & fix.sensor.bit()) == 0;
     }
 
     private boolean wasTakenBy(Track track, Report fix) {
@@ -43,7 +64,6 @@ final class Relays {
         return fixes.length > 0 && fixes[(int) hash & (REMEMBERED - 1)] == entry(hash, track);
     }
 
-    /** This serves when the first reception was missed, or came before this tracker started. */
     private boolean liesInTheWakeOf(Track track, Report fix) {
         double speedMps = track.speedMps();
         if (speedMps < 2 * track.errMps || !fix.hasVelocity()) {

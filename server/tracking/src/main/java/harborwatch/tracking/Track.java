@@ -162,6 +162,9 @@ final class Track {
     /** Where its last fix put it. */
     @Nullable
     Course fixCourse;
+    /** The last of its fixes that a relay has repeated, at the time of the repeat. */
+    @Nullable
+    Course relayedFix;
     /** The sensors that have heard its transponder, by {@link Sensor#bit}; none for a track that was read from a row. */
     long fixSensors;
 

@@ -47,7 +47,7 @@ public final class Tracker implements Tracking {
         var fastStarter = new FastStarter();
         var updater = new Updater(tracks, changes, edges, lifecycle, calibration, fastStarter, lateReports, clock);
         var births = new Births(tracks, changes, lifecycle, calibration, fastStarter, lateReports, clock);
-        associator = new Associator(tracks, edges, updater, births, calibration);
+        associator = new Associator(tracks, changes, edges, updater, births, calibration);
     }
 
     @Override

@@ -1,7 +1,5 @@
 package harborwatch.tracking;
 
-import harborwatch.model.Kind;
-
 /** A transponder now and then reports a place where its ship is not. These rules keep such a fix from showing a track. */
 final class WildFixes {
     private static final int HITS_TO_SHOW_NAMESAKE = 5;
@@ -32,7 +30,7 @@ final class WildFixes {
     /** Two can lie as if one object had made them. */
     private boolean mayBeTwoInARow(Track track, boolean hasNamesake) {
         if (hasNamesake) {
-            int hitsToShow = track.kind == Kind.VESSEL ? HITS_TO_SHOW_NAMESAKE_SHIP : HITS_TO_SHOW_NAMESAKE;
+            int hitsToShow = Identities.hasSharpFixes(track) ? HITS_TO_SHOW_NAMESAKE_SHIP : HITS_TO_SHOW_NAMESAKE;
             return track.lastFixWasFarOff || (track.repeats == 0 && track.hits < hitsToShow);
         }
         boolean disagree = track.lastFixWasFarOff || (track.hits == 2 && Misfit.isNotable(track));

@@ -103,6 +103,23 @@ class IdentityTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"relay,10,120", "ais,10,120", "relay,30,60"})
+    void aRelayThatHearsMoreThanTheStationDrawsNoSecondShipAsOneGetsUnderWay(String relay, int periodS, int delayS) {
+        desk.play(0, 900, second -> {
+            if (second % periodS == 0) {
+                if (second / periodS % 4 != 3) {
+                    shipLeaving("ais", second);
+                }
+                if (second >= delayS) {
+                    shipLeaving(relay, second - delayS);
+                }
+            }
+        });
+
+        assertThat(desk.everLive).hasSize(1);
+    }
+
+    @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aRelayIsKnownByTheWakeIfItsMessagesWereNeverHeardBefore(boolean relayComesFirst) {
         desk.play(0, 100, second -> {
@@ -252,6 +269,14 @@ class IdentityTest {
                 .toList();
         assertThat(rows).hasSize(1);
         return rows.getFirst();
+    }
+
+    private void shipLeaving(String sensor, int second) {
+        if (second < 200) {
+            ship(sensor, FIRST, Math.sin(second), Math.cos(second), 0, 0);
+        } else {
+            shipOnArc(sensor, second - 200, 0.004);
+        }
     }
 
     private void shipOnArc(String sensor, int second, double turn) {
