@@ -14,6 +14,7 @@ import org.apache.kafka.streams.state.KeyValueStore;
  */
 final class Repeats {
     private static final long KEPT_MS = Verdict.REPEAT_WINDOW_MS + Verdict.FUTURE_AFTER_MS;
+    private static final long ANY_CELL = 1;
 
     private final KeyValueStore<Long, byte[]> idsByTime;
     private final LongArrayFIFOQueue storedTimes = new LongArrayFIFOQueue();
@@ -36,7 +37,7 @@ final class Repeats {
     void copyNew(Observations rows, Observations into) {
         for (int row = 0; row < rows.size(); row++) {
             // Cells never move here, so ids need no grouping by cell.
-            var group = new IdSet.Group(0, IdSet.Group.sliceOf(rows.time[row]), rows.sensor[row]);
+            var group = new IdSet.Group(ANY_CELL, IdSet.Group.sliceOf(rows.time[row]), rows.sensor[row]);
             if (!seen.contains(group, rows.seq[row])) {
                 seen.addNew(group, rows.seq[row]);
                 unsaved.addNew(group, rows.seq[row]);
