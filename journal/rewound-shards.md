@@ -20,8 +20,8 @@ Ownership has no counter to skip. Every new worker collects all maps, and correc
 on its way. It is not tied to the gap, since the worker that saw the gap may die first.
 
 **What the simulation found.** The first version admitted reports while that check ran. A report resent to a disputed cell was applied by
-both claimants, in about a third of the seeds. After an outage a worker now waits for the check, for 2 s at most. And with one pace for any size
-of cluster, the check made the 200-node simulation take 213 s. Its pauses now grow with the number of shards.
+both claimants, in about a third of the seeds. After an outage a worker now waits for the check, for 2 s at most. We also blamed the check for a slow
+200-node simulation, wrongly: that took as long without it. Its pauses grow with the number of shards all the same.
 
 **On real processes**, 400 aircraft crossed cells while shard 0 was put back on three nodes and vouched for, or wiped on three nodes of four.
 In the 20 s after recovery no request failed, each saved report was applied once, 400 tracks were live, and no version or id had been

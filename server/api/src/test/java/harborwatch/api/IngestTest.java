@@ -153,6 +153,14 @@ class IngestTest {
     }
 
     @Test
+    void aSenderWithoutCreditIsRefusedBeforeItsBodyIsParsed() {
+        server.hasCredit = false;
+        assertThat(postBinary(new byte[] {99}).statusCode()).isEqualTo(429);
+        server.hasCredit = true;
+        assertThat(post(line("r", 1)).body()).startsWith("{\"saved\":1,");
+    }
+
+    @Test
     void anUnknownOutcomeIs503() {
         server.workers = batch -> CompletableFuture.failedFuture(new TimeoutException());
         assertThat(post(line("r", 1)).statusCode()).isEqualTo(503);

@@ -32,6 +32,7 @@ import tools.jackson.databind.JsonNode;
 
 /** The real server on a free port, with workers that the test plays. */
 final class TestServer implements AutoCloseable {
+    public volatile boolean hasCredit = true;
     static final String ADMIN = Tokens.mint();
     static final String OTHER_NODE = "http://127.0.0.1:9";
     static final Limits ROOMY = Limits.forHeap(1L << 30);
@@ -59,7 +60,7 @@ final class TestServer implements AutoCloseable {
         };
         List<Endpoints> endpoints = List.of(
                 new IngestEndpoints(
-                        recorded, new SensorLedger(limits.sensors(), InstantSource.system()), limits, metrics),
+                        recorded, _ -> hasCredit, new SensorLedger(limits.sensors(), InstantSource.system()), limits, metrics),
                 new TokenEndpoints(tokens, InstantSource.system()),
                 new MonitoringEndpoints(metrics, () -> Optional.of("no shard has a worker")),
                 routes -> routes.subscription(

@@ -1,5 +1,6 @@
 package harborwatch.api.ingest;
 
+import java.util.function.IntPredicate;
 import harborwatch.api.access.Access;
 import harborwatch.api.access.Grant;
 import harborwatch.api.http.Endpoints;
@@ -21,6 +22,7 @@ public final class IngestEndpoints implements Endpoints {
     private static final String PATH = "/v1/observations";
 
     private final Workers workers;
+    private final IntPredicate hasCredit;
     private final SensorLedger sensors;
     private final MemoryBudget budget;
     private final IngestMetrics metrics;
@@ -30,8 +32,9 @@ public final class IngestEndpoints implements Endpoints {
         CompletableFuture<Outcome> submit(int sender, Observations batch);
     }
 
-    public IngestEndpoints(Workers workers, SensorLedger sensors, Limits limits, PrometheusRegistry registry) {
+    public IngestEndpoints(Workers workers, IntPredicate hasCredit, SensorLedger sensors, Limits limits, PrometheusRegistry registry) {
         this.workers = workers;
+        this.hasCredit = hasCredit;
         this.sensors = sensors;
         budget = new MemoryBudget(limits.inFlightBytes());
         metrics = new IngestMetrics(registry, budget);
@@ -45,7 +48,7 @@ public final class IngestEndpoints implements Endpoints {
 
     private void post(RoutingContext request) {
         MemoryBudget.Claim memory = budget.claim();
-        Future.fromCompletionStage(Upload.receive(request, memory))
+        Future.fromCompletionStage(Upload.receive(request, memory, hasCredit.test(Senders.idOf(request))))
                 .compose(submission -> save(request, submission))
                 .compose(submission -> Replies.send(request, "application/json", submission.toReply()))
                 .andThen(sent -> memory.release())
@@ -64,7 +67,6 @@ public final class IngestEndpoints implements Endpoints {
     private Submission account(Submission submission, Outcome outcome, long tookNanos) {
         long[] times = submission.batch().time;
         List<Outcome.Refusal> refusals = outcome.refusals();
-        int shed = 0;
         int end = 0;
         for (int start = 0; start < refusals.size(); start = end) {
             Outcome.Refusal first = refusals.get(start);
@@ -73,10 +75,7 @@ public final class IngestEndpoints implements Endpoints {
             } while (end < refusals.size() && areShedTogether(refusals.get(end - 1), refusals.get(end)));
             String detail = Refusal.explain(first.verdict(), times[first.row()], first.logTime());
             submission.refuse(first.row(), first.row() + end - start, first.verdict(), detail);
-            shed += first.verdict() == Verdict.OVERLOAD ? end - start : 0;
         }
-        LoopGuard.onAnswer(
-                tookNanos, (double) shed / Math.max(1, submission.batch().size()));
         submission
                 .refusals()
                 .forEach(refusal ->

@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Upload {
     private static final long DEADLINE_S = 30;
-    private static final String ASSUMED_LENGTH = "65536";
     /** The request's own objects. */
     private static final int FIXED_BYTES = 4 << 10;
 
@@ -32,7 +31,7 @@ final class Upload {
     }
 
     /** Completes on the request's event loop. */
-    static CompletableFuture<Submission> receive(RoutingContext context, MemoryBudget.Claim memory) {
+    static CompletableFuture<Submission> receive(RoutingContext context, MemoryBudget.Claim memory, boolean hasCredit) {
         HttpServerRequest request = context.request();
         boolean binary = header(request, HttpHeaders.CONTENT_TYPE, "").startsWith(ObservationFormat.BINARY_TYPE);
         var upload = new Upload(memory, binary ? new BinaryBody(memory) : new JsonBody(memory));
@@ -42,20 +41,18 @@ final class Upload {
                 .setTimer(
                         DEADLINE_S * 1000,
                         id -> upload.refuse(new ApiException(408, "the body took over " + DEADLINE_S + " s to come")));
-        upload.onHead(context);
+        upload.onHead(request, hasCredit);
         return upload.result.whenComplete(
                 (submission, failure) -> context.vertx().cancelTimer(timer));
     }
 
-    private void onHead(RoutingContext context) {
-        HttpServerRequest request = context.request();
+    private void onHead(HttpServerRequest request, boolean hasCredit) {
         try {
             if (!header(request, HttpHeaders.CONTENT_ENCODING, "identity").equalsIgnoreCase("identity")) {
                 throw new ApiException(415, "send the body without compression");
             }
-            long length = Long.parseLong(header(request, HttpHeaders.CONTENT_LENGTH, ASSUMED_LENGTH));
-            checkLength(length);
-            if (!LoopGuard.admits(context, length)) {
+            checkLength(Long.parseLong(header(request, HttpHeaders.CONTENT_LENGTH, "0")));
+            if (!hasCredit) {
                 throw new ApiException(429, "the cluster is receiving more than it can publish in time");
             }
             memory.add(FIXED_BYTES);

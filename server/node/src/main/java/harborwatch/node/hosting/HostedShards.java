@@ -101,10 +101,9 @@ public final class HostedShards implements LocalShards {
     /** False if the shard is not here, or has too many waiting. */
     boolean deliver(Message.ToShard message) {
         Hosted hosted = shards.get(message.shard());
-        long postedNs = System.nanoTime();
         return hosted != null
                 && hosted.replica.post(
-                        _ -> hosted.shard.receive(message, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - postedNs)),
+                        _ -> hosted.shard.receive(message),
                         hosted.shard.patienceMs());
     }
 

@@ -1,5 +1,6 @@
 package harborwatch.stream.gateway;
 
+import org.jspecify.annotations.Nullable;
 import harborwatch.model.CellMap;
 import harborwatch.model.Cells;
 import harborwatch.model.Observations;
@@ -50,6 +51,7 @@ public final class Router {
     private final LongSupplier nanoTime;
     private final AtomicLong requestIds;
     private final Map<Long, Attempt> attempts = new ConcurrentHashMap<>();
+    private final Credits credits = new Credits();
     private volatile long inquireAtMs = Long.MIN_VALUE;
     private volatile Runnable wantPoll = () -> {};
 
@@ -66,6 +68,11 @@ public final class Router {
     public void onPollWanted(Runnable wantPoll) {
         this.wantPoll = wantPoll;
         wantPoll.run();
+    }
+
+    /** False while the workers have as much from this sender as they can publish in time. Ask before reading a body. */
+    public boolean hasCredit(int sender) {
+        return credits.hasRoom(sender, nowMs());
     }
 
     /**
@@ -98,7 +105,7 @@ public final class Router {
     }
 
     public void receive(Message.ToRouter reply) {
-        Attempt attempt = attempts.remove(reply.requestId());
+        Attempt attempt = untrack(reply.requestId());
         if (attempt == null) {
             return;
         }
@@ -117,7 +124,7 @@ public final class Router {
             boolean due = now >= part.request().deadlineMs
                     || (!attempt.sent() && now - attempt.sinceMs() >= RETRY_DECLINED_AFTER_MS)
                     || directory.leader(part.shard()).epoch() > attempt.epoch();
-            if (due && attempts.remove(id) != null) {
+            if (due && untrack(id) != null) {
                 send(attempt.sent() ? part.doubted() : part);
             }
         });
@@ -172,11 +179,21 @@ public final class Router {
     }
 
     private void track(long id, Attempt attempt) {
+        credits.addUnanswered(attempt.part(), attempt.part().leaves().length, nowMs());
         attempts.put(id, attempt);
         wantPoll.run();
     }
 
+    private @Nullable Attempt untrack(long id) {
+        Attempt attempt = attempts.remove(id);
+        if (attempt != null) {
+            credits.addUnanswered(attempt.part(), -attempt.part().leaves().length, nowMs());
+        }
+        return attempt;
+    }
+
     private void settle(Part part, Answered answered) {
+        credits.grant(part, answered.credit(), nowMs());
         var refusals = new ArrayList<Refusal>();
         for (int i = 0; i < answered.rows().length; i++) {
             int answer = answered.answers()[i];

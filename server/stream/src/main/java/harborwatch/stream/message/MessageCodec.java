@@ -43,7 +43,7 @@ public final class MessageCodec {
                 out.putVarint(m.requestIds().length).putLongs(m.requestIds(), m.requestIds().length);
             }
             case Answered m -> {
-                out.putByte('A').putLong(m.requestId()).putVarint(m.sequence()).putLong(m.logTime());
+                out.putByte('A').putLong(m.requestId()).putVarint(m.sequence()).putLong(m.logTime()).putInt(m.credit());
                 out.putVarint(m.rows().length).putInts(m.rows(), m.rows().length);
                 out.putInts(m.answers(), m.rows().length);
             }
@@ -120,10 +120,11 @@ public final class MessageCodec {
         long requestId = in.getLong();
         long sequence = in.getVarint();
         long logTime = in.getLong();
+        int credit = in.getInt();
         int[] rows = new int[in.getCount()];
         int[] answers = new int[rows.length];
         in.getInts(rows, rows.length);
         in.getInts(answers, rows.length);
-        return new Answered(requestId, sequence, logTime, rows, answers);
+        return new Answered(requestId, sequence, logTime, credit, rows, answers);
     }
 }

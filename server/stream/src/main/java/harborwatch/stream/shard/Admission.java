@@ -8,7 +8,6 @@ import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.IdSet.Group;
 import harborwatch.stream.message.Message.Answered;
 import harborwatch.stream.message.Message.Submit;
-import harborwatch.stream.shard.Backlog.Waiting;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 
@@ -47,25 +46,25 @@ final class Admission {
         this.meter = meter;
     }
 
-    Answered judge(Waiting batch, long sequence) {
-        Submit submit = batch.submit();
+    Pending.Reply judge(Slice slice) {
+        Submit submit = slice.batch().submit;
         var rows = new IntArrayList();
         var answers = new IntArrayList();
-        for (int row = 0; row < submit.observations().size(); row++) {
+        for (int row = slice.from(); row < slice.to(); row++) {
             long leaf = submit.leaves()[row];
             int owner = ownership.ownerOf(leaf);
             int answer = owner == shard
-                    ? judge(submit.observations(), row, leaf, batch).code()
+                    ? judge(submit.observations(), row, leaf, slice.ifNew()).code()
                     : Answered.redirectTo(owner);
             if (answer != Verdict.SAVED.code()) {
                 rows.add(row);
                 answers.add(answer);
             }
         }
-        return new Answered(submit.requestId(), sequence, logTime, rows.toIntArray(), answers.toIntArray());
+        return new Pending.Reply(slice, rows, answers);
     }
 
-    private Verdict judge(Observations batch, int row, long leaf, Waiting marks) {
+    private Verdict judge(Observations batch, int row, long leaf, Verdict ifNew) {
         long time = batch.time[row];
         if (time > logTime + Verdict.FUTURE_AFTER_MS) {
             return Verdict.FUTURE;
@@ -81,11 +80,8 @@ final class Admission {
             return Verdict.LATE;
         }
         meter.noteOffered(leaf);
-        if (marks.poisonous().get(row)) {
-            return Verdict.INVALID;
-        }
-        if (marks.shed().get(row)) {
-            return Verdict.OVERLOAD;
+        if (ifNew != Verdict.SAVED) {
+            return ifNew;
         }
         recordIds.addNew(group, batch.seq[row]);
         admitted.add(batch, row);

@@ -17,7 +17,6 @@ import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.message.Message.Delivery;
 import harborwatch.stream.message.Message.Ghosts;
 import harborwatch.stream.segment.SegmentEncoder;
-import harborwatch.stream.shard.Backlog.Waiting;
 import harborwatch.tracking.Parcel;
 import harborwatch.tracking.SensorEstimate;
 import harborwatch.tracking.Step;
@@ -105,7 +104,7 @@ final class Composer {
         begin(record, clusterTimeMs);
         territory.useHint(context.directory().cells());
         readIncoming(record, input);
-        admit(record, input.batches(), earlierIds);
+        admit(record, input.slices(), earlierIds);
         tracking.observe(admitted, logTime);
         List<CellMove> releasing = advanceMoves(record);
         Step step = tracking.finishStep(logTime);
@@ -128,11 +127,6 @@ final class Composer {
         if (moves.isEmpty() && territory.ownership().equals(correction.replaces())) {
             territory.replace(correction.corrected());
         }
-    }
-
-    /** How many observations the last record admitted. */
-    int admittedRows() {
-        return admitted.size();
     }
 
     /** Standbys learn of a commit from the append after it, so a record with updates is followed promptly. */
@@ -231,13 +225,10 @@ final class Composer {
         }
     }
 
-    private void admit(Pending record, List<Waiting> batches, List<IdSet> earlierIds) {
+    private void admit(Pending record, List<Slice> slices, List<IdSet> earlierIds) {
         admitted.clear();
         var admission = new Admission(territory, logTime, earlierIds, record.savedIds, admitted, meter);
-        for (Waiting batch : batches) {
-            record.replies.add(new Pending.Reply(
-                    batch.submit().replyNode(), admission.judge(batch, record.sequence), batch.arrivedAtMs()));
-        }
+        slices.forEach(slice -> record.replies.add(admission.judge(slice)));
     }
 
     /** Returns the moves whose cells this record releases. */

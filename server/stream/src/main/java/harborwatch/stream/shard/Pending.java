@@ -1,5 +1,6 @@
 package harborwatch.stream.shard;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.commit.Transfer;
@@ -13,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A record that is not yet committed, and all that may be said only once it is. */
 final class Pending {
-    /** An answer, and the node whose router waits for it. */
-    record Reply(int node, Answered answer, long arrivedAtMs) {}
+    /** The rows of a slice that are not saved here, each with its answer. */
+    record Reply(Slice slice, IntList rows, IntList answers) {}
 
     /** A part of a backup, and who waits for its commit. */
     record Restored(byte[] part, CompletableFuture<Void> committed) {}
@@ -32,7 +33,6 @@ final class Pending {
     @Nullable
     Restored restored;
 
-    long appendedAtMs;
 
     Pending(long previous, long sequence) {
         this.previous = previous;

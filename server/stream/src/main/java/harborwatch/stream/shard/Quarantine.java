@@ -1,11 +1,11 @@
 package harborwatch.stream.shard;
 
+import harborwatch.model.Verdict;
 import harborwatch.model.Observations;
 import harborwatch.stream.commit.Cargo;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.Transfer;
 import harborwatch.stream.message.Message.Delivery;
-import harborwatch.stream.shard.Backlog.Waiting;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -39,20 +39,27 @@ final class Quarantine {
         this.shard = shard;
     }
 
-    /** Marks the rows of barred sensors. */
-    void screen(List<Waiting> batches, long nowMs) {
+    /** The input with the rows of barred sensors refused. */
+    StepInput screen(StepInput input, long nowMs) {
         offences.values().removeIf(offence -> nowMs - offence.atMs() > MEMORY_MS);
         if (offences.isEmpty()) {
-            return;
+            return input;
         }
-        for (Waiting batch : batches) {
-            for (int row = 0; row < batch.rows(); row++) {
-                Offence offence = offences.get(batch.submit().observations().sensor[row]);
-                if (offence != null && offence.barred()) {
-                    batch.poisonous().set(row);
+        var screened = new ArrayList<Slice>();
+        for (Slice slice : input.slices()) {
+            int from = slice.from();
+            do {
+                int end = from;
+                while (end < slice.to() && slice.sensor(end).equals(slice.sensor(from))) {
+                    end++;
                 }
-            }
+                Offence offence = end == from ? null : offences.get(slice.sensor(from));
+                boolean barred = offence != null && offence.barred();
+                screened.add(new Slice(slice.batch(), from, end, barred ? Verdict.INVALID : slice.ifNew()));
+                from = end;
+            } while (from < slice.to());
         }
+        return new StepInput(input.ghosts(), input.deliveries(), screened);
     }
 
     /** What can go on of an input that failed. Null if a step fails with no input at all. */
@@ -79,8 +86,7 @@ final class Quarantine {
         if (failure == Trial.TOO_LARGE) {
             return input.first(passing);
         }
-        StepInput rest = without(input, passing, nowMs);
-        screen(rest.batches(), nowMs);
+        StepInput rest = screen(without(input, passing, nowMs), nowMs);
         return trial.apply(rest) == Trial.PASSED ? rest : rest.first(passing + (rest.items() == input.items() ? 1 : 0));
     }
 
@@ -96,9 +102,11 @@ final class Quarantine {
         } else if (delivery < deliveries.size()) {
             deliveries.set(delivery, emptied(deliveries.get(delivery)));
         } else {
-            refuse(input.batches(), delivery - deliveries.size(), nowMs);
+            int row = delivery - deliveries.size();
+            blame(input.slices(), row, nowMs);
+            return new StepInput(ghosts, deliveries, input.refusing(row, row + 1, Verdict.INVALID));
         }
-        return new StepInput(ghosts, deliveries, input.batches());
+        return new StepInput(ghosts, deliveries, input.slices());
     }
 
     /** Holding it back would stop all later transfers from its shard, cells included. */
@@ -109,23 +117,18 @@ final class Quarantine {
         return new Delivery(delivery.fromShard(), delivery.follows(), empty);
     }
 
-    private void refuse(List<Waiting> batches, int rowOfAll, long nowMs) {
-        int row = rowOfAll;
-        for (Waiting batch : batches) {
-            if (row < batch.rows()) {
-                Observations rows = batch.submit().observations();
-                boolean again = offences.containsKey(rows.sensor[row]);
-                offences.put(rows.sensor[row], new Offence(nowMs, again));
-                batch.poisonous().set(row);
-                log.error(
-                        "report-refused shard={} sensor={} seq={} barred={}",
-                        shard,
-                        rows.sensor[row],
-                        rows.seq[row],
-                        again);
+    private void blame(List<Slice> slices, int rowOfAll, long nowMs) {
+        int offset = rowOfAll;
+        for (Slice slice : slices) {
+            if (offset < slice.rows()) {
+                String sensor = slice.sensor(slice.from() + offset);
+                long seq = slice.batch().submit.observations().seq[slice.from() + offset];
+                boolean again = offences.containsKey(sensor);
+                offences.put(sensor, new Offence(nowMs, again));
+                log.error("report-refused shard={} sensor={} seq={} barred={}", shard, sensor, seq, again);
                 return;
             }
-            row -= batch.rows();
+            offset -= slice.rows();
         }
     }
 }

@@ -1,90 +1,173 @@
 package harborwatch.stream.shard;
 
-import harborwatch.stream.shard.Backlog.Waiting;
-import harborwatch.stream.shard.Shedding.Priority;
+import harborwatch.stream.message.Message.Answered;
+import harborwatch.model.Verdict;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** One sender's batches, in the order in which they came. */
+/**
+ * One sender's batches, oldest first, and what its rows cost. Only the time that they have really waited counts as
+ * overload. As in CoDel, a burst may fill a long queue, but one that stays full is kept short.
+ */
 final class SenderQueue {
-    private static final int ROWS_PER_TURN = 500;
+    /** For a flush, or the pile that a takeover leaves. It leaves time, within the 3 s promised, to commit and forward. */
+    private static final long BURST_DELAY_MS = 1_900;
 
-    /** The longest queue that a sender may have, in rows and in time. */
-    record Limit(double rows, long waitMs) {}
+    private static final long LIVE_DELAY_MS = 1_000;
+    private static final long STANDING_DELAY_MS = 400;
+    /** Credit aims at a delay. A row is refused once it has waited this much longer. */
+    private static final long GRACE_MS = 400;
+    /** A shorter wait limits no credit. */
+    private static final long HARMLESS_DELAY_MS = 150;
 
-    private final List<Waiting> arrivals = new ArrayList<>();
-    private final Deque<Waiting> queue = new ArrayDeque<>();
-    private final Shedding shedding = new Shedding();
-    private long arrivedRows;
-    private long queuedRows;
-    private long credit = ROWS_PER_TURN;
+    private static final long OLD_AFTER_MS = 1_000;
+    private static final long MEMORY_MS = 1_000;
+    private static final int FEWEST_ROWS = 32;
+    /** Dear, since a step that is too short costs little. */
+    private static final double FIRST_MS_PER_ROW = 0.2;
 
-    void add(Waiting batch) {
-        arrivals.add(batch);
-        arrivedRows += batch.keptRows();
+    private record Queued(Batch batch, long sinceMs, long targetDelayMs) {}
+
+    private final Deque<Queued> queue = new ArrayDeque<>();
+    private int waitingRows;
+    private int takenRows;
+    private double msPerRow = FIRST_MS_PER_ROW;
+    private double usedMs;
+    private long activeAtMs;
+    private boolean inBurst;
+    private long standingUntilMs;
+    private boolean backlogged;
+    private int credit = Answered.USUAL_CREDIT;
+    // The rate at which it is served while it is backlogged. Both fade.
+    private double servedRows;
+    private double servedMs;
+
+    void add(Batch batch, long logTime, double virtualMs, long nowMs) {
+        if (queue.isEmpty()) {
+            usedMs = Math.max(usedMs, virtualMs);
+            activeAtMs = nowMs;
+        }
+        inBurst |= isMostlyOld(batch, logTime);
+        queue.add(new Queued(batch, nowMs, targetDelayMs(nowMs)));
+        waitingRows += batch.rows();
+    }
+
+    /** Refuses what is overdue. Not after a step that left nothing behind: then the worker was away, not overloaded. */
+    void beginStep(List<Slice> slices, long nowMs) {
+        takenRows = 0;
+        while (backlogged && !queue.isEmpty() && isOverdue(queue.getFirst(), nowMs)) {
+            slices.add(next(Integer.MAX_VALUE, Verdict.OVERLOAD));
+        }
+    }
+
+    /** Returns how many rows it took. */
+    int take(List<Slice> slices, Verdict ifNew, double budgetMs, int budgetRows) {
+        int room = (int) Math.min(budgetRows, Math.max(FEWEST_ROWS, budgetMs / msPerRow));
+        while (!queue.isEmpty() && takenRows < room) {
+            slices.add(next(room - takenRows, ifNew));
+            takenRows += slices.getLast().rows();
+        }
+        return takenRows;
+    }
+
+    /** Corrects the cost of a row by normalised least mean squares, in logarithms. */
+    void endStep(double stepMs, double predictedStepMs, double sumOfSquares, long nowMs) {
+        if (takenRows > 0) {
+            double share = predictedMs() / predictedStepMs;
+            double error = Math.clamp(stepMs / predictedStepMs, 1.0 / 8, 64);
+            usedMs += share * Math.max(stepMs, predictedStepMs * error);
+            // Slowly, since steps are noisy, unless the others have been kept waiting.
+            double gain = stepMs > HARMLESS_DELAY_MS ? 1 : 0.5;
+            msPerRow = Math.max(msPerRow * StrictMath.pow(error, gain * predictedMs() * predictedStepMs / sumOfSquares), 1e-4);
+        }
+        double fading = backlogged ? StrictMath.exp((double) (activeAtMs - nowMs) / MEMORY_MS) : 0;
+        servedRows = servedRows * fading + takenRows;
+        servedMs = servedMs * fading + (backlogged ? (double) (nowMs - activeAtMs) : stepMs);
+        activeAtMs = nowMs;
+        backlogged = !queue.isEmpty();
+        inBurst &= backlogged;
+        setCredit(backlogged ? nowMs - queue.getFirst().sinceMs() : 0, nowMs);
+    }
+
+    void onPause() {
+        inBurst = true;
     }
 
     boolean isEmpty() {
-        return arrivals.isEmpty() && queue.isEmpty();
+        return queue.isEmpty();
     }
 
-    long wantedRows() {
-        return queuedRows + arrivedRows;
+    /** True if the last step left some of its rows behind. */
+    boolean isBacklogged() {
+        return backlogged && !queue.isEmpty();
     }
 
-    Stream<Waiting> waiting() {
-        return Stream.concat(queue.stream(), arrivals.stream());
+    boolean isIdleSince(long timeMs) {
+        return queue.isEmpty() && activeAtMs < timeMs;
     }
 
-    /** Marks the rows that cannot be published in time, and lets the arrivals join. */
-    void queueArrivals(Function<Priority, Limit> limits, double rowsPerMs, long logTime, long nowMs) {
-        if (arrivedRows > room(limits.apply(Priority.OLD_BEYOND_SHARE), nowMs)) {
-            shedding.mark(arrivals, logTime, rowsPerMs, priority -> room(limits.apply(priority), nowMs));
+    double usedMs() {
+        return usedMs;
+    }
+
+    double waitingMs() {
+        return waitingRows * msPerRow;
+    }
+
+    /** Of the rows in this step. */
+    double predictedMs() {
+        return takenRows * msPerRow;
+    }
+
+    int credit() {
+        return credit;
+    }
+
+    Stream<Batch> waiting() {
+        return queue.stream().map(Queued::batch);
+    }
+
+    private void setCredit(long delayMs, long nowMs) {
+        if (delayMs > targetDelayMs(nowMs) * (nowMs < standingUntilMs ? 0.5 : 1)) {
+            standingUntilMs = nowMs + MEMORY_MS;
         }
-        for (Waiting arrival : arrivals) {
-            queuedRows += arrival.keptRows();
-            queue.add(arrival);
-        }
-        arrivals.clear();
-        arrivedRows = 0;
-    }
-
-    void giveUpOnOlderThan(long arrivedAtMs) {
-        for (Waiting batch : queue) {
-            if (batch.arrivedAtMs() >= arrivedAtMs) {
-                return;
-            }
-            queuedRows -= batch.keptRows();
-            batch.shed().set(0, batch.submit().observations().size());
+        credit = (int) Math.max(Answered.USUAL_CREDIT, BURST_DELAY_MS / msPerRow);
+        if (backlogged && (delayMs > HARMLESS_DELAY_MS || nowMs < standingUntilMs) && servedRows > 0) {
+            long gateways = waiting().mapToInt(batch -> batch.submit.replyNode()).distinct().count();
+            credit = (int) (servedRows / servedMs * (double) (targetDelayMs(nowMs) + HARMLESS_DELAY_MS) / (double) gateways);
         }
     }
 
-    int nextRows() {
-        return queue.getFirst().keptRows();
+    private boolean isOverdue(Queued head, long nowMs) {
+        return nowMs - head.sinceMs() > Math.max(head.targetDelayMs(), targetDelayMs(nowMs)) + GRACE_MS;
     }
 
-    /** A large batch has to save up over several turns. */
-    boolean canAffordNext() {
-        return nextRows() <= credit;
+    private long targetDelayMs(long nowMs) {
+        if (nowMs < standingUntilMs) {
+            return STANDING_DELAY_MS;
+        }
+        return inBurst ? BURST_DELAY_MS : LIVE_DELAY_MS;
     }
 
-    void endTurn() {
-        credit += ROWS_PER_TURN;
+    private Slice next(int mostRows, Verdict ifNew) {
+        Batch batch = queue.getFirst().batch();
+        var slice = new Slice(batch, batch.next, batch.next + Math.min(mostRows, batch.rows() - batch.next), ifNew);
+        batch.next = slice.to();
+        waitingRows -= slice.rows();
+        if (slice.isLast()) {
+            queue.removeFirst();
+        }
+        return slice;
     }
 
-    Waiting takeNext() {
-        credit -= nextRows();
-        queuedRows -= nextRows();
-        return queue.removeFirst();
-    }
-
-    private long room(Limit limit, long nowMs) {
-        // The rows are only a forecast. A queue that has already waited too long has no room, whatever it says.
-        boolean overdue = !queue.isEmpty() && nowMs - queue.getFirst().arrivedAtMs() > limit.waitMs();
-        return overdue ? 0 : (long) Math.max(0, limit.rows() - queuedRows);
+    private static boolean isMostlyOld(Batch batch, long logTime) {
+        long[] times = batch.submit.observations().time;
+        int old = 0;
+        for (int row = 0; row < batch.rows(); row++) {
+            old += times[row] < logTime - OLD_AFTER_MS ? 1 : 0;
+        }
+        return 3 * old > batch.rows();
     }
 }

@@ -98,16 +98,12 @@ public final class ShardReplica implements LogMachine {
 
     /** How long a message may be left for a poll that is due anyway, since it would only wait for that tick. Any thread. */
     public long patienceMs() {
-        return Math.min(config.tickMs() * Tick.LONGEST_STRETCH, Tick.IDLE_MS / 2);
+        return Math.min(2 * config.tickMs(), Worker.IDLE_TICK_MS / 2);
     }
 
     public void receive(Message.ToShard message) {
-        receive(message, 0);
-    }
-
-    public void receive(Message.ToShard message, long waitedMs) {
         if (worker != null) {
-            worker.receive(message, waitedMs);
+            worker.receive(message);
         } else if (message instanceof Submit submit) {
             context.network().send(submit.replyNode(), submit.declined());
         }

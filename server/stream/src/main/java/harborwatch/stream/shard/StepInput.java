@@ -1,18 +1,18 @@
 package harborwatch.stream.shard;
 
+import harborwatch.model.Verdict;
 import harborwatch.stream.message.Message.Delivery;
 import harborwatch.stream.message.Message.Ghosts;
-import harborwatch.stream.shard.Backlog.Waiting;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 
 /** All that one step gives to the tracker. Its items count in this order: lists of ghosts, transfers, rows. */
-record StepInput(List<Ghosts> ghosts, List<Delivery> deliveries, List<Waiting> batches) {
+record StepInput(List<Ghosts> ghosts, List<Delivery> deliveries, List<Slice> slices) {
     int items() {
         return ghosts.size()
                 + deliveries.size()
-                + batches.stream().mapToInt(Waiting::rows).sum();
+                + slices.stream().mapToInt(Slice::rows).sum();
     }
 
     /** The first items alone. The other rows are shed, so that they are still answered. */
@@ -20,13 +20,24 @@ record StepInput(List<Ghosts> ghosts, List<Delivery> deliveries, List<Waiting> b
         int keptGhosts = Math.min(items, ghosts.size());
         int keptDeliveries = Math.min(items - keptGhosts, deliveries.size());
         int rowsLeft = items - keptGhosts - keptDeliveries;
-        var cut = new ArrayList<Waiting>();
-        for (Waiting batch : batches) {
-            var shed = (BitSet) batch.shed().clone();
-            shed.set(Math.clamp(rowsLeft, 0, batch.rows()), batch.rows());
-            cut.add(new Waiting(batch.submit(), batch.arrivedAtMs(), shed, batch.poisonous()));
-            rowsLeft -= batch.rows();
+        return new StepInput(
+                ghosts.subList(0, keptGhosts),
+                deliveries.subList(0, keptDeliveries),
+                refusing(rowsLeft, Integer.MAX_VALUE, Verdict.OVERLOAD));
+    }
+
+    /** The slices, with the rows {@code [first, end)} of them all refused if they would have been admitted. */
+    List<Slice> refusing(int first, int end, Verdict verdict) {
+        var cut = new ArrayList<Slice>();
+        long passed = 0;
+        for (Slice slice : slices) {
+            slice.refuse(
+                    slice.from() + Math.clamp(first - passed, 0, slice.rows()),
+                    slice.from() + Math.clamp(end - passed, 0, slice.rows()),
+                    verdict,
+                    cut);
+            passed += slice.rows();
         }
-        return new StepInput(ghosts.subList(0, keptGhosts), deliveries.subList(0, keptDeliveries), cut);
+        return cut;
     }
 }

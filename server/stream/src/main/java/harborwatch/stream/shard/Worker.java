@@ -1,5 +1,6 @@
 package harborwatch.stream.shard;
 
+import harborwatch.model.Verdict;
 import harborwatch.model.CellSet;
 import harborwatch.stream.commit.Cargo;
 import harborwatch.stream.commit.Commit;
@@ -16,7 +17,6 @@ import harborwatch.stream.message.Message.Inquiry;
 import harborwatch.stream.message.Message.Receipt;
 import harborwatch.stream.message.Message.Submit;
 import harborwatch.stream.message.Message.TrackQuery;
-import harborwatch.stream.shard.Backlog.Waiting;
 import harborwatch.stream.shard.Quarantine.Trial;
 import harborwatch.tracking.SensorEstimate;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -40,10 +40,13 @@ import org.slf4j.LoggerFactory;
  * until that record is committed and has passed the fence. It is thrown away whole when the epoch ends.
  */
 final class Worker {
-    private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
+    static final long IDLE_TICK_MS = 250;
+
     // A shard with no tracks only marks time. A reader who wants it sooner asks for a barrier.
     private static final long RESTING_TICK_MS = 2_000;
     private static final long REST_AFTER_MS = 10_000;
+    // Much of a record's cost is the same whatever it holds. Above this load the tick grows, to twice its length at most.
+    private static final double HEAVY_ROWS_PER_MS = 25;
     private static final int MAX_PENDING_RECORDS = 3;
     // The log hands over sooner when it can see the cause. This catches an append that was lost in silence.
     private static final long STALL_LIMIT_MS = 5_000;
@@ -54,27 +57,16 @@ final class Worker {
     private final ShardState state;
     private final ReplicatedLog log;
     private final ShardContext context;
-    private final Backlog backlog = new Backlog();
+    private final FairQueue queue;
     private final TransferSender outgoing;
     private final LoadMeter meter;
-    private final Tick tick;
     private final Deque<Pending> pending = new ArrayDeque<>();
-    private final Quarantine quarantine;
-    private final OwnershipCheck ownershipCheck;
-    private final Map<Integer, ClaimQuery> claimQueries = new TreeMap<>();
-    private final Deque<Rewrite> rewrites = new ArrayDeque<>();
-    private final List<Waiting> retried = new ArrayList<>();
-    private TransferReceiver incoming;
-    private Composer composer;
-    private @Nullable Resumption resumption;
-    private @Nullable StepInput failedInput;
+    private final Stepper stepper;
+    private final Recovery recovery;
     private Pending.@Nullable Restored restored;
-    private boolean hasStarted;
-    private long skip;
-    private long resumesByMs = Long.MIN_VALUE;
     private long lastRecordAtMs;
     private long lastMessageAtMs;
-    private long lastStepEndNanos;
+    private long tickMs;
     private long progressAtMs;
 
     Worker(long epoch, ShardConfig config, ShardState state, ReplicatedLog log, ShardContext context) {
@@ -83,39 +75,28 @@ final class Worker {
         this.state = state;
         this.log = log;
         this.context = context;
-        tick = new Tick(config.tickMs());
-        incoming = new TransferReceiver(state.received);
+        tickMs = config.tickMs();
+        queue = new FairQueue(context.monotonicMs());
         outgoing = new TransferSender(config.shard(), state.outbox, context);
         meter = new LoadMeter(context.monotonicMs());
-        quarantine = new Quarantine(config.shard());
-        ownershipCheck = new OwnershipCheck(config.shard(), state.logTime, epoch << Integer.SIZE, context);
-        composer = newComposer();
-        lastRecordAtMs = context.monotonicMs() - Tick.IDLE_MS;
+        stepper = new Stepper(config.shard(), state, context, () -> new Composer(config.shard(), epoch, state, context, outgoing, meter));
+        recovery = new Recovery(config.shard(), epoch, state, context, stepper);
+        lastRecordAtMs = context.monotonicMs() - IDLE_TICK_MS;
         lastMessageAtMs = context.monotonicMs();
     }
 
-    void receive(Message.ToShard message, long waitedMs) {
+    void receive(Message.ToShard message) {
         lastMessageAtMs = context.monotonicMs();
         switch (message) {
-            // A longer wait was a pause of this thread, which is no sign of overload.
-            case Submit submit -> backlog.add(submit, lastMessageAtMs - Math.min(waitedMs, tick.lengthMs()));
+            case Submit submit -> queue.add(submit, context.time().nowMs(), lastMessageAtMs);
             case Inquiry inquiry -> reportLost(inquiry);
-            case Delivery delivery -> incoming.add(delivery);
-            case Ghosts ghosts -> incoming.add(ghosts);
+            case Delivery delivery -> stepper.incoming().add(delivery);
+            case Ghosts ghosts -> stepper.incoming().add(ghosts);
             case Receipt receipt -> outgoing.onReceipt(receipt);
             case TrackQuery query -> context.send(Resumption.answer(query, state));
-            case HeldTracks held -> {
-                if (resumption != null) {
-                    resumption.receive(held);
-                }
-            }
-            case ClaimQuery query -> claimQueries.put(query.fromShard(), query);
-            case Claims claims -> {
-                OwnershipCheck.Correction correction = ownershipCheck.receive(claims);
-                if (correction != null) {
-                    composer.correct(correction);
-                }
-            }
+            case HeldTracks held -> recovery.receive(held);
+            case ClaimQuery query -> recovery.receive(query);
+            case Claims claims -> recovery.receive(claims);
         }
     }
 
@@ -123,23 +104,19 @@ final class Worker {
     long poll() {
         long now = context.monotonicMs();
         outgoing.send(now);
-        ownershipCheck.poll(now);
-        if (pending.size() >= (composer.hasTracker() ? MAX_PENDING_RECORDS : 1)) {
-            return Tick.IDLE_MS;
-        }
         if (now >= nextRecordAtMs()) {
-            long majorityTime = context.time().nowMs();
-            if (majorityTime == 0 || !isReady(majorityTime, now)) {
+            long clusterTime = context.time().nowMs();
+            if (clusterTime == 0 || !recovery.mayAppend(clusterTime, now) || !hasRoomInFlight()) {
                 return config.tickMs();
             }
-            appendRecord(majorityTime);
+            appendRecord(clusterTime);
         }
         return Math.max(0, nextRecordAtMs() - context.monotonicMs());
     }
 
     /** A tracker cannot go back in time, so it takes a new worker to do so. */
     boolean isAheadOfTime() {
-        return context.time().disproves(composer.logTime());
+        return context.time().disproves(stepper.composer().logTime());
     }
 
     boolean isStalled() {
@@ -153,11 +130,14 @@ final class Worker {
             throw new IllegalStateException("record " + record.sequence + " came back as " + commit.position());
         }
         progressAtMs = context.monotonicMs();
-        tick.noteCommit(progressAtMs - record.appendedAtMs);
-        backlog.noteCommitTime(tick.usualCommitMs());
         for (Pending.Reply reply : record.replies) {
-            meter.noteLag(progressAtMs - reply.arrivedAtMs());
-            context.network().send(reply.node(), reply.answer());
+            Batch batch = reply.slice().batch();
+            batch.noteCommitted(reply.rows(), reply.answers());
+            if (reply.slice().isLast()) {
+                meter.noteLag(progressAtMs - batch.arrivedAtMs);
+                int credit = queue.credit(batch.submit.sender());
+                context.network().send(batch.submit.replyNode(), batch.answer(record.sequence, commit.logTime(), credit));
+            }
         }
         outgoing.onCommit(record.announced);
         outgoing.send(progressAtMs);
@@ -165,27 +145,12 @@ final class Worker {
         if (record.restored != null) {
             record.restored.committed().complete(null);
         }
-        for (ClaimQuery query : record.claimQueries) {
-            boolean releasing = state.outbox.transfers().stream().anyMatch(sent -> Cargo.isCell(sent.cargo()));
-            context.send(new Claims(
-                    query.fromShard(),
-                    config.shard(),
-                    query.round(),
-                    state.ownershipRevision,
-                    releasing,
-                    ownershipCheck.stateTime(),
-                    state.ownership));
-        }
+        recovery.onCommit(record);
     }
 
     /** Tells the routers not to wait. */
     void abandon() {
-        for (Pending record : pending) {
-            for (Pending.Reply reply : record.replies) {
-                context.network().send(reply.node(), new Dropped(reply.answer().requestId(), true));
-            }
-        }
-        waiting().forEach(submit -> context.network().send(submit.replyNode(), submit.declined()));
+        unanswered().forEach(batch -> context.network().send(batch.submit.replyNode(), batch.dropped()));
     }
 
     /** The caller must not wait for ever: a worker that is dropped says nothing. */
@@ -200,188 +165,94 @@ final class Worker {
     boolean moveCells(CellSet cells, int receiver) {
         return receiver != config.shard()
                 && !cells.isEmpty()
-                && composer.startMove(
+                && stepper.composer().startMove(
                         cells,
                         receiver,
                         pending.stream().map(record -> record.savedIds).toList());
     }
 
     ShardReport.Load load() {
-        return meter.load(composer.isMovingCells());
+        return meter.load(stepper.composer().isMovingCells());
     }
 
     List<SensorEstimate> sensorEstimates() {
-        return composer.sensorEstimates();
+        return stepper.composer().sensorEstimates();
     }
 
     /** A request that is not here never came, or its answer was lost. The worker cannot tell which. */
     private void reportLost(Inquiry inquiry) {
         var lost = new LongLinkedOpenHashSet(inquiry.requestIds());
-        waiting()
+        unanswered()
+                .map(batch -> batch.submit)
                 .filter(submit -> submit.replyNode() == inquiry.replyNode())
                 .forEach(submit -> lost.remove(submit.requestId()));
-        pending.stream()
-                .flatMap(record -> record.replies.stream())
-                .filter(reply -> reply.node() == inquiry.replyNode())
-                .forEach(reply -> lost.remove(reply.answer().requestId()));
         lost.forEach((long id) -> context.network().send(inquiry.replyNode(), new Dropped(id, true)));
     }
 
     private long nextRecordAtMs() {
-        if (backlog.isBehind() || !rewrites.isEmpty()) {
+        if (stepper.composer().hasTracker() && queue.hasFullStep() && recovery.mayAdmit(context.monotonicMs())) {
             return lastRecordAtMs;
         }
-        if (!backlog.isEmpty()
-                || failedInput != null
-                || restored != null
-                || !retried.isEmpty()
-                || incoming.hasWork()
-                || !claimQueries.isEmpty()
-                || composer.wantsRecord()
-                || outgoing.wantsRecord()) {
-            return lastRecordAtMs + tick.lengthMs();
+        if (!queue.isEmpty() || restored != null || stepper.hasWork() || recovery.wantsRecord() || outgoing.wantsRecord()) {
+            return lastRecordAtMs + tickMs;
         }
-        return lastRecordAtMs + (mayRest() ? RESTING_TICK_MS : Tick.IDLE_MS);
+        return lastRecordAtMs + (mayRest() ? RESTING_TICK_MS : IDLE_TICK_MS);
     }
 
     private boolean mayRest() {
         return context.monotonicMs() - lastMessageAtMs > REST_AFTER_MS
                 && pending.isEmpty()
-                && !composer.isMovingCells()
+                && !stepper.composer().isMovingCells()
                 && state.tracks().size() == 0
                 && state.outbox.transfers().isEmpty();
     }
 
-    private Stream<Submit> waiting() {
-        List<Waiting> held = failedInput == null ? retried : failedInput.batches();
-        return Stream.concat(held.stream().map(Waiting::submit), backlog.waiting());
+    /** Group commit: a slow log gets fewer records, unless there is a full one to be made. */
+    private boolean hasRoomInFlight() {
+        return pending.isEmpty()
+                || (pending.size() < MAX_PENDING_RECORDS && stepper.composer().hasTracker() && queue.hasFullStep());
     }
 
-    /** False while other shards are being asked about the tracks, after an outage. */
-    private boolean isReady(long clusterTime, long now) {
-        if (!hasStarted) {
-            hasStarted = true;
-            skip = Resumption.skipAfter(state.logTime, clusterTime);
-            resumesByMs = skip > 0 ? now + Resumption.LONGEST_WAIT_MS : resumesByMs;
-            if (skip > 0 && state.tracks().size() > 0) {
-                resumption = new Resumption(config.shard(), state, context, skip);
-            }
-        }
-        if (resumption != null && resumption.poll(now)) {
-            rewrites.addAll(resumption.rewrites());
-            resumption = null;
-        }
-        return resumption == null;
+    private Stream<Batch> unanswered() {
+        Stream<Slice> inRecords =
+                pending.stream().flatMap(record -> record.replies.stream()).map(Pending.Reply::slice);
+        return Stream.concat(Stream.concat(inRecords, stepper.held().stream()).map(Slice::batch), queue.waiting())
+                .distinct();
     }
 
-    /** After an outage its cells may be another's, which would then apply a resent report again. */
-    private boolean awaitsOwnership() {
-        return context.monotonicMs() < resumesByMs && ownershipCheck.stateTime() != Claims.NOT_CHECKING;
-    }
+    private void appendRecord(long clusterTime) {
+        long startNanos = context.nanoTime().getAsLong();
+        lastRecordAtMs = context.monotonicMs();
+        boolean restores = !stepper.composer().hasTracker();
 
-    private Composer newComposer() {
-        return new Composer(config.shard(), epoch, state, context, outgoing, meter);
-    }
-
-    private Pending newRecord() {
-        long previous = pending.isEmpty() ? state.position.sequence() : pending.getLast().sequence;
-        return new Pending(previous, previous + 1 + skip);
-    }
-
-    /** Null if the step failed. All that it computed is then dropped, and its input is kept for a closer look. */
-    private @Nullable ByteBuffer step(Pending record, long clusterTime) {
-        List<Waiting> batches = new ArrayList<>(retried);
-        retried.clear();
-        if (batches.isEmpty() && !awaitsOwnership()) {
-            batches = backlog.takeStep(Math.max(composer.logTime(), clusterTime), context.monotonicMs());
-        }
-        quarantine.screen(batches, context.monotonicMs());
-        if (!log.hasRoom()) {
-            batches.forEach(batch -> batch.shed().set(0, batch.rows()));
-        }
-        var input = new StepInput(incoming.takeGhosts(), incoming.takeTransfers(), batches);
         var earlierIds = new ArrayList<IdSet>(List.of(state.savedIds));
         pending.forEach(earlier -> earlierIds.add(earlier.savedIds));
-        try {
-            ByteBuffer entry = composer.compose(record, clusterTime, input, earlierIds);
-            if (entry.remaining() <= ReplicatedLog.MAX_ENTRY_BYTES) {
-                for (int sender : incoming.takeOwedReceipts()) {
-                    record.notices.add(new Receipt(
-                            sender, config.shard(), composer.received().get(sender)));
-                }
-                return entry;
-            }
-            LOG.error("record-too-large shard={} bytes={}", config.shard(), entry.remaining());
-        } catch (RuntimeException | StackOverflowError failure) {
-            LOG.error("step-failed shard={}", config.shard(), failure);
-        }
-        failedInput = input;
-        composer = newComposer();
-        return null;
-    }
-
-    /** Transfers that are left out come again, since they get no receipt. */
-    private void isolate(StepInput input, long clusterTime) {
-        StepInput sound = quarantine.isolate(input, tried -> trial(tried, clusterTime), context.monotonicMs());
-        composer = newComposer();
-        incoming = new TransferReceiver(state.received);
-        retried.addAll(Objects.requireNonNullElse(sound, input).batches());
-        if (sound == null) {
-            LOG.error(
-                    "ending-all-tracks shard={} tracks={}",
-                    config.shard(),
-                    state.tracks().size());
-            rewrites.addAll(composer.startFromNothing());
-        } else {
-            sound.deliveries().forEach(incoming::add);
-        }
-    }
-
-    private Trial trial(StepInput input, long clusterTime) {
-        try {
-            int bytes = newComposer()
-                    .compose(newRecord(), clusterTime, input, List.of(state.savedIds))
-                    .remaining();
-            return bytes <= ReplicatedLog.MAX_ENTRY_BYTES ? Trial.PASSED : Trial.TOO_LARGE;
-        } catch (RuntimeException | StackOverflowError failure) {
-            return Trial.THREW;
-        }
-    }
-
-    private void appendRecord(long majorityTime) {
-        long startNanos = context.nanoTime().getAsLong();
-        // While there is a backlog, time spent waiting for the log slows the worker just as computing does.
-        long pacedFromNanos = backlog.isBehind() ? lastStepEndNanos : startNanos;
-        long sinceLastMs = context.monotonicMs() - lastRecordAtMs;
-        lastRecordAtMs += sinceLastMs;
-
-        if (failedInput != null) {
-            isolate(failedInput, majorityTime);
-            failedInput = null;
-        }
-        Pending record = newRecord();
+        Pending record = recovery.recordAfter(pending.isEmpty() ? state.position.sequence() : pending.getLast().sequence);
         record.restored = restored;
-        restored = null;
-        ByteBuffer entry = rewrites.isEmpty()
-                ? step(record, majorityTime)
-                : composer.compose(record, majorityTime, rewrites.remove());
+        ByteBuffer entry = stepper.step(record, clusterTime, this::takeStep, earlierIds);
         if (entry == null) {
             return;
         }
-        skip = 0;
-        record.claimQueries.addAll(claimQueries.values());
-        claimQueries.clear();
         if (pending.isEmpty()) {
             progressAtMs = context.monotonicMs();
         }
-        record.appendedAtMs = context.monotonicMs();
+        restored = null;
+        recovery.onAppend(record);
         record.announced = outgoing.onAppend();
         pending.add(record);
         log.append(epoch, entry);
 
-        lastStepEndNanos = context.nanoTime().getAsLong();
-        tick.noteRecord(composer.admittedRows(), sinceLastMs);
-        backlog.notePace(composer.admittedRows(), (lastStepEndNanos - pacedFromNanos) / 1e6);
-        meter.noteStep((lastStepEndNanos - startNanos) / 1e6, context.monotonicMs());
+        double tookMs = (context.nanoTime().getAsLong() - startNanos) / 1e6;
+        queue.onStepDone(restores ? 0 : tookMs, context.monotonicMs());
+        meter.noteStep(tookMs, context.monotonicMs());
+        double load = meter.load(false).observationsPerSecond() / 1000 / HEAVY_ROWS_PER_MS;
+        tickMs = Math.max(config.tickMs(), Math.min(IDLE_TICK_MS, Math.round((double) config.tickMs() * Math.min(load, 2))));
+    }
+
+    private List<Slice> takeStep() {
+        if (!recovery.mayAdmit(context.monotonicMs())) {
+            return List.of();
+        }
+        return queue.takeStep(log.hasRoom() ? Verdict.SAVED : Verdict.OVERLOAD, context.monotonicMs());
     }
 }

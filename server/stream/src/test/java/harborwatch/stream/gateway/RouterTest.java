@@ -103,7 +103,7 @@ class RouterTest {
     }
 
     private void answer(int[] rows, int... answers) {
-        router.receive(new Answered(sent.getLast().requestId(), 1, 0, rows, answers));
+        router.receive(new Answered(sent.getLast().requestId(), 1, 0, Integer.MAX_VALUE, rows, answers));
     }
 
     private static Observations twoReports() {

@@ -114,78 +114,15 @@ class ShardReplicaTest {
     }
 
     @Test
-    void overloadRefusesAFlushThenTheLoudSensorButNeverARepeat() {
-        Observations saved = rig.reports("loud", 0, 10, 10_000);
-        rig.submit(1, saved);
-        rig.verdicts(5, 1, 10);
-
-        rig.submit(2, rig.reports("loud", 100, 170_000, 0));
-        rig.submit(3, rig.reports("quiet", 0, 100, 0));
-        rig.submit(4, rig.reports("flushing", 0, 100_000, 10_000));
-        rig.submit(6, rig.reports("flushing", 100_000, 100, 0));
-        rig.submit(7, rig.reports("quiet", 100, 100, 10_000));
-        rig.submit(5, saved);
-
-        assertThat(rig.verdicts(5, 2, 170_000).stream().distinct()).containsExactly(SAVED, OVERLOAD);
-        assertThat(rig.verdicts(5, 3, 100)).containsOnly(SAVED);
-        assertThat(rig.verdicts(5, 4, 100_000)).containsOnly(OVERLOAD);
-        assertThat(rig.verdicts(5, 6, 100)).containsOnly(SAVED);
-        assertThat(rig.verdicts(5, 7, 100)).containsOnly(SAVED);
-        assertThat(rig.verdicts(5, 5, 10)).containsOnly(SAVED);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"10000, 1500, OVERLOAD", "0, 1500, SAVED", "0, 2100, OVERLOAD"})
-    void aQueueThatHasWaitedTooLongTakesNothingMore(long workerAgeMs, long waitedMs, Verdict verdict) {
-        rig.submit(4, rig.reports("first", 0, 1, 0));
-        rig.verdicts(5, 4, 1);
-        rig.nowMs += workerAgeMs;
+    void aBatchThatTakesSeveralStepsIsInDoubtOnceOneHasBegun() {
         rig.submit(1, rig.reports("radar", 0, 10_000, 0));
-        rig.submit(2, rig.reports("radar", 10_000, 10_000, 0));
+        rig.submit(2, rig.reports("radar", 10_000, 10, 0));
         rig.tick();
-        rig.nowMs += waitedMs;
-        rig.submit(3, rig.reports("radar", 20_000, 10, 0));
+        rig.commitAppended(5);
+        rig.replica.onFollower();
 
-        assertThat(rig.verdicts(5, 2, 10_000)).containsOnly(SAVED);
-        assertThat(rig.verdicts(5, 3, 10)).containsOnly(verdict);
-    }
-
-    @Test
-    void aQuietSensorGetsInBetweenTheBurstsOfAFlood() {
-        for (int burst = 0; burst < 20; burst++) {
-            rig.submit(100 + burst, rig.reports("loud", burst * 10_000L, 10_000, 0));
-        }
-        rig.tick();
-        rig.submit(1, rig.reports("loud", 200_000, 10_000, 0));
-        rig.submit(2, rig.reports("quiet", 0, 10_000, 0));
-
-        assertThat(rig.verdicts(5, 1, 10_000)).containsOnly(OVERLOAD);
-        assertThat(rig.verdicts(5, 2, 10_000)).containsOnly(SAVED);
-    }
-
-    @Test
-    void aFloodOfManyQuietSensorsNeitherCutsNorDelaysAnotherSendersRadar() {
-        for (int sensor = 0; sensor < 300; sensor++) {
-            rig.submitFrom(1, 100 + sensor, rig.reports("camera-" + sensor, 0, 1_000, 0));
-        }
-        rig.submitFrom(2, 1, rig.reports("radar", 0, 3_000, 0));
-
-        assertThat(rig.verdicts(5, 1, 3_000)).containsOnly(SAVED);
-        assertThat(rig.appliedObservations()).isLessThan(20_000);
-        assertThat(rig.verdicts(5, 399, 1_000)).contains(OVERLOAD);
-    }
-
-    @Test
-    void oneSendersOverdueQueueShutsOutNoOther() {
-        rig.submitFrom(1, 1, rig.reports("flood", 0, 10_000, 0));
-        rig.submitFrom(1, 2, rig.reports("flood", 10_000, 10_000, 0));
-        rig.tick();
-        rig.nowMs += 2_100;
-        rig.submitFrom(1, 3, rig.reports("flood", 20_000, 10, 0));
-        rig.submitFrom(2, 4, rig.reports("radar", 0, 10, 0));
-
-        assertThat(rig.verdicts(5, 3, 10)).containsOnly(OVERLOAD);
-        assertThat(rig.verdicts(5, 4, 10)).containsOnly(SAVED);
+        assertThat(rig.appliedObservations()).isBetween(1, 9_999);
+        assertThat(rig.sent).containsExactly(new Dropped(1, true), new Dropped(2, false));
     }
 
     @Test
@@ -196,20 +133,8 @@ class ShardReplicaTest {
         assertThat(rig.verdicts(5, 1, 10)).containsOnly(SAVED);
     }
 
-    @Test
-    void aQueuedBatchThatCanNoLongerBeInTimeIsRefused() {
-        rig.submit(1, rig.reports("radar", 0, 10_000, 0));
-        rig.submit(2, rig.reports("radar", 10_000, 10_000, 0));
-        rig.tick();
-        rig.nowMs += 2_500;
-
-        assertThat(rig.verdicts(5, 1, 10_000)).containsOnly(SAVED);
-        assertThat(rig.verdicts(5, 2, 10_000)).containsOnly(OVERLOAD);
-        assertThat(rig.appliedObservations()).isEqualTo(10_000);
-    }
-
     @ParameterizedTest
-    @CsvSource({"1, 40, 40", "4, 5, 8"})
+    @CsvSource({"1, 40, 40", "4, 8, 10"})
     void aSlowLogIsGivenFewerRecords(int ticksToCommit, int fewest, int most) {
         var committedAtTick = new ArrayDeque<Integer>();
         int lastSecondsRecords = 0;

@@ -1,0 +1,127 @@
+package harborwatch.stream.shard;
+
+import harborwatch.stream.commit.IdSet;
+import harborwatch.stream.log.ReplicatedLog;
+import harborwatch.stream.message.Message.Receipt;
+import harborwatch.stream.shard.Quarantine.Trial;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a worker's steps, so that only a whole and valid record reaches the log. When one fails, all that it computed is
+ * dropped, and its input is tried again without what the {@link Quarantine} takes out.
+ */
+final class Stepper {
+    private static final Logger log = LoggerFactory.getLogger(Stepper.class);
+
+    private final int shard;
+    private final ShardState state;
+    private final ShardContext context;
+    private final Supplier<Composer> composers;
+    private final Quarantine quarantine;
+    private final Deque<Rewrite> rewrites = new ArrayDeque<>();
+    private TransferReceiver incoming;
+    private Composer composer;
+    private @Nullable StepInput failed;
+    private List<Slice> retried = List.of();
+
+    /** {@code composers} makes one from committed state. */
+    Stepper(int shard, ShardState state, ShardContext context, Supplier<Composer> composers) {
+        this.shard = shard;
+        this.state = state;
+        this.context = context;
+        this.composers = composers;
+        quarantine = new Quarantine(shard);
+        incoming = new TransferReceiver(state.received);
+        composer = composers.get();
+    }
+
+    Composer composer() {
+        return composer;
+    }
+
+    TransferReceiver incoming() {
+        return incoming;
+    }
+
+    /** These become the next records. Only before the first step. */
+    void rewrite(List<Rewrite> records) {
+        rewrites.addAll(records);
+    }
+
+    boolean hasWork() {
+        return failed != null || !retried.isEmpty() || !rewrites.isEmpty() || incoming.hasWork() || composer.wantsRecord();
+    }
+
+    /** Taken from the queue, and in no record yet. */
+    List<Slice> held() {
+        return retried;
+    }
+
+    /**
+     * The log entry for {@code record}, or null if the step failed.
+     *
+     * @param earlierIds every id that was saved before this record
+     */
+    @Nullable
+    ByteBuffer step(Pending record, long clusterTime, Supplier<List<Slice>> queue, List<IdSet> earlierIds) {
+        if (failed != null) {
+            isolate(failed, record, clusterTime);
+            failed = null;
+        }
+        if (!rewrites.isEmpty()) {
+            return composer.compose(record, clusterTime, rewrites.remove());
+        }
+        StepInput input = quarantine.screen(
+                new StepInput(incoming.takeGhosts(), incoming.takeTransfers(), retried.isEmpty() ? queue.get() : retried),
+                context.monotonicMs());
+        try {
+            ByteBuffer entry = composer.compose(record, clusterTime, input, earlierIds);
+            if (entry.remaining() <= ReplicatedLog.MAX_ENTRY_BYTES) {
+                for (int sender : incoming.takeOwedReceipts()) {
+                    record.notices.add(new Receipt(sender, shard, composer.received().get(sender)));
+                }
+                retried = List.of();
+                return entry;
+            }
+            log.error("record-too-large shard={} bytes={}", shard, entry.remaining());
+        } catch (RuntimeException | StackOverflowError failure) {
+            log.error("step-failed shard={}", shard, failure);
+        }
+        failed = input;
+        retried = input.slices();
+        composer = composers.get();
+        return null;
+    }
+
+    /** Transfers that are left out come again, since they get no receipt. */
+    private void isolate(StepInput input, Pending record, long clusterTime) {
+        StepInput sound = quarantine.isolate(input, tried -> trial(tried, record, clusterTime), context.monotonicMs());
+        composer = composers.get();
+        incoming = new TransferReceiver(state.received);
+        retried = Objects.requireNonNullElse(sound, input).slices();
+        if (sound == null) {
+            log.error("ending-all-tracks shard={} tracks={}", shard, state.tracks().size());
+            rewrites.addAll(composer.startFromNothing());
+        } else {
+            sound.deliveries().forEach(incoming::add);
+        }
+    }
+
+    private Trial trial(StepInput input, Pending record, long clusterTime) {
+        try {
+            var scratch = new Pending(record.previous, record.sequence);
+            ByteBuffer entry = composers.get().compose(scratch, clusterTime, input, List.of(state.savedIds));
+            return entry.remaining() <= ReplicatedLog.MAX_ENTRY_BYTES ? Trial.PASSED : Trial.TOO_LARGE;
+        } catch (RuntimeException | StackOverflowError failure) {
+            return Trial.THREW;
+        }
+    }
+}
