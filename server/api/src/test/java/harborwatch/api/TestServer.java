@@ -60,7 +60,11 @@ final class TestServer implements AutoCloseable {
         };
         List<Endpoints> endpoints = List.of(
                 new IngestEndpoints(
-                        recorded, _ -> hasCredit, new SensorLedger(limits.sensors(), InstantSource.system()), limits, metrics),
+                        recorded,
+                        _ -> hasCredit,
+                        new SensorLedger(limits.sensors(), InstantSource.system()),
+                        limits,
+                        metrics),
                 new TokenEndpoints(tokens, InstantSource.system()),
                 new MonitoringEndpoints(metrics, () -> Optional.of("no shard has a worker")),
                 routes -> routes.subscription(

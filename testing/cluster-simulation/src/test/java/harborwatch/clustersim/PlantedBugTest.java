@@ -108,7 +108,8 @@ class PlantedBugTest {
                     "acknowledging before the commit",
                     "stream/shard/Worker.java",
                     "pending.add(record);",
-                    "pending.add(record); record.replies.forEach(r -> context.network().send(r.node(), r.answer()));",
+                    "pending.add(record); record.replies.forEach(r -> context.network().send("
+                            + "r.slice().batch().submit.replyNode(), r.slice().batch().answer(record.sequence, clusterTime, 1)));",
                     "DURABLE"),
             new Bug("no vote gate", "stream/log/VoteGate.java", "unsure <= voters.size() / 2", "true", "DURABLE"),
             new Bug(

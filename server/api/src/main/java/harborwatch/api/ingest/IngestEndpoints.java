@@ -1,6 +1,5 @@
 package harborwatch.api.ingest;
 
-import java.util.function.IntPredicate;
 import harborwatch.api.access.Access;
 import harborwatch.api.access.Grant;
 import harborwatch.api.http.Endpoints;
@@ -16,6 +15,7 @@ import io.vertx.core.Future;
 import io.vertx.ext.web.RoutingContext;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 
 /** {@code POST /v1/observations}: read and check the lines, hand them to their workers, account for each. */
 public final class IngestEndpoints implements Endpoints {
@@ -32,7 +32,8 @@ public final class IngestEndpoints implements Endpoints {
         CompletableFuture<Outcome> submit(int sender, Observations batch);
     }
 
-    public IngestEndpoints(Workers workers, IntPredicate hasCredit, SensorLedger sensors, Limits limits, PrometheusRegistry registry) {
+    public IngestEndpoints(
+            Workers workers, IntPredicate hasCredit, SensorLedger sensors, Limits limits, PrometheusRegistry registry) {
         this.workers = workers;
         this.hasCredit = hasCredit;
         this.sensors = sensors;

@@ -15,7 +15,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -101,10 +100,7 @@ public final class HostedShards implements LocalShards {
     /** False if the shard is not here, or has too many waiting. */
     boolean deliver(Message.ToShard message) {
         Hosted hosted = shards.get(message.shard());
-        return hosted != null
-                && hosted.replica.post(
-                        _ -> hosted.shard.receive(message),
-                        hosted.shard.patienceMs());
+        return hosted != null && hosted.replica.post(_ -> hosted.shard.receive(message), hosted.shard.patienceMs());
     }
 
     <T> CompletableFuture<T> ask(int shard, Function<ShardReplica, T> question) {

@@ -18,7 +18,9 @@ final class Credits {
         long creditedAtMs;
 
         boolean hasRoom(long nowMs) {
-            return unanswered == 0 || unanswered < (nowMs - creditedAtMs > VALID_MS ? Math.max(credit, Answered.USUAL_CREDIT) : credit);
+            return unanswered == 0
+                    || unanswered
+                            < (nowMs - creditedAtMs > VALID_MS ? Math.max(credit, Answered.USUAL_CREDIT) : credit);
         }
 
         boolean isUnused(long nowMs) {

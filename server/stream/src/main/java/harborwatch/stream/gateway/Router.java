@@ -1,6 +1,5 @@
 package harborwatch.stream.gateway;
 
-import org.jspecify.annotations.Nullable;
 import harborwatch.model.CellMap;
 import harborwatch.model.Cells;
 import harborwatch.model.Observations;
@@ -25,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes observations to the workers that own their cells, through elections, cell moves and lost messages. Thread-safe: whoever

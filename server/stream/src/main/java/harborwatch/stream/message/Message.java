@@ -41,7 +41,8 @@ public sealed interface Message {
      * @param credit how many rows the gateway may have unanswered here for this sender
      * @param answers for each listed row, a verdict's code, or {@link #redirectTo} a shard that should know better
      */
-    record Answered(long requestId, long sequence, long logTime, int credit, int[] rows, int[] answers) implements ToRouter {
+    record Answered(long requestId, long sequence, long logTime, int credit, int[] rows, int[] answers)
+            implements ToRouter {
         /** While a worker says nothing else. It takes any burst, and bounds what piles up for a worker that is away. */
         public static final int USUAL_CREDIT = 100_000;
 

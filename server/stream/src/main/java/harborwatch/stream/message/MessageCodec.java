@@ -43,7 +43,11 @@ public final class MessageCodec {
                 out.putVarint(m.requestIds().length).putLongs(m.requestIds(), m.requestIds().length);
             }
             case Answered m -> {
-                out.putByte('A').putLong(m.requestId()).putVarint(m.sequence()).putLong(m.logTime()).putInt(m.credit());
+                out.putByte('A')
+                        .putLong(m.requestId())
+                        .putVarint(m.sequence())
+                        .putLong(m.logTime())
+                        .putInt(m.credit());
                 out.putVarint(m.rows().length).putInts(m.rows(), m.rows().length);
                 out.putInts(m.answers(), m.rows().length);
             }

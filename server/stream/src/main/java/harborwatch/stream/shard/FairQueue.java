@@ -1,7 +1,7 @@
 package harborwatch.stream.shard;
 
-import harborwatch.stream.message.Message.Answered;
 import harborwatch.model.Verdict;
+import harborwatch.stream.message.Message.Answered;
 import harborwatch.stream.message.Message.Submit;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -72,7 +72,9 @@ final class FairQueue {
         predictedMs = 0;
         for (SenderQueue queue : served) {
             // A sliver would say little of what its sender costs, and the others would be charged for the error.
- if (!queue.isEmpty() && rows < STEP_ROWS && budgetMs - predictedMs >= Math.min(queue.waitingMs(), budgetMs / 2)) {
+            if (!queue.isEmpty()
+                    && rows < STEP_ROWS
+                    && budgetMs - predictedMs >= Math.min(queue.waitingMs(), budgetMs / 2)) {
                 virtualMs = Math.max(virtualMs, queue.usedMs());
                 rows += queue.take(slices, ifNew, budgetMs - predictedMs, STEP_ROWS - rows);
                 predictedMs += queue.predictedMs();
@@ -84,7 +86,9 @@ final class FairQueue {
     /** Charges the step to its senders, in proportion to what their rows were expected to cost. */
     void onStepDone(double tookMs, long nowMs) {
         advanceTo(nowMs);
-        double sumOfSquares = served.stream().mapToDouble(queue -> queue.predictedMs() * queue.predictedMs()).sum();
+        double sumOfSquares = served.stream()
+                .mapToDouble(queue -> queue.predictedMs() * queue.predictedMs())
+                .sum();
         served.forEach(queue -> queue.endStep(tookMs, predictedMs, sumOfSquares, awakeMs));
         served.clear();
         stepEndedAtMs = awakeMs;

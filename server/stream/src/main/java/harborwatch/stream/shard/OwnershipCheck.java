@@ -37,6 +37,7 @@ final class OwnershipCheck {
     private Map<Integer, Long> lastRevisions = Map.of();
     private long stateTime;
     private long round;
+    private boolean mayBeWrong;
     private long askAtMs = Long.MIN_VALUE;
     private double backoff = 1;
 
@@ -55,6 +56,11 @@ final class OwnershipCheck {
     /** The log time that this worker started from, or {@link Claims#NOT_CHECKING} once all is well. */
     long stateTime() {
         return stateTime;
+    }
+
+    /** Whether the last round would change this shard's map, if another confirmed it. */
+    boolean mayBeWrong() {
+        return mayBeWrong;
     }
 
     void poll(long nowMs) {
@@ -81,6 +87,8 @@ final class OwnershipCheck {
                 revisions.equals(lastRevisions) && answers.values().stream().noneMatch(Claims::releasing);
         var judgement = new Judgement(shard, List.copyOf(answers.values()));
         lastRevisions = revisions;
+        mayBeWrong = !judgement.corrected.equals(judgement.own);
+        backoff = mayBeWrong ? Math.min(backoff, 2) : backoff;
         answers.clear();
         round++;
         if (judgement.isSound) {

@@ -1,12 +1,11 @@
 package harborwatch.stream.shard;
 
-import it.unimi.dsi.fastutil.ints.IntList;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.commit.Transfer;
-import harborwatch.stream.message.Message.Answered;
 import harborwatch.stream.message.Message.ClaimQuery;
 import harborwatch.stream.message.Message.ToShard;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -32,7 +31,6 @@ final class Pending {
 
     @Nullable
     Restored restored;
-
 
     Pending(long previous, long sequence) {
         this.previous = previous;

@@ -1,7 +1,6 @@
 package harborwatch.stream.shard;
 
 import harborwatch.model.Verdict;
-import harborwatch.model.Observations;
 import harborwatch.stream.commit.Cargo;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.Transfer;

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A new worker's {@link Resumption} and {@link OwnershipCheck}, and its answers to other workers' checks. */
 final class Recovery {
+    private static final long LONGEST_DISPUTE_MS = 8_000;
+
     private final int shard;
     private final ShardState state;
     private final ShardContext context;
@@ -66,7 +68,8 @@ final class Recovery {
 
     /** After an outage its cells may be another's, which would then apply a resent report again. */
     boolean mayAdmit(long nowMs) {
-        return nowMs >= resumesByMs || ownershipCheck.stateTime() == Claims.NOT_CHECKING;
+        return ownershipCheck.stateTime() == Claims.NOT_CHECKING
+                || nowMs >= resumesByMs + (ownershipCheck.mayBeWrong() ? LONGEST_DISPUTE_MS : 0);
     }
 
     boolean wantsRecord() {

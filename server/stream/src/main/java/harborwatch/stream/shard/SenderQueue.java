@@ -1,7 +1,7 @@
 package harborwatch.stream.shard;
 
-import harborwatch.stream.message.Message.Answered;
 import harborwatch.model.Verdict;
+import harborwatch.stream.message.Message.Answered;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -80,7 +80,8 @@ final class SenderQueue {
             usedMs += share * Math.max(stepMs, predictedStepMs * error);
             // Slowly, since steps are noisy, unless the others have been kept waiting.
             double gain = stepMs > HARMLESS_DELAY_MS ? 1 : 0.5;
-            msPerRow = Math.max(msPerRow * StrictMath.pow(error, gain * predictedMs() * predictedStepMs / sumOfSquares), 1e-4);
+            msPerRow = Math.max(
+                    msPerRow * StrictMath.pow(error, gain * predictedMs() * predictedStepMs / sumOfSquares), 1e-4);
         }
         double fading = backlogged ? StrictMath.exp((double) (activeAtMs - nowMs) / MEMORY_MS) : 0;
         servedRows = servedRows * fading + takenRows;
@@ -135,8 +136,12 @@ final class SenderQueue {
         }
         credit = (int) Math.max(Answered.USUAL_CREDIT, BURST_DELAY_MS / msPerRow);
         if (backlogged && (delayMs > HARMLESS_DELAY_MS || nowMs < standingUntilMs) && servedRows > 0) {
-            long gateways = waiting().mapToInt(batch -> batch.submit.replyNode()).distinct().count();
-            credit = (int) (servedRows / servedMs * (double) (targetDelayMs(nowMs) + HARMLESS_DELAY_MS) / (double) gateways);
+            long gateways = waiting()
+                    .mapToInt(batch -> batch.submit.replyNode())
+                    .distinct()
+                    .count();
+            credit = (int)
+                    (servedRows / servedMs * (double) (targetDelayMs(nowMs) + HARMLESS_DELAY_MS) / (double) gateways);
         }
     }
 

@@ -1,8 +1,8 @@
 package harborwatch.stream.shard;
 
-import java.util.stream.Stream;
-import java.util.List;
 import harborwatch.model.Verdict;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The rows {@code [from, to)} of a batch, which one step answers.
@@ -24,7 +24,10 @@ record Slice(Batch batch, int from, int to, Verdict ifNew) {
             parts.add(this);
             return;
         }
-        Stream.of(new Slice(batch, from, first, ifNew), new Slice(batch, first, end, verdict), new Slice(batch, end, to, ifNew))
+        Stream.of(
+                        new Slice(batch, from, first, ifNew),
+                        new Slice(batch, first, end, verdict),
+                        new Slice(batch, end, to, ifNew))
                 .filter(part -> part.rows() > 0)
                 .forEach(parts::add);
     }

@@ -4,7 +4,6 @@ import harborwatch.model.Verdict;
 import harborwatch.stream.message.Message.Delivery;
 import harborwatch.stream.message.Message.Ghosts;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 
 /** All that one step gives to the tracker. Its items count in this order: lists of ghosts, transfers, rows. */

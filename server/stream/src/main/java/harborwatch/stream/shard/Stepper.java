@@ -57,7 +57,11 @@ final class Stepper {
     }
 
     boolean hasWork() {
-        return failed != null || !retried.isEmpty() || !rewrites.isEmpty() || incoming.hasWork() || composer.wantsRecord();
+        return failed != null
+                || !retried.isEmpty()
+                || !rewrites.isEmpty()
+                || incoming.hasWork()
+                || composer.wantsRecord();
     }
 
     /** Taken from the queue, and in no record yet. */
@@ -80,13 +84,15 @@ final class Stepper {
             return composer.compose(record, clusterTime, rewrites.remove());
         }
         StepInput input = quarantine.screen(
-                new StepInput(incoming.takeGhosts(), incoming.takeTransfers(), retried.isEmpty() ? queue.get() : retried),
+                new StepInput(
+                        incoming.takeGhosts(), incoming.takeTransfers(), retried.isEmpty() ? queue.get() : retried),
                 context.monotonicMs());
         try {
             ByteBuffer entry = composer.compose(record, clusterTime, input, earlierIds);
             if (entry.remaining() <= ReplicatedLog.MAX_ENTRY_BYTES) {
                 for (int sender : incoming.takeOwedReceipts()) {
-                    record.notices.add(new Receipt(sender, shard, composer.received().get(sender)));
+                    record.notices.add(
+                            new Receipt(sender, shard, composer.received().get(sender)));
                 }
                 retried = List.of();
                 return entry;
@@ -108,7 +114,10 @@ final class Stepper {
         incoming = new TransferReceiver(state.received);
         retried = Objects.requireNonNullElse(sound, input).slices();
         if (sound == null) {
-            log.error("ending-all-tracks shard={} tracks={}", shard, state.tracks().size());
+            log.error(
+                    "ending-all-tracks shard={} tracks={}",
+                    shard,
+                    state.tracks().size());
             rewrites.addAll(composer.startFromNothing());
         } else {
             sound.deliveries().forEach(incoming::add);

@@ -1,8 +1,7 @@
 package harborwatch.stream.shard;
 
-import harborwatch.model.Verdict;
 import harborwatch.model.CellSet;
-import harborwatch.stream.commit.Cargo;
+import harborwatch.model.Verdict;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.log.ReplicatedLog;
@@ -17,7 +16,6 @@ import harborwatch.stream.message.Message.Inquiry;
 import harborwatch.stream.message.Message.Receipt;
 import harborwatch.stream.message.Message.Submit;
 import harborwatch.stream.message.Message.TrackQuery;
-import harborwatch.stream.shard.Quarantine.Trial;
 import harborwatch.tracking.SensorEstimate;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.io.IOException;
@@ -26,14 +24,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A shard's leader for one epoch. It decides when to cut a record, and holds back every answer, transfer and ghost
@@ -45,7 +38,8 @@ final class Worker {
     // A shard with no tracks only marks time. A reader who wants it sooner asks for a barrier.
     private static final long RESTING_TICK_MS = 2_000;
     private static final long REST_AFTER_MS = 10_000;
-    // Much of a record's cost is the same whatever it holds. Above this load the tick grows, to twice its length at most.
+    // Much of a record's cost is the same whatever it holds. Above this load the tick grows, to twice its length at
+    // most.
     private static final double HEAVY_ROWS_PER_MS = 25;
     private static final int MAX_PENDING_RECORDS = 3;
     // The log hands over sooner when it can see the cause. This catches an append that was lost in silence.
@@ -79,7 +73,11 @@ final class Worker {
         queue = new FairQueue(context.monotonicMs());
         outgoing = new TransferSender(config.shard(), state.outbox, context);
         meter = new LoadMeter(context.monotonicMs());
-        stepper = new Stepper(config.shard(), state, context, () -> new Composer(config.shard(), epoch, state, context, outgoing, meter));
+        stepper = new Stepper(
+                config.shard(),
+                state,
+                context,
+                () -> new Composer(config.shard(), epoch, state, context, outgoing, meter));
         recovery = new Recovery(config.shard(), epoch, state, context, stepper);
         lastRecordAtMs = context.monotonicMs() - IDLE_TICK_MS;
         lastMessageAtMs = context.monotonicMs();
@@ -136,7 +134,8 @@ final class Worker {
             if (reply.slice().isLast()) {
                 meter.noteLag(progressAtMs - batch.arrivedAtMs);
                 int credit = queue.credit(batch.submit.sender());
-                context.network().send(batch.submit.replyNode(), batch.answer(record.sequence, commit.logTime(), credit));
+                context.network()
+                        .send(batch.submit.replyNode(), batch.answer(record.sequence, commit.logTime(), credit));
             }
         }
         outgoing.onCommit(record.announced);
@@ -165,10 +164,11 @@ final class Worker {
     boolean moveCells(CellSet cells, int receiver) {
         return receiver != config.shard()
                 && !cells.isEmpty()
-                && stepper.composer().startMove(
-                        cells,
-                        receiver,
-                        pending.stream().map(record -> record.savedIds).toList());
+                && stepper.composer()
+                        .startMove(
+                                cells,
+                                receiver,
+                                pending.stream().map(record -> record.savedIds).toList());
     }
 
     ShardReport.Load load() {
@@ -193,7 +193,11 @@ final class Worker {
         if (stepper.composer().hasTracker() && queue.hasFullStep() && recovery.mayAdmit(context.monotonicMs())) {
             return lastRecordAtMs;
         }
-        if (!queue.isEmpty() || restored != null || stepper.hasWork() || recovery.wantsRecord() || outgoing.wantsRecord()) {
+        if (!queue.isEmpty()
+                || restored != null
+                || stepper.hasWork()
+                || recovery.wantsRecord()
+                || outgoing.wantsRecord()) {
             return lastRecordAtMs + tickMs;
         }
         return lastRecordAtMs + (mayRest() ? RESTING_TICK_MS : IDLE_TICK_MS);
@@ -227,7 +231,8 @@ final class Worker {
 
         var earlierIds = new ArrayList<IdSet>(List.of(state.savedIds));
         pending.forEach(earlier -> earlierIds.add(earlier.savedIds));
-        Pending record = recovery.recordAfter(pending.isEmpty() ? state.position.sequence() : pending.getLast().sequence);
+        Pending record =
+                recovery.recordAfter(pending.isEmpty() ? state.position.sequence() : pending.getLast().sequence);
         record.restored = restored;
         ByteBuffer entry = stepper.step(record, clusterTime, this::takeStep, earlierIds);
         if (entry == null) {
@@ -246,7 +251,8 @@ final class Worker {
         queue.onStepDone(restores ? 0 : tookMs, context.monotonicMs());
         meter.noteStep(tookMs, context.monotonicMs());
         double load = meter.load(false).observationsPerSecond() / 1000 / HEAVY_ROWS_PER_MS;
-        tickMs = Math.max(config.tickMs(), Math.min(IDLE_TICK_MS, Math.round((double) config.tickMs() * Math.min(load, 2))));
+        tickMs = Math.max(
+                config.tickMs(), Math.min(IDLE_TICK_MS, Math.round((double) config.tickMs() * Math.min(load, 2))));
     }
 
     private List<Slice> takeStep() {

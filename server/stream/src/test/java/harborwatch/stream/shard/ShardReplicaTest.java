@@ -2,14 +2,12 @@ package harborwatch.stream.shard;
 
 import static harborwatch.model.Verdict.FUTURE;
 import static harborwatch.model.Verdict.LATE;
-import static harborwatch.model.Verdict.OVERLOAD;
 import static harborwatch.model.Verdict.SAVED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import harborwatch.model.FormatException;
 import harborwatch.model.Observations;
-import harborwatch.model.Verdict;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.message.Message.Dropped;
 import java.util.ArrayDeque;
