@@ -84,7 +84,11 @@ public final class ByteWriter {
     }
 
     public ByteWriter putBytes(byte[] values, int count) {
-        System.arraycopy(values, 0, room(count), size, count);
+        return putBytes(values, 0, count);
+    }
+
+    public ByteWriter putBytes(byte[] values, int from, int count) {
+        System.arraycopy(values, from, room(count), size, count);
         size += count;
         return this;
     }

@@ -20,9 +20,13 @@ public final class JsonBytes {
     }
 
     public JsonBytes put(byte[] json) {
-        makeRoom(json.length);
-        System.arraycopy(json, 0, bytes, size, json.length);
-        size += json.length;
+        return put(json, 0, json.length);
+    }
+
+    public JsonBytes put(byte[] json, int from, int length) {
+        makeRoom(length);
+        System.arraycopy(json, from, bytes, size, length);
+        size += length;
         return this;
     }
 

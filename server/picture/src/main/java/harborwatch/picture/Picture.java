@@ -46,12 +46,12 @@ public final class Picture implements CommitListener {
             relay.poll();
             updates.poll();
             updateFeeds.poll();
-            return relay.isIdle() && updates.isIdle();
+            return relay.isIdle() && updates.isIdle() ? Loop.Need.NOTHING : Loop.Need.EACH_COMMIT;
         });
         viewFeeds.loop().setWork(() -> {
             views.poll();
             viewFeeds.poll();
-            return views.isIdle();
+            return views.need();
         });
     }
 

@@ -1,5 +1,6 @@
 package harborwatch.picture.follow;
 
+import java.util.function.Supplier;
 import harborwatch.picture.port.PictureContext;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -15,11 +16,18 @@ public final class Loop {
     /** A pause of this process tells nothing about the others, so it counts for no more than this. */
     public static final long LONGEST_COUNTED_GAP_MS = 100;
 
+    /** What the work waits for. */
+    public enum Need {
+        NOTHING,
+        POLLS,
+        EACH_COMMIT
+    }
+
     private final PictureContext context;
     private final Executor thread;
     private final Queue<Runnable> news = new ConcurrentLinkedQueue<>();
-    private BooleanSupplier work = () -> true;
-    private volatile boolean idle;
+    private Supplier<Need> work = () -> Need.NOTHING;
+    private volatile Need need = Need.EACH_COMMIT;
     private boolean workIsQueued;
     private long lastRunAtMs;
     private long awakeMs;
@@ -33,20 +41,20 @@ public final class Loop {
         return context;
     }
 
-    /** Sets what {@link #wake} runs. It returns true if it serves nobody. */
-    public void setWork(BooleanSupplier work) {
+    /** Sets what {@link #wake} runs. */
+    public void setWork(Supplier<Need> work) {
         this.work = work;
     }
 
     /** From any thread. */
     public boolean isIdle() {
-        return idle;
+        return need == Need.NOTHING;
     }
 
-    /** Like {@link #post}, but an idle loop is not woken for it: it runs before whatever is posted next. */
+    /** Like {@link #post}, but unless the work needs each commit, it runs only before whatever is posted next. */
     public void postNews(Runnable task) {
         news.add(task);
-        if (!idle) {
+        if (need == Need.EACH_COMMIT) {
             post(() -> {});
         }
     }
@@ -97,9 +105,9 @@ public final class Loop {
             long now = nowMs();
             awakeMs += Math.clamp(now - lastRunAtMs, 0, LONGEST_COUNTED_GAP_MS);
             lastRunAtMs = now;
-            boolean wasIdle = idle;
-            idle = work.getAsBoolean();
-            if (wasIdle && !idle && !news.isEmpty()) {
+            Need before = need;
+            need = work.get();
+            if (before != need && need == Need.EACH_COMMIT && !news.isEmpty()) {
                 post(() -> {});
             }
         });

@@ -38,7 +38,7 @@ final class BinaryView implements ViewFormat {
     private final ByteWriter out = new ByteWriter();
 
     @Override
-    public byte[] track(Entry entry, boolean full, long now) {
+    public void track(Entry entry, boolean full, long now) {
         TrackRows rows = entry.tile.rows;
         int row = entry.slot;
         out.putVarint(1 + 2L * row + (full ? 1 : 0));
@@ -56,11 +56,10 @@ final class BinaryView implements ViewFormat {
         if (hasAltitude) {
             out.putSignedVarint(Math.round(rows.altM(row)));
         }
-        return take();
     }
 
     @Override
-    public byte[] tile(Tile tile, List<byte[]> records) {
+    public void openTile(Tile tile) {
         out.putByte(
                 switch (tile.layer()) {
                     case LIVE -> LIVE_TILE;
@@ -68,24 +67,38 @@ final class BinaryView implements ViewFormat {
                     case PLOTS -> PLOT_TILE;
                 });
         out.putSignedVarint(tile.y()).putSignedVarint(tile.x());
-        records.forEach(record -> out.putBytes(record, record.length));
-        out.putByte(0);
-        return take();
     }
 
     @Override
-    public byte[] gone(long id, @Nullable Tombstone tombstone) {
+    public void closeTile() {
+        out.putByte(0);
+    }
+
+    @Override
+    public void gone(long id, @Nullable Tombstone tombstone) {
         out.putByte(GONE).putLong(id);
         if (tombstone != null && tombstone.status() == Status.MERGED) {
             out.putByte(MERGED).putLong(tombstone.survivor());
         } else {
             out.putByte(tombstone != null && tombstone.status() == Status.ENDED ? ENDED : LEFT);
         }
-        return take();
+    }
+
+    @Override
+    public void copy(byte[] spelled, int from, int to) {
+        out.putBytes(spelled, from, to - from);
+    }
+
+    @Override
+    public int size() {
+        return out.size();
     }
 
     @Override
     public void enclose(List<byte[]> pieces, Header header) {
+        if (size() > 0) {
+            pieces.add(take());
+        }
         out.putInt(0).putByte(VERSION).putByte(header.state().ordinal());
         out.putLong(header.logTime()).putLong(header.now());
         out.putVarint(header.staleShards().size());
@@ -123,7 +136,8 @@ final class BinaryView implements ViewFormat {
         return (degreesE7 >> (Tile.SIZE_BITS - Short.SIZE)) & 0xffff;
     }
 
-    private byte[] take() {
+    @Override
+    public byte[] take() {
         byte[] bytes = out.toBytes();
         out.clear();
         return bytes;

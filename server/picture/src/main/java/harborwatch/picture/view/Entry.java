@@ -11,7 +11,6 @@ final class Entry {
     int slot;
     int shard;
     long epoch;
-    long changedAt;
     /** The stamp of the last change that a short record cannot carry. */
     long introducedAt;
     /** Set from when its shard sends it to another, until that one publishes it. */

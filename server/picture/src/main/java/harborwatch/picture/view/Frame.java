@@ -15,7 +15,7 @@ import java.util.Map;
 
 /** One moment of the table, which must not change while this is in use. It encodes a tile once for all viewers. */
 final class Frame {
-    private record Key(Tile tile, long since, ViewFormat format) {}
+    private record Key(Tile tile, long since, boolean binary) {}
 
     final long stamp;
     /** By the wall clock. */
@@ -23,6 +23,8 @@ final class Frame {
 
     private final TileTable table;
     private final CellMap cells;
+    private final ViewFormat binary = new BinaryView();
+    private final ViewFormat json = new JsonView();
     private final Map<Key, Section> sections = new HashMap<>();
     private final Map<Integer, Map<Long, Bbox>> cellsByShard = new HashMap<>();
 
@@ -33,8 +35,9 @@ final class Frame {
         stamp = table.cut();
     }
 
-    Section section(Tile tile, long since, ViewFormat format) {
-        return sections.computeIfAbsent(new Key(tile, since, format), _ -> new Section(tile, since, format, now));
+    Section section(Tile tile, long since, boolean isBinary) {
+        return sections.computeIfAbsent(
+                new Key(tile, since, isBinary), _ -> new Section(tile, since, isBinary ? binary : json, now));
     }
 
     /** The cells in a box in which those shards have tracks. */

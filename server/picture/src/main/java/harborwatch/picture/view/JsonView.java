@@ -22,23 +22,39 @@ final class JsonView implements ViewFormat {
     private final JsonBytes out = new JsonBytes();
 
     @Override
-    public byte[] track(Entry entry, boolean full, long now) {
+    public void track(Entry entry, boolean full, long now) {
         UpdateJson.openObject(out, entry.tile.rows, entry.slot, entry.shard, entry.epoch, entry.name);
-        return out.put(END).take();
+        out.put(END);
     }
 
     @Override
-    public byte[] tile(Tile tile, List<byte[]> records) {
-        return Bytes.concat(records.toArray(byte[][]::new));
-    }
+    public void openTile(Tile tile) {}
 
     @Override
-    public byte[] gone(long id, @Nullable Tombstone tombstone) {
+    public void closeTile() {}
+
+    @Override
+    public void gone(long id, @Nullable Tombstone tombstone) {
         out.put(TRACK).putId(id).put(GONE);
         if (tombstone != null && tombstone.status() == Status.MERGED) {
             out.put(INTO).putId(tombstone.survivor());
         }
-        return out.put(END).take();
+        out.put(END);
+    }
+
+    @Override
+    public void copy(byte[] spelled, int from, int to) {
+        out.put(spelled, from, to - from);
+    }
+
+    @Override
+    public int size() {
+        return out.size();
+    }
+
+    @Override
+    public byte[] take() {
+        return out.take();
     }
 
     @Override

@@ -63,6 +63,10 @@ public final class Reads {
         });
     }
 
+    boolean isWaiting() {
+        return !waiting.isEmpty();
+    }
+
     void poll(long nowMs) {
         waiting.removeIf(read -> read.poll(nowMs));
     }

@@ -1,46 +1,69 @@
 package harborwatch.picture.view;
 
-import java.util.ArrayList;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-
-/** What changed in one tile after some stamp, encoded once for all the viewers that were at that stamp. */
+import harborwatch.model.Bbox;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+/**
+ * What changed in one tile after some stamp, encoded once for all the viewers that were at that stamp. Beside the records
+ * it has what a viewer selects them by, in one flat array.
+ */
 final class Section {
-    /**
-     * One track's record. It repeats what a viewer selects by, which spares each viewer a trip to memory.
-     *
-     * @param isIntroduced the record is full, as a viewer may not have had the track in this slot before
-     */
-    record Change(Entry entry, int slot, int latE7, int lonE7, boolean isIntroduced, byte[] bytes) {}
-
-    final List<Change> changes = new ArrayList<>();
-    final List<Entry> introduced = new ArrayList<>();
-
-    private final Tile tile;
-    private final ViewFormat format;
-    private byte @Nullable [] whole;
-
-    Section(Tile tile, long since, ViewFormat format, long now) {
-        this.tile = tile;
-        this.format = format;
-        for (Entry entry : tile.entries) {
-            if (entry != null && entry.changedAt > since) {
-                boolean isIntroduced = entry.introducedAt > since;
-                byte[] bytes = format.track(entry, isIntroduced, now);
-                int slot = entry.slot;
-                changes.add(new Change(entry, slot, tile.rows.latE7(slot), tile.rows.lonE7(slot), isIntroduced, bytes));
-                if (isIntroduced) {
-                    introduced.add(entry);
-                }
-            }
-        }
-    }
+    private static final int SLOT = 0;
+    private static final int LAT = 1;
+    private static final int LON = 2;
+    private static final int START = 3;
+    private static final int FIELDS = 4;
 
     /** All the records, for a viewer whose box holds the whole tile. */
-    byte[] whole() {
-        if (whole == null) {
-            whole = format.tile(tile, changes.stream().map(Change::bytes).toList());
+    final byte[] bytes;
+    /** The tracks whose records are full, as a viewer may not have had them in their slots before. */
+    final LongArrayList introduced = new LongArrayList();
+
+    private final int[] fields;
+    private final int size;
+
+    Section(Tile tile, long since, ViewFormat format, long now) {
+        int[] slots = tile.slotsChangedAfter(since);
+        size = slots.length;
+        fields = new int[(size + 1) * FIELDS];
+        // A short loop first, so that its cache misses overlap.
+        for (int change = 0; change < size; change++) {
+            int slot = slots[change];
+            fields[change * FIELDS + SLOT] = tile.entry(slot).introducedAt > since ? ~slot : slot;
+            fields[change * FIELDS + LAT] = tile.rows.latE7(slot);
+            fields[change * FIELDS + LON] = tile.rows.lonE7(slot);
         }
-        return whole;
+        format.openTile(tile);
+        for (int change = 0; change < size; change++) {
+            Entry entry = tile.entry(slots[change]);
+            fields[change * FIELDS + START] = format.size();
+            format.track(entry, isIntroduced(change), now);
+            if (isIntroduced(change)) {
+                introduced.add(entry.id);
+            }
+        }
+        fields[size * FIELDS + START] = format.size();
+        format.closeTile();
+        bytes = format.take();
+    }
+
+    int size() {
+        return size;
+    }
+
+    boolean isIntroduced(int change) {
+        return fields[change * FIELDS + SLOT] < 0;
+    }
+
+    int slot(int change) {
+        int slot = fields[change * FIELDS + SLOT];
+        return slot < 0 ? ~slot : slot;
+    }
+
+    boolean isIn(int change, Bbox box) {
+        return box.contains(fields[change * FIELDS + LAT], fields[change * FIELDS + LON]);
+    }
+
+    void copy(int change, ViewFormat into) {
+        into.copy(bytes, fields[change * FIELDS + START], fields[(change + 1) * FIELDS + START]);
     }
 }

@@ -1,5 +1,7 @@
 package harborwatch.picture.view;
 
+import java.util.Objects;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import harborwatch.model.Bbox;
 import harborwatch.model.TrackRows;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -28,6 +30,9 @@ final class Tile {
 
     /** The stamp of the last change or departure. */
     long changedAt;
+
+    /** By slot; 0 where it is free. Every frame looks at all of these, and at little else. */
+    private final LongArrayList slotChangedAt = new LongArrayList();
 
     private final IntArrayList freeSlots = new IntArrayList();
     private final Deque<Departure> departures = new ArrayDeque<>();
@@ -70,6 +75,7 @@ final class Tile {
     int admit(Entry entry) {
         if (freeSlots.isEmpty()) {
             entries.add(entry);
+            slotChangedAt.add(0);
             return rows.add(entry.id);
         }
         int slot = freeSlots.popInt();
@@ -79,9 +85,37 @@ final class Tile {
 
     void dismiss(Entry entry, long stamp) {
         entries.set(entry.slot, null);
+        slotChangedAt.set(entry.slot, 0);
         freeSlots.push(entry.slot);
         departures.addFirst(new Departure(entry.id, stamp));
         changedAt = stamp;
+    }
+
+    Entry entry(int slot) {
+        return Objects.requireNonNull(entries.get(slot));
+    }
+
+    void markChanged(int slot, long stamp) {
+        slotChangedAt.elements()[slot] = stamp;
+        changedAt = stamp;
+    }
+
+    boolean hasChanged(int slot, long afterStamp) {
+        return slotChangedAt.getLong(slot) > afterStamp;
+    }
+
+    int[] slotsChangedAfter(long stamp) {
+        long[] stamps = slotChangedAt.elements();
+        int count = 0;
+        for (int slot = 0; slot < slotChangedAt.size(); slot++) {
+            count += stamps[slot] > stamp ? 1 : 0;
+        }
+        int[] slots = new int[count];
+        for (int slot = 0, found = 0; found < count; slot++) {
+            slots[found] = slot;
+            found += stamps[slot] > stamp ? 1 : 0;
+        }
+        return slots;
     }
 
     void forEachDeparture(long afterStamp, LongConsumer visitor) {

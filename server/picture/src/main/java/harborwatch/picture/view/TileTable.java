@@ -1,5 +1,6 @@
 package harborwatch.picture.view;
 
+import java.util.LinkedHashSet;
 import harborwatch.model.Bbox;
 import harborwatch.model.Identity;
 import harborwatch.model.Name;
@@ -48,6 +49,7 @@ final class TileTable {
     /** Holds the overdue tracks, wherever they are. They are still live, so reads list them. */
     private final Tile overdue = new Tile(Long.MIN_VALUE);
 
+    private final Set<Entry> inTransit = new LinkedHashSet<>();
     private final Tombstones tombstones = new Tombstones();
     private final LongArrayFIFOQueue sweepStamps = new LongArrayFIFOQueue();
     private final Map<Integer, ShardCounters> receivedBySnapshot = new HashMap<>();
@@ -158,7 +160,7 @@ final class TileTable {
         matching(entry -> entry.shard == shard && !present.contains(entry.id)).forEach(this::lose);
         receivedBySnapshot.put(shard, snapshot.received());
         snapshotsDependOn = snapshotsDependOn.raise(snapshot.dependencies());
-        entries.values().stream()
+        inTransit.stream()
                 .map(entry -> entry.transit)
                 .filter(Objects::nonNull)
                 .distinct()
@@ -190,7 +192,7 @@ final class TileTable {
 
     private void sweepTransits(long logTime) {
         var decoded = new HashMap<Transit, Transit>();
-        for (Entry entry : matching(entry -> entry.transit != null)) {
+        for (Entry entry : List.copyOf(inTransit)) {
             Transit transit = Objects.requireNonNull(entry.transit);
             if (logTime - transit.logTime() > TRANSIT_LIMIT_MS) {
                 lose(entry);
@@ -207,19 +209,21 @@ final class TileTable {
     private void putAll(TrackRows rows, int shard, long epoch, long logTime) {
         @Nullable Entry[] known = new Entry[rows.size()];
         Arrays.setAll(known, row -> entries.get(rows.id(row)));
-        long[] versions = new long[rows.size()];
+        boolean[] isNewer = new boolean[rows.size()];
+        boolean[] isReintroduced = new boolean[rows.size()];
         for (int row = 0; row < known.length; row++) {
             Entry entry = known[row];
-            versions[row] = entry == null ? buriedVersion(rows.id(row)) : entry.version();
+            isNewer[row] = rows.version(row) > (entry == null ? buriedVersion(rows.id(row)) : entry.version());
+            isReintroduced[row] = entry != null && needsIntroducing(entry, rows, row);
         }
         for (int row = 0; row < known.length; row++) {
-            if (rows.version(row) > versions[row]) {
-                put(known[row], rows, row, shard, epoch, logTime);
+            if (isNewer[row]) {
+                put(known[row], isReintroduced[row], rows, row, shard, epoch, logTime);
             }
         }
     }
 
-    private void put(@Nullable Entry entry, TrackRows rows, int row, int shard, long epoch, long logTime) {
+    private void put(@Nullable Entry entry, boolean isReintroduced, TrackRows rows, int row, int shard, long epoch, long logTime) {
         long id = rows.id(row);
         Status status = rows.status(row);
         if (status.isFinal()) {
@@ -233,7 +237,7 @@ final class TileTable {
         if (entry == null || entry.tile.key != key) {
             entry = place(entry, id, tiles.computeIfAbsent(key, Tile::new));
         }
-        if (entry.introducedAt == stamp || entry.shard != shard || needsIntroducing(entry, rows, row)) {
+        if (entry.introducedAt == stamp || entry.shard != shard || isReintroduced) {
             entry.introducedAt = stamp;
             rename(entry, nameOf(rows, row), logTime);
         } else if (logTime - entry.namedAt > NAME_REFRESH_MS) {
@@ -242,9 +246,11 @@ final class TileTable {
         entry.tile.rows.set(entry.slot, rows, row);
         entry.shard = shard;
         entry.epoch = epoch;
-        entry.transit = null;
-        entry.changedAt = stamp;
-        entry.tile.changedAt = stamp;
+        if (entry.transit != null) {
+            entry.transit = null;
+            inTransit.remove(entry);
+        }
+        entry.tile.markChanged(entry.slot, stamp);
     }
 
     private static long[] idsOf(TrackRows rows) {
@@ -284,6 +290,7 @@ final class TileTable {
         Entry entry = entries.get(id);
         if (entry != null && entry.shard == transit.fromShard()) {
             entry.transit = transit;
+            inTransit.add(entry);
         }
     }
 
@@ -315,6 +322,7 @@ final class TileTable {
 
     private void remove(Entry entry) {
         entries.remove(entry.id);
+        inTransit.remove(entry);
         entry.tile.dismiss(entry, stamp);
     }
 

@@ -4,7 +4,7 @@ import harborwatch.picture.view.Tombstones.Tombstone;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** How a view is spelled. {@link Viewer} decides what goes into it. */
+/** Spells a view into a buffer of its own. {@link Viewer} decides what goes into it. */
 interface ViewFormat {
     /** The ordinals are sent. */
     enum State {
@@ -22,13 +22,23 @@ interface ViewFormat {
     record Header(State state, long logTime, long now, List<StaleShard> staleShards, List<StaleArea> staleAreas) {}
 
     /** A track's record. It is full if the client cannot know the track from before. */
-    byte[] track(Entry entry, boolean full, long now);
+    void track(Entry entry, boolean full, long now);
 
-    /** Joins records of one tile. */
-    byte[] tile(Tile tile, List<byte[]> records);
+    /** The records of one tile come between these two. */
+    void openTile(Tile tile);
 
-    byte[] gone(long id, @Nullable Tombstone tombstone);
+    void closeTile();
 
-    /** Makes the pieces a whole frame. */
+    void gone(long id, @Nullable Tombstone tombstone);
+
+    /** Adds what was spelled before. */
+    void copy(byte[] spelled, int from, int to);
+
+    int size();
+
+    /** Returns what was spelled, and empties the buffer. */
+    byte[] take();
+
+    /** Makes the pieces, and what is in the buffer, a whole frame. */
     void enclose(List<byte[]> pieces, Header header);
 }

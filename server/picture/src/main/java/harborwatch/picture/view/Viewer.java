@@ -1,5 +1,7 @@
 package harborwatch.picture.view;
 
+import it.unimi.dsi.fastutil.longs.LongCollection;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import harborwatch.picture.port.PictureException;
 import harborwatch.picture.port.Subscriber;
 import harborwatch.picture.view.ViewFormat.Header;
@@ -19,6 +21,10 @@ import java.util.List;
 final class Viewer {
     private static final int LARGE_VIEW_TRACKS = 10_000;
     private static final long MAX_UNSENT_BYTES = 64 << 10;
+    /** A frame goes out this often even if it is empty. */
+    private static final long SIGN_OF_LIFE_MS = 200;
+    /** A smaller section is cheaper to copy than to send as a piece of its own. */
+    private static final int LEAST_SHARED_BYTES = 1 << 10;
 
     private final ViewQuery query;
     private final Subscriber subscriber;
@@ -30,10 +36,15 @@ final class Viewer {
     private final LongOpenHashSet shown = new LongOpenHashSet();
     /** By the key of a tile on the box's edge: which slots hold a track that is shown. */
     private final Long2ObjectOpenHashMap<BitSet> shownSlots = new Long2ObjectOpenHashMap<>();
+    /** Tracks of the tile in hand that may have left the box. They are dropped after its records. */
+    private final LongArrayList outside = new LongArrayList();
+
+    private boolean isTileOpen;
     /** The stamp of the last frame that carried tracks, or 0 before the first. */
     private long since;
 
     private long logTime;
+    private long sentAtMs = Long.MIN_VALUE / 2;
     private boolean hasWithheld;
 
     Viewer(ViewQuery query, Subscriber subscriber, ViewFormat format, TileTable table, Mirror mirror) {
@@ -75,16 +86,16 @@ final class Viewer {
         send(changes(frame), State.WHOLE, frame);
     }
 
-    /** Large views take only some frames, and all take the same ones, so that they share sections. */
-    void onFrame(Frame frame, boolean isForLargeViews) {
+    /** Large views take only some frames, and all of one form take the same ones, so that they share sections. */
+    void onFrame(Frame frame, boolean isForLargeBinary, boolean isForLargeJson) {
         if (subscriber.unsentBytes() > MAX_UNSENT_BYTES) {
             return;
         }
-        if (hasStarted()) {
-            boolean isDue = isForLargeViews || shown.size() <= LARGE_VIEW_TRACKS;
-            send(isDue ? changes(frame) : new ArrayList<>(), State.CHANGES, frame);
-        } else if (query.binary()) {
-            send(new ArrayList<>(), State.WAITING, frame);
+        boolean isDue = shown.size() <= LARGE_VIEW_TRACKS || (query.binary() ? isForLargeBinary : isForLargeJson);
+        List<byte[]> pieces = hasStarted() && isDue ? changes(frame) : new ArrayList<>();
+        boolean isSilent = mirror.feeds().loop().nowMs() - sentAtMs >= SIGN_OF_LIFE_MS;
+        if (!pieces.isEmpty() || format.size() > 0 || (isSilent && (hasStarted() || query.binary()))) {
+            send(pieces, hasStarted() ? State.CHANGES : State.WAITING, frame);
         }
     }
 
@@ -95,25 +106,27 @@ final class Viewer {
                 .toList();
         format.enclose(pieces, new Header(state, logTime, frame.now, staleShards, frame.areas(stale, query.box())));
         subscriber.send(pieces);
+        sentAtMs = mirror.feeds().loop().nowMs();
     }
 
+    /** Returns the pieces that other viewers share. The rest is left in the format's buffer. */
     private List<byte[]> changes(Frame frame) {
         var pieces = new ArrayList<byte[]>();
         if (!table.remembersDeparturesAfter(since)) {
             for (long id : shown.toLongArray()) {
-                dropIfOutOfView(id, pieces);
+                dropIfOutOfView(id);
             }
         }
         // What was withheld must be sent once it is confirmed, whether or not it has changed.
         boolean looksAtAll = hasWithheld || !scope.isConfirmed();
         for (Tile tile : table.tilesIn(query.box(), query.layers())) {
-            tile.forEachDeparture(hasStarted() ? since : frame.stamp, id -> dropIfOutOfView(id, pieces));
+            tile.forEachDeparture(hasStarted() ? since : frame.stamp, this::dropIfOutOfView);
             if (looksAtAll) {
-                addOneByOne(tile, frame, pieces);
+                addOneByOne(tile, frame);
             } else if (tile.changedAt > since && tile.liesWithin(query.box())) {
-                addWhole(frame.section(tile, since, format), pieces);
+                addWhole(frame.section(tile, since, query.binary()), pieces);
             } else if (tile.changedAt > since) {
-                addPart(tile, frame, pieces);
+                addPart(tile, frame);
             }
         }
         hasWithheld = !scope.isConfirmed();
@@ -127,67 +140,86 @@ final class Viewer {
     }
 
     private void addWhole(Section section, List<byte[]> pieces) {
-        if (!section.changes.isEmpty()) {
-            section.introduced.forEach(entry -> shown.add(entry.id));
-            pieces.add(section.whole());
+        shown.addAll(section.introduced);
+        if (section.bytes.length >= LEAST_SHARED_BYTES) {
+            pieces.add(section.bytes);
+        } else if (section.size() > 0) {
+            format.copy(section.bytes, 0, section.bytes.length);
         }
     }
 
     /** For a tile on the box's edge. A track that stays inside, or outside, needs no look-up. */
-    private void addPart(Tile tile, Frame frame, List<byte[]> pieces) {
+    private void addPart(Tile tile, Frame frame) {
         BitSet slots = shownSlots.computeIfAbsent(tile.key, _ -> new BitSet());
-        var records = new ArrayList<byte[]>();
-        for (Section.Change change : frame.section(tile, since, format).changes) {
-            boolean isInside = query.box().contains(change.latE7(), change.lonE7());
-            if (!change.isIntroduced() && isInside == slots.get(change.slot())) {
-                if (isInside) {
-                    records.add(change.bytes());
+        Section section = frame.section(tile, since, query.binary());
+        for (int change = 0; change < section.size(); change++) {
+            int slot = section.slot(change);
+            boolean isInside = section.isIn(change, query.box());
+            boolean isAsBefore = !section.isIntroduced(change) && isInside == slots.get(slot);
+            if (isInside) {
+                open(tile);
+                if (isAsBefore || section.isIntroduced(change)) {
+                    section.copy(change, format);
+                } else {
+                    format.track(tile.entry(slot), true, frame.now);
                 }
-            } else if (isInside) {
-                slots.set(change.slot());
-                shown.add(change.entry().id);
-                records.add(change.isIntroduced() ? change.bytes() : format.track(change.entry(), true, frame.now));
-            } else {
-                slots.clear(change.slot());
-                dropIfOutOfView(change.entry().id, pieces);
+            }
+            if (!isAsBefore) {
+                slots.set(slot, isInside);
+                LongCollection goesTo = isInside ? shown : outside;
+                goesTo.add(tile.entry(slot).id);
             }
         }
-        addRecords(tile, records, pieces);
+        close();
     }
 
     /** While some shard is unconfirmed, what this viewer may have differs from what others may. */
-    private void addOneByOne(Tile tile, Frame frame, List<byte[]> pieces) {
+    private void addOneByOne(Tile tile, Frame frame) {
         BitSet slots = shownSlots.computeIfAbsent(tile.key, _ -> new BitSet());
-        var records = new ArrayList<byte[]>();
         for (Entry entry : tile.entries) {
             if (entry == null) {
                 continue;
             }
-            if (!entry.isIn(query.box())) {
-                dropIfOutOfView(entry.id, pieces);
-            } else if (shown.contains(entry.id) ? entry.changedAt > since : !scope.withholds(entry)) {
+            boolean isInside = entry.isIn(query.box());
+            if (!isInside) {
+                outside.add(entry.id);
+            } else if (shown.contains(entry.id) ? tile.hasChanged(entry.slot, since) : !scope.withholds(entry)) {
                 boolean isNew = shown.add(entry.id);
-                records.add(format.track(entry, isNew || entry.introducedAt > since, frame.now));
+                open(tile);
+                format.track(entry, isNew || entry.introducedAt > since, frame.now);
             }
-            slots.set(entry.slot, shown.contains(entry.id));
+            slots.set(entry.slot, isInside && shown.contains(entry.id));
         }
-        addRecords(tile, records, pieces);
+        close();
     }
 
-    private void addRecords(Tile tile, List<byte[]> records, List<byte[]> pieces) {
-        if (!records.isEmpty()) {
-            pieces.add(format.tile(tile, records));
+    private void open(Tile tile) {
+        if (!isTileOpen) {
+            isTileOpen = true;
+            format.openTile(tile);
         }
     }
 
-    private void dropIfOutOfView(long id, List<byte[]> pieces) {
+    private void close() {
+        if (isTileOpen) {
+            isTileOpen = false;
+            format.closeTile();
+        }
+        outside.forEach(this::dropIfOutOfView);
+        outside.clear();
+    }
+
+    private void dropIfOutOfView(long id) {
+        if (!shown.contains(id)) {
+            return;
+        }
         Entry entry = table.find(id);
         boolean isInView = entry != null
                 && entry.tile != table.overdue()
                 && entry.isIn(query.box())
                 && query.layers().contains(entry.tile.layer());
         if (!isInView && shown.remove(id)) {
-            pieces.add(format.gone(id, table.tombstone(id)));
+            format.gone(id, table.tombstone(id));
         }
     }
 }

@@ -1,5 +1,7 @@
 package harborwatch.picture.view;
 
+import java.util.function.LongSupplier;
+import harborwatch.picture.follow.Loop;
 import harborwatch.picture.follow.Feeds;
 import harborwatch.picture.port.PictureContext;
 import harborwatch.picture.port.Subscriber;
@@ -8,9 +10,6 @@ import java.util.List;
 
 /** A node's copy of the picture, and all the views and reads that it serves. */
 public final class Views {
-    private static final long FRAME_INTERVAL_MS = 250;
-    private static final int FRAMES_PER_LARGE_FRAME = 4;
-
     private final Feeds feeds;
     private final TileTable table;
     private final Mirror mirror;
@@ -19,8 +18,7 @@ public final class Views {
     private final ViewFormat binary = new BinaryView();
     private final List<Viewer> starting = new ArrayList<>();
     private final List<Viewer> started = new ArrayList<>();
-    private long frameNumber = Long.MIN_VALUE;
-    private long largeFrameNumber = Long.MIN_VALUE;
+    private final FramePace pace = new FramePace();
 
     public Views(Feeds feeds) {
         this.feeds = feeds;
@@ -38,32 +36,38 @@ public final class Views {
         starting.add(new Viewer(query, subscriber, query.binary() ? binary : json, table, mirror));
     }
 
-    /** A read keeps its shards in the mirror. */
-    public boolean isIdle() {
-        return starting.isEmpty() && started.isEmpty() && mirror.isIdle();
+    /** A read keeps its shards in the mirror. Between frames, commits are applied only for those who wait for them. */
+    public Loop.Need need() {
+        if (!starting.isEmpty() || reads.isWaiting()) {
+            return Loop.Need.EACH_COMMIT;
+        }
+        return started.isEmpty() && mirror.isIdle() ? Loop.Need.NOTHING : Loop.Need.POLLS;
     }
 
     public void poll() {
         long now = feeds.loop().nowMs();
-        mirror.poll(now);
-        reads.poll(now);
-        starting.removeIf(viewer -> !viewer.poll(now));
-        long due = Math.floorDiv(now, FRAME_INTERVAL_MS);
-        if (due > frameNumber) {
-            frameNumber = due;
-            sendFrame(now);
+        boolean isFrameDue = pace.isDue(now);
+        if (isFrameDue || need() == Loop.Need.EACH_COMMIT) {
+            mirror.poll(now);
+            reads.poll(now);
+            starting.removeIf(viewer -> !viewer.poll(now));
+            if (isFrameDue) {
+                sendFrame(now);
+            }
+            startViewers(now);
         }
-        startViewers(now);
     }
 
     private void sendFrame(long nowMs) {
-        long large = Math.floorDiv(frameNumber, FRAMES_PER_LARGE_FRAME);
-        boolean isForLargeViews = large > largeFrameNumber;
-        largeFrameNumber = large;
+        LongSupplier nanoTime = feeds.loop().context().nanoTime();
+        long fromNanos = nanoTime.getAsLong();
+        boolean isForLargeBinary = pace.takeForLargeBinary(nowMs);
+        boolean isForLargeJson = pace.takeForLargeJson(nowMs);
         started.removeIf(viewer -> !viewer.poll(nowMs));
         Frame frame = cut();
-        started.forEach(viewer -> viewer.onFrame(frame, isForLargeViews));
-        starting.forEach(viewer -> viewer.onFrame(frame, isForLargeViews));
+        started.forEach(viewer -> viewer.onFrame(frame, isForLargeBinary, isForLargeJson));
+        starting.forEach(viewer -> viewer.onFrame(frame, isForLargeBinary, isForLargeJson));
+        pace.onFrame(nowMs, (nanoTime.getAsLong() - fromNanos) / 1e6);
     }
 
     private void startViewers(long nowMs) {
