@@ -1,8 +1,9 @@
 import { MessageSplitter } from './bytes';
 import { FrameDecoder, type Frame } from './frames';
+import { LagWatch } from './lag';
 
-/** Four missed frames. After failures the wait grows, so that a slow network gets through in the end. */
-const SILENCE_MS = 1000;
+/** Three of a busy node's frames. After failures the wait grows, so that a slow network gets through in the end. */
+const SILENCE_MS = 750;
 const MAX_SILENCE_MS = 4000;
 /** A node that answers but has no picture for this long is probably cut off. */
 const WAITING_MS = 6000;
@@ -26,6 +27,7 @@ interface Stream {
 /** Keeps one view open, on whichever node works. */
 export class Link {
   private nodes: readonly string[];
+  private readonly lag = new LagWatch();
   private session?: AbortController;
 
   constructor(
@@ -95,6 +97,8 @@ export class Link {
           ok();
           patienceMs = SILENCE_MS;
           this.listener.onFrame(frame);
+          const canMove = this.nodes.length > 1 && frame.staleShards.length === 0 && frame.stalestMs > 0;
+          if (canMove && this.lag.shouldLeave(frame.stalestMs, performance.now())) throw new Error('The node lags.');
         }
       }
     } finally {

@@ -3,7 +3,7 @@ import { Link, type OpenView } from '../../src/picture/link';
 import { explain, isBadToken, Refusal } from '../../src/server/request';
 import { framed, message } from './wire';
 
-type Health = 'well' | 'dead' | 'frozen' | 'waiting' | 'refusing';
+type Health = 'well' | 'dead' | 'frozen' | 'waiting' | 'refusing' | 'slow';
 
 /** Nodes that send a frame every 250 ms while they are well. */
 function watching(health: Record<string, Health>) {
@@ -22,6 +22,7 @@ function watching(health: Record<string, Health>) {
         };
         const send = () => {
           if (health[node] === 'dead') end(new TypeError('network error'));
+          else if (health[node] === 'slow') stream.enqueue(framed(message(2, Date.now() - 3000)));
           else if (health[node] !== 'frozen')
             stream.enqueue(framed(message(health[node] === 'well' ? 2 : 0, Date.now())));
         };
@@ -53,6 +54,15 @@ test.each<Health>(['dead', 'frozen'])('when two of five nodes are %s, frames res
   await vi.advanceTimersByTimeAsync(10_000);
   expect([link.node, ...streams]).toEqual(['c', 'c?here']);
   expect(longestGapMs()).toBeLessThan(2000);
+});
+
+test('a node whose picture falls behind is left for one that keeps up', async () => {
+  const health: Record<string, Health> = { a: 'well', b: 'well' };
+  const { streams } = watching(health);
+  await vi.advanceTimersByTimeAsync(3000);
+  health.a = 'slow';
+  await vi.advanceTimersByTimeAsync(3000);
+  expect([...streams]).toEqual(['b?here']);
 });
 
 test('a node that answers without a picture is left', async () => {

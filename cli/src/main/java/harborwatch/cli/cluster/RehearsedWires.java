@@ -56,7 +56,7 @@ final class RehearsedWires implements ObservationLines.Listener {
         UpdateJson.writeLines(json, commit.tracks(), commit.lineage(), commit.shard(), commit.epoch(), Names.NONE);
         var _ = json.take();
         encryptAndDecrypt(
-                new UpdateFrame.Updates(commit.shard(), commit.epoch(), commit.tracks(), commit.lineage()).toBytes());
+                new UpdateFrame.Updates(commit.shard(), commit.epoch(), commit.tracks(), commit.lineage()).toBytes(UpdateFrame.COMPACT));
     }
 
     @Override

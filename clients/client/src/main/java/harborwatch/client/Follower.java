@@ -14,6 +14,7 @@ public final class Follower implements AutoCloseable {
     private static final Duration OPENING_PATIENCE = Duration.ofSeconds(5);
 
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+    private static final long MOST_PATIENCE_MS = 2_000;
 
     /** What is followed. */
     interface Source {
@@ -42,7 +43,7 @@ public final class Follower implements AutoCloseable {
     Follower(Nodes nodes, Source source, Duration leastPatience) throws IOException {
         this.nodes = nodes;
         this.source = source;
-        patience = new Patience(leastPatience.toMillis());
+        patience = new Patience(leastPatience.toMillis(), MOST_PATIENCE_MS);
         Connection first = nodes.firstToAnswer(this::connect);
         thread = Thread.ofPlatform().name("harbor-follower").daemon().start(() -> run(first));
     }
@@ -99,7 +100,7 @@ public final class Follower implements AutoCloseable {
                 if (lag.shouldLeave(message.logTime, wire.takeWaitedMs(), nowMs) && nodes.hasSeveral()) {
                     break;
                 }
-                wire.setPatience(Duration.ofMillis(nodes.hasSeveral() ? patience.ms(nowMs) : Patience.LONGEST_MS));
+                wire.setPatience(Duration.ofMillis(nodes.hasSeveral() ? patience.ms(nowMs) : MOST_PATIENCE_MS));
             }
         } catch (IOException e) {
             if (e instanceof HttpTimeoutException) {

@@ -26,6 +26,8 @@ final class Lane {
     /** An answer came at {@code time}, when {@code added} fresh parts had joined. */
     private record Mark(long added, long time) {}
 
+    final Detour detour = new Detour();
+
     private final Queue<Part> resends = new ArrayDeque<>();
     private final Queue<Part> fresh = new ArrayDeque<>();
     private final Deque<Mark> marks = new ArrayDeque<>();

@@ -166,6 +166,14 @@ final class Nodes {
                 .orElseGet(() -> all.get(Math.floorMod(turn.getAndIncrement(), all.size())));
     }
 
+    /** One that has not failed, if there is any besides that one. */
+    URI otherThan(URI node) {
+        return known.stream()
+                .filter(other -> !other.equals(node) && !failed.containsKey(other))
+                .findFirst()
+                .orElse(node);
+    }
+
     boolean hasSeveral() {
         return known.size() > 1;
     }

@@ -5,15 +5,15 @@ package harborwatch.client;
  * when it runs out again soon, since all nodes or the link are then slow, and moving only adds to their work.
  */
 final class Patience {
-    static final long LONGEST_MS = 2_000;
-
     private static final long REMEMBERED_MS = 10_000;
 
     private final long leastMs;
+    private final long mostMs;
     private long currentMs;
     private long ranOutAtMs;
 
-    Patience(long leastMs) {
+    Patience(long leastMs, long mostMs) {
+        this.mostMs = mostMs;
         this.leastMs = leastMs;
         currentMs = leastMs;
     }
@@ -26,7 +26,7 @@ final class Patience {
     }
 
     void onRanOut(long nowMs) {
-        currentMs = Math.min(LONGEST_MS, 2 * ms(nowMs));
+        currentMs = Math.min(mostMs, 2 * ms(nowMs));
         ranOutAtMs = nowMs;
     }
 }

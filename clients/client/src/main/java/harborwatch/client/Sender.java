@@ -1,5 +1,6 @@
 package harborwatch.client;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import harborwatch.client.Packet.Part;
@@ -48,7 +49,7 @@ public final class Sender implements AutoCloseable {
         this.nodes = nodes;
         this.format = format;
         this.clock = clock;
-        watchdog = new Watchdog(System::nanoTime);
+        watchdog = new Watchdog(Sender::monotonicMs);
         timer.scheduleWithFixedDelay(this::refreshRoutes, 0, ROUTES_INTERVAL_MS, MILLISECONDS);
         timer.scheduleWithFixedDelay(this::dispatch, 0, BATCH_INTERVAL_MS, MILLISECONDS);
     }
@@ -114,14 +115,21 @@ public final class Sender implements AutoCloseable {
         });
     }
 
-    private void ship(Shipment shipment, Lane lane, URI node) {
+    private void ship(Shipment shipment, Lane lane, URI direct) {
+        long sentAtMs = monotonicMs();
+        boolean isDetour = lane.detour.isTaken(sentAtMs);
+        URI node = isDetour ? nodes.otherThan(direct) : direct;
         var exchange = nodes.http()
                 .sendAsync(
                         shipment.toRequest(nodes.request(node, "/v1/observations"), format),
                         HttpResponse.BodyHandlers.ofByteArray());
-        watchdog.watch(node, exchange, shipment.failedAttempts());
-        var _ = exchange.whenComplete((reply, failure) ->
-                        lane.onRequestEnded(failure == null && reply.statusCode() < 500, clock.millis()))
+        var _ = watchdog.watch(node, exchange, shipment.failedAttempts())
+                .whenComplete((reply, failure) -> {
+                    lane.onRequestEnded(failure == null && reply.statusCode() < 500, clock.millis());
+                    if (failure == null && reply.statusCode() == 200) {
+                        lane.detour.onAnswer(isDetour, monotonicMs() - sentAtMs, monotonicMs());
+                    }
+                })
                 .thenApply(reply -> onReply(shipment, node, reply))
                 .exceptionally(failure -> onFailure(shipment, node, String.valueOf(failure.getCause())))
                 .thenAccept(again -> resend(again, shipment.failedAttempts()));
@@ -151,6 +159,10 @@ public final class Sender implements AutoCloseable {
             long delay = failedAttempts == 0 ? FIRST_RESEND_DELAY_MS : LAST_RESEND_DELAY_MS;
             var _ = timer.schedule(() -> parts.forEach(this::enqueue), delay, MILLISECONDS);
         }
+    }
+
+    private static long monotonicMs() {
+        return NANOSECONDS.toMillis(System.nanoTime());
     }
 
     private void refreshRoutes() {

@@ -69,7 +69,7 @@ public final class UpdateReader implements AutoCloseable {
                 switch (UpdateFrame.read(stream)) {
                     case UpdateFrame.Updates commit -> updates.add(commit);
                     case UpdateFrame.Cursor cursor -> {
-                        return new UpdateBatch(updates, cursor.text(), 0);
+                        return new UpdateBatch(updates, cursor.text(), cursor.logTime());
                     }
                 }
             }

@@ -1,84 +1,108 @@
 package harborwatch.client;
 
-import java.net.URI;
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.IdentityHashMap;
-import java.util.List;
+import java.net.http.HttpTimeoutException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.stream.Stream;
 import java.util.function.LongSupplier;
-
+import java.util.HashMap;
+import java.net.URI;
 /**
- * Gives up on requests to a node that has fallen silent. A plain timeout short enough for that would also fire on a
- * node that is only busy, and resending would double its load and leave every refusal in doubt. Thread-safe.
+ * Says when requests to a node that has fallen silent should be sent again elsewhere. A plain timeout short enough for that
+ * would also fire on a node that is only busy, and resending would double its load and leave every refusal in doubt.
+ * Thread-safe.
  */
 final class Watchdog {
-    private static final long QUIET_NS = Duration.ofMillis(150).toNanos();
-    private static final long LEAST_PATIENCE_NS = Duration.ofMillis(700).toNanos();
-    private static final long LONGEST_WAIT_NS = Duration.ofSeconds(10).toNanos();
+    private static final long QUIET_MS = 80;
+    private static final long LEAST_PATIENCE_MS = 250;
+    private static final long MOST_PATIENCE_MS = 1_000;
+    private static final long LONGEST_WAIT_MS = 10_000;
 
-    private record Watched(URI node, long startedAt, int failedAttempts) {}
+    private record Watched(URI node, long startedAtMs, int failedAttempts, CompletableFuture<?> outcome) {}
 
-    private final LongSupplier nanoTime;
+    private final LongSupplier monotonicMs;
+    private final Patience patience = new Patience(LEAST_PATIENCE_MS, MOST_PATIENCE_MS);
     private final IdentityHashMap<CompletableFuture<?>, Watched> requests = new IdentityHashMap<>();
-    private final Map<URI, Long> lastHeard = new HashMap<>();
+    private final Map<URI, Long> lastHeardMs = new HashMap<>();
 
-    Watchdog(LongSupplier nanoTime) {
-        this.nanoTime = nanoTime;
+    Watchdog(LongSupplier monotonicMs) {
+        this.monotonicMs = monotonicMs;
     }
 
-    synchronized void watch(URI node, CompletableFuture<?> request, int failedAttempts) {
-        var watched = new Watched(node, nanoTime.getAsLong(), failedAttempts);
-        requests.put(request, watched);
-        var _ = request.whenComplete((reply, failure) -> onEnd(request, watched, failure == null));
+    /**
+     * The request's outcome, or a failure once its node is silent. The request itself then goes on, since breaking its
+     * connection would cost a handshake if the node had only paused.
+     */
+    synchronized <T> CompletableFuture<T> watch(URI node, CompletableFuture<T> request, int failedAttempts) {
+        var outcome = new CompletableFuture<T>();
+        requests.put(request, new Watched(node, monotonicMs.getAsLong(), failedAttempts, outcome));
+        var _ = request.whenComplete((reply, failure) -> {
+            onEnd(request, node, failure == null);
+            var _ = failure == null ? outcome.complete(reply) : outcome.completeExceptionally(failure);
+        });
+        return outcome;
     }
 
     /** The nodes that are worth asking for a sign of life. */
     synchronized List<URI> quietNodes() {
-        long now = nanoTime.getAsLong();
-        return requests.values().stream()
-                .filter(watched -> silence(watched, now) > QUIET_NS)
+        return awaited()
+                .filter(watched -> silenceMs(watched) > QUIET_MS)
                 .map(Watched::node)
                 .distinct()
                 .toList();
     }
 
     synchronized void onSignOfLife(URI node) {
-        lastHeard.put(node, nanoTime.getAsLong());
+        lastHeardMs.put(node, monotonicMs.getAsLong());
     }
 
     void abandonSilent() {
-        overdue().forEach(request -> request.cancel(true));
+        onSilentNodes().forEach(outcome -> outcome.completeExceptionally(new HttpTimeoutException("it is silent")));
+        hopeless().forEach(request -> request.cancel(true));
     }
 
-    private synchronized void onEnd(CompletableFuture<?> request, Watched watched, boolean answered) {
+    private synchronized void onEnd(CompletableFuture<?> request, URI node, boolean answered) {
         requests.remove(request);
         if (answered) {
-            onSignOfLife(watched.node);
+            onSignOfLife(node);
         }
     }
 
-    /** Once one request shows that a node is silent, its younger requests are given up too. */
-    private synchronized List<CompletableFuture<?>> overdue() {
-        long now = nanoTime.getAsLong();
-        List<URI> silent = requests.values().stream()
-                .filter(watched -> showsSilence(watched, now))
+    /**
+     * Once one request shows that a node is silent, its younger requests are given up too. Patience grows with each attempt,
+     * so that a slow link gets its answer in the end.
+     */
+    private synchronized List<CompletableFuture<?>> onSilentNodes() {
+        long patienceMs = patience.ms(monotonicMs.getAsLong());
+        List<URI> silent = awaited()
+                .filter(watched -> silenceMs(watched) > patienceMs * (1 + watched.failedAttempts))
                 .map(Watched::node)
                 .toList();
+        if (!silent.isEmpty()) {
+            patience.onRanOut(monotonicMs.getAsLong());
+        }
+        return awaited()
+                .filter(watched -> silent.contains(watched.node))
+                .<CompletableFuture<?>>map(Watched::outcome)
+                .toList();
+    }
+
+    private synchronized List<CompletableFuture<?>> hopeless() {
+        long nowMs = monotonicMs.getAsLong();
         return requests.entrySet().stream()
-                .filter(entry ->
-                        silent.contains(entry.getValue().node) || now - entry.getValue().startedAt > LONGEST_WAIT_NS)
+                .filter(entry -> nowMs - entry.getValue().startedAtMs > LONGEST_WAIT_MS)
                 .<CompletableFuture<?>>map(Map.Entry::getKey)
                 .toList();
     }
 
-    /** Patience grows with each attempt, so that a slow link gets its answer in the end. */
-    private boolean showsSilence(Watched watched, long now) {
-        return silence(watched, now) > LEAST_PATIENCE_NS * (1 + watched.failedAttempts);
+    private Stream<Watched> awaited() {
+        return requests.values().stream().filter(watched -> !watched.outcome.isDone());
     }
 
-    private long silence(Watched watched, long now) {
-        return Math.min(now - watched.startedAt, now - lastHeard.getOrDefault(watched.node, watched.startedAt));
+    private long silenceMs(Watched watched) {
+        long heardMs = lastHeardMs.getOrDefault(watched.node, watched.startedAtMs);
+        return monotonicMs.getAsLong() - Math.max(watched.startedAtMs, heardMs);
     }
 }

@@ -117,13 +117,13 @@ class UpdateReaderTest {
         lineage.add(0, "radar \"7\"", version);
         var updates = new UpdateFrame.Updates(4, 9, rows, lineage);
         return format == Format.BINARY
-                ? updates.toBytes()
+                ? updates.toBytes(UpdateFrame.COMPACT)
                 : text(new UpdateBatch(List.of(updates), "", 0)).getBytes(UTF_8);
     }
 
     private static byte[] cursor(Format format, String text) {
         return format == Format.BINARY
-                ? new UpdateFrame.Cursor(text).toBytes()
+                ? new UpdateFrame.Cursor(text, 0).toBytes(UpdateFrame.COMPACT)
                 : ("{\"cursor\":\"" + text + "\"}\n").getBytes(UTF_8);
     }
 

@@ -13,4 +13,17 @@ public final class Degrees {
     public static double fromE7(int units) {
         return units / UNITS_PER_DEGREE;
     }
+
+    /** Clockwise from north, from -180 to 180, to a thousandth of a degree. It takes a fraction of the time of atan2. */
+    public static double course(double east, double north) {
+        double across = Math.abs(east);
+        double along = Math.abs(north);
+        double ratio = across == 0 ? 0 : across < along ? across / along : along / across;
+        double square = ratio * ratio;
+        // The arc tangent from 0 to 1, by formula 4.4.47 of Abramowitz and Stegun.
+        double radians = ratio
+                * (0.9998660 + square * (-0.3302995 + square * (0.1801410 + square * (-0.0851330 + square * 0.0208351))));
+        double inQuadrant = across > along ? 90 - Math.toDegrees(radians) : Math.toDegrees(radians);
+        return Math.copySign(north < 0 ? 180 - inQuadrant : inQuadrant, east);
+    }
 }

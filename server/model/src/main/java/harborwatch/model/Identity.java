@@ -46,6 +46,10 @@ public final class Identity {
         return Hashing.farmHashFingerprint64().hashString(text, UTF_8).asLong() | Long.MIN_VALUE;
     }
 
+    public static boolean isMmsi(long key) {
+        return key >= MMSI && key < ICAO;
+    }
+
     /** True if the key alone does not give the text back. */
     public static boolean needsText(long key) {
         return key < 0;

@@ -1,5 +1,8 @@
 package harborwatch.model;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
@@ -8,7 +11,8 @@ import tools.jackson.core.io.NumberOutput;
 
 /** A growing buffer of JSON text, with fixed-point numbers: the caller supplies the structure. */
 public final class JsonBytes {
-    private static final int LONGEST_NUMBER = 24;
+    private static final int LONGEST_NUMBER = 32;
+    private static final VarHandle EIGHT_BYTES = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long[] POWERS_OF_TEN = {1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000};
 
     private byte[] bytes = new byte[1024];
@@ -48,12 +52,27 @@ public final class JsonBytes {
             put('-');
         }
         long magnitude = Math.abs(scaled);
-        long one = POWERS_OF_TEN[decimals];
-        putNumber(magnitude / one);
-        // The added one keeps the fraction's leading zeros, and its digit gives way to the point.
-        int point = size;
-        putNumber(one + magnitude % one);
-        bytes[point] = '.';
+        // The digits are written whole and the last ones moved up, since a division by a variable is slow.
+        if (magnitude < POWERS_OF_TEN[decimals]) {
+            return put('0').put('.').putDigits((int) magnitude, decimals);
+        }
+        putNumber(magnitude);
+        long fraction = (long) EIGHT_BYTES.get(bytes, size - decimals);
+        bytes[size - decimals] = '.';
+        EIGHT_BYTES.set(bytes, size - decimals + 1, fraction);
+        size++;
+        return this;
+    }
+
+    /** With leading zeros. */
+    JsonBytes putDigits(int value, int digits) {
+        makeRoom(digits);
+        int rest = value;
+        for (int at = size + digits - 1; at >= size; at--) {
+            bytes[at] = (byte) ('0' + rest % 10);
+            rest /= 10;
+        }
+        size += digits;
         return this;
     }
 

@@ -7,37 +7,47 @@ import java.nio.ByteBuffer;
 
 /** One piece of the binary update stream. On the wire it is a 32-bit length, and then that many bytes. */
 public sealed interface UpdateFrame {
-    int FORMAT_VERSION = 1;
+    /** Rows of 88 bytes, and cursors without a time. */
+    int FIXED_ROWS = 1;
+    /** Rows of about 24 bytes. */
+    int COMPACT = 2;
 
     /** The updates of one commit. The lineage is empty unless it was asked for. */
     record Updates(int shard, long epoch, TrackRows tracks, Lineage lineage) implements UpdateFrame {
         private static final int TAG = 1;
 
         /** The same as {@link #toBytes}, for a lineage that is encoded already. Composes in {@code scratch}. */
-        public static byte[] toBytes(ByteWriter scratch, int shard, long epoch, TrackRows tracks, ByteBuffer lineage) {
-            tracks.withoutConditions()
-                    .write(begin(scratch, TAG).putVarint(shard).putVarint(epoch));
+        public static byte[] toBytes(ByteWriter scratch, int version, int shard, long epoch, TrackRows tracks, ByteBuffer lineage) {
+            begin(scratch, version, TAG).putVarint(shard).putVarint(epoch);
+            if (version == COMPACT) {
+                CompactRows.write(scratch, tracks);
+            } else {
+                tracks.withoutConditions().write(scratch);
+            }
             return end(scratch.putBytes(lineage));
         }
     }
 
-    /** Covers every update before it. */
-    record Cursor(String text) implements UpdateFrame {
+    /** Covers every update before it, the last of which was committed at about {@code logTime}, or 0 if unknown. */
+    record Cursor(String text, long logTime) implements UpdateFrame {
         private static final int TAG = 2;
     }
 
     /** The frame with its length. */
-    default byte[] toBytes() {
+    default byte[] toBytes(int version) {
         return switch (this) {
             case Updates(int shard, long epoch, TrackRows tracks, Lineage lineage) ->
-                Updates.toBytes(new ByteWriter(256 + tracks.size() * 96), shard, epoch, tracks, lineage.encode());
-            case Cursor(String text) -> end(begin(new ByteWriter(), Cursor.TAG).putString(text));
+                Updates.toBytes(new ByteWriter(256 + tracks.size() * 96), version, shard, epoch, tracks, lineage.encode());
+            case Cursor(String text, long logTime) -> {
+                ByteWriter out = begin(new ByteWriter(), version, Cursor.TAG).putString(text);
+                yield end(version == COMPACT ? out.putVarint(logTime) : out);
+            }
         };
     }
 
-    private static ByteWriter begin(ByteWriter out, int tag) {
+    private static ByteWriter begin(ByteWriter out, int version, int tag) {
         out.clear();
-        return out.putInt(0).putByte(FORMAT_VERSION).putByte(tag);
+        return out.putInt(0).putByte(version).putByte(tag);
     }
 
     private static byte[] end(ByteWriter out) {
@@ -47,11 +57,12 @@ public sealed interface UpdateFrame {
 
     /** Reads the bytes that follow a frame's length. */
     static UpdateFrame decode(ByteBuffer body) {
-        var in = new ByteReader(body).expectVersion("an update frame", FORMAT_VERSION);
+        var in = new ByteReader(body);
+        boolean isCompact = in.getVersion("an update frame", COMPACT) == COMPACT;
         int tag = in.getByte();
         return switch (tag) {
-            case Updates.TAG -> new Updates(in.getVarintAsInt(), in.getVarint(), TrackRows.read(in), Lineage.read(in));
-            case Cursor.TAG -> new Cursor(in.getString());
+            case Updates.TAG -> new Updates(in.getVarintAsInt(), in.getVarint(), isCompact ? CompactRows.read(in) : TrackRows.read(in), Lineage.read(in));
+            case Cursor.TAG -> new Cursor(in.getString(), isCompact ? in.getVarint() : 0);
             default -> throw new FormatException("an update frame has the unknown type " + tag);
         };
     }

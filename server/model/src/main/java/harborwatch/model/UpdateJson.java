@@ -25,6 +25,9 @@ public final class UpdateJson {
     private static final byte[] COURSE = key("course_deg");
     private static final byte[] ERROR = key("err_m");
     private static final byte[] IDENTITY = key("identity");
+    /** The commonest identity is spelled without making a string of it. */
+    private static final byte[] MMSI = literal(",\"identity\":\"mmsi:");
+
     private static final byte[] NAME = key("name");
     private static final byte[] CALLSIGN = key("callsign");
     private static final byte[] SHIP_TYPE = key("ship_type");
@@ -72,7 +75,11 @@ public final class UpdateJson {
         }
         writeMotion(out, rows, row);
         out.put(KIND[rows.kind(row).ordinal()]);
-        writeIfPresent(out, IDENTITY, Identity.text(rows.identity(row), rows.identityText(row)));
+        if (Identity.isMmsi(rows.identity(row))) {
+            out.put(MMSI).putDigits((int) rows.identity(row), 9).put('"');
+        } else {
+            writeIfPresent(out, IDENTITY, Identity.text(rows.identity(row), rows.identityText(row)));
+        }
         writeCondition(out, rows.condition(row));
         if (name != null) {
             writeIfPresent(out, NAME, name.name());
@@ -101,7 +108,7 @@ public final class UpdateJson {
         double speed = Math.sqrt(east * east + north * north);
         if (Double.isFinite(speed)) {
             out.put(SPEED).putFixed(Math.round(speed * 100), 2);
-            long course = Math.round(Math.toDegrees(Math.atan2(east, north)) * 10);
+            long course = Math.round(Degrees.course(east, north) * 10);
             out.put(COURSE).putFixed(Math.floorMod(course, TENTHS_IN_A_CIRCLE), 1);
         }
         writeTenths(out, ERROR, rows.errM(row));

@@ -1,5 +1,6 @@
 package harborwatch.model;
 
+import static org.assertj.core.api.Assertions.within;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -74,14 +75,53 @@ class UpdateFormatsTest {
     }
 
     @Test
+    void theCompactFormSaysAllThatJsonDoesInUnderThirtyBytesAnUpdate() throws IOException {
+        var random = new Random(1);
+        rows.setVelocity(1, 0, 9);
+        for (int i = 0; i < 1_000; i++) {
+            int row = rows.add((1L << 50) + (random.nextLong(60_000) << 12));
+            rows.setHead(row, random.nextInt(5_000), Status.of(random.nextInt(2)), Kind.of(random.nextInt(4)), random.nextInt(40) < 4 ? 11 : 0);
+            rows.setPosition(row, 1799100903120L - random.nextInt(2_000), 390_000_000 + random.nextInt(1_000_000),
+                    230_000_000 + random.nextInt(10_000_000), random.nextInt(300) / 10f, i % 10 == 0 ? random.nextInt(9_000) : Float.NaN);
+            rows.setVelocity(row, random.nextInt(-900, 900) / 100f, random.nextInt(-900, 900) / 100f);
+            String identity = i % 50 == 0 ? "uas:é" + i : i % 10 == 0 ? "icao:ffffff" : "mmsi:999999999";
+            rows.setIdentity(row, Identity.keyOf(identity), i % 50 == 0 ? identity : null);
+            rows.setCondition(row, i % 3 == 0 ? Condition.of(Emergency.values()[i % 4], NavStatus.values()[i % 5], i) : Condition.NONE);
+        }
+        byte[] bytes = new UpdateFrame.Updates(5, 9, rows, lineage).toBytes(UpdateFrame.COMPACT);
+
+        var read = (UpdateFrame.Updates) UpdateFrame.read(new ByteArrayInputStream(bytes));
+
+        assertThat(json(read.tracks(), read.lineage())).isEqualTo(json(rows, lineage));
+        assertThat(bytes.length).isLessThan(30 * rows.size());
+    }
+
+    @Test
+    void coursesAgreeWithTheLibrarys() {
+        var random = new Random(1);
+        for (int i = 0; i < 100_000; i++) {
+            double east = random.nextInt(3) == 0 ? random.nextInt(-1, 2) : random.nextGaussian();
+            double north = random.nextInt(3) == 0 ? random.nextInt(-1, 2) : random.nextGaussian();
+
+            assertThat(Degrees.course(east, north)).isCloseTo(Math.toDegrees(Math.atan2(east, north)), within(0.001));
+        }
+    }
+
+    private static String json(TrackRows tracks, Lineage applied) {
+        var out = new JsonBytes();
+        UpdateJson.writeLines(out, tracks, applied, 5, 9, _ -> null);
+        return new String(out.take(), UTF_8);
+    }
+
+    @Test
     void aBinaryFrameIsReadBackWholeOrNotAtAll() throws IOException {
-        byte[] bytes = new UpdateFrame.Updates(5, 9, rows, lineage).toBytes();
+        byte[] bytes = new UpdateFrame.Updates(5, 9, rows, lineage).toBytes(UpdateFrame.FIXED_ROWS);
         var cutShort = new ByteArrayInputStream(Arrays.copyOf(bytes, bytes.length - 1));
 
         var read = (UpdateFrame.Updates) UpdateFrame.read(new ByteArrayInputStream(bytes));
 
         assertThat(read.tracks().version(0)).isEqualTo(412);
-        assertThat(read.toBytes()).isEqualTo(bytes);
+        assertThat(read.toBytes(UpdateFrame.FIXED_ROWS)).isEqualTo(bytes);
         assertThatThrownBy(() -> UpdateFrame.read(cutShort)).isInstanceOf(EOFException.class);
     }
 }

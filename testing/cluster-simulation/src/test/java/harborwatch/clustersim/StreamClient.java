@@ -75,7 +75,7 @@ final class StreamClient {
 
     private void read(byte[] frame) {
         switch (UpdateFrame.decode(ByteBuffer.wrap(frame, Integer.BYTES, frame.length - Integer.BYTES))) {
-            case UpdateFrame.Cursor(String text) -> cursor = Cursor.parse(text);
+            case UpdateFrame.Cursor(String text, _) -> cursor = Cursor.parse(text);
             case UpdateFrame.Updates updates -> check(updates);
         }
     }

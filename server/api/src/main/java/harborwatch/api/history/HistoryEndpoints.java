@@ -75,7 +75,7 @@ public final class HistoryEndpoints implements Endpoints {
                 playbacks,
                 "application/json",
                 () -> history.playback(box, identities, from, to, stepMs)
-                        .thenApply(playback -> json.playback(playback, from, to, stepMs)));
+                        .thenApplyAsync(playback -> json.playback(playback, from, to, stepMs), Replies.SPARE_TIME));
     }
 
     /** Those that were given, and those that have a given name or callsign. */

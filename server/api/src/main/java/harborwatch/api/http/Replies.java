@@ -1,5 +1,7 @@
 package harborwatch.api.http;
 
+import java.util.concurrent.Executor;
+import harborwatch.model.SpareTime;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import harborwatch.control.Refusal;
 import harborwatch.model.FormatException;
@@ -35,6 +37,10 @@ public final class Replies {
             .changeDefaultPropertyInclusion(value -> value.withValueInclusion(JsonInclude.Include.NON_NULL))
             .build();
 
+    /** For making long replies, off the event loops that take observations. */
+    public static final Executor SPARE_TIME = SpareTime.pool("replies-");
+
+    private static final int SLICE_BYTES = 256 << 10;
     private static final Logger LOG = LoggerFactory.getLogger(Replies.class);
 
     private Replies() {}
@@ -49,9 +55,21 @@ public final class Replies {
 
     /** Completes when the reply has left this node's memory, which a slow reader can put off. */
     public static Future<Void> send(RoutingContext request, String contentType, byte[] body) {
+        request.response().putHeader(HttpHeaders.CONTENT_TYPE, contentType).putHeader(HttpHeaders.CONTENT_LENGTH, Integer.toString(body.length));
+        return sendFrom(request, body, 0);
+    }
+
+    /** A slice at each turn of the event loop, since copying and encrypting a long body would hold its other requests up. */
+    private static Future<Void> sendFrom(RoutingContext request, byte[] body, int from) {
+        int length = Math.min(SLICE_BYTES, body.length - from);
+        Buffer slice = Buffer.buffer(length).appendBytes(body, from, length);
+        if (from + length == body.length) {
+            return request.response().end(slice);
+        }
         return request.response()
-                .putHeader(HttpHeaders.CONTENT_TYPE, contentType)
-                .end(Buffer.buffer(body));
+                .write(slice)
+                .compose(_ -> request.vertx().timer(1))
+                .compose(_ -> sendFrom(request, body, from + length));
     }
 
     /**

@@ -1,5 +1,6 @@
 package harborwatch.api.picture;
 
+import harborwatch.model.UpdateFrame;
 import harborwatch.api.access.Access;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Endpoints;
@@ -50,6 +51,7 @@ public final class PictureEndpoints implements Endpoints {
         String after = request.queryParams().get("after");
         var query = new UpdateQuery(
                 isBinary(request),
+                (int) Params.number(request, "version", UpdateFrame.FIXED_ROWS, UpdateFrame.COMPACT, UpdateFrame.FIXED_ROWS),
                 Params.flag(request, "lineage"),
                 shards(request),
                 after == null ? null : Cursor.parse(after.strip()));

@@ -1,5 +1,7 @@
 package harborwatch.api.picture;
 
+import java.util.concurrent.CompletableFuture;
+import harborwatch.api.http.Replies;
 import static harborwatch.model.JsonBytes.literal;
 
 import harborwatch.api.http.ApiException;
@@ -10,7 +12,7 @@ import io.vertx.ext.web.RoutingContext;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 
-/** Sends lists of tracks. A long one goes a slice at a time, as the client takes it, so it stalls no event loop. */
+/** Sends lists of tracks. A long one goes a slice at a time, as the client takes it and as the node has time. */
 public final class TrackReplies {
     /** About 200 MB of copies. */
     private static final int MAX_ROWS_IN_FLIGHT = 2_000_000;
@@ -49,17 +51,26 @@ public final class TrackReplies {
 
     private static void sendFeatures(
             RoutingContext request, ChunkedReply reply, TrackList tracks, int from, JsonBytes out) {
+        Replies.when(request, CompletableFuture.supplyAsync(() -> writeSlice(tracks, from, out), Replies.SPARE_TIME), next ->
+                reply.write(List.of(out.take())).onSuccess(_ -> {
+                    if (next == tracks.size()) {
+                        reply.end();
+                    } else {
+                        sendFeatures(request, reply, tracks, next, out);
+                    }
+                }));
+    }
+
+    /** Returns the row to go on from. */
+    private static int writeSlice(TrackList tracks, int from, JsonBytes out) {
         int row = from;
         while (row < tracks.size() && out.size() < SLICE_BYTES) {
             writeFeature(row == 0 ? out : out.put(','), tracks, row++);
         }
-        int next = row;
-        if (next == tracks.size()) {
-            reply.write(List.of(out.put(']').put('}').take())).onSuccess(_ -> reply.end());
-        } else {
-            reply.write(List.of(out.take()))
-                    .onSuccess(_ -> request.vertx().runOnContext(_ -> sendFeatures(request, reply, tracks, next, out)));
+        if (row == tracks.size()) {
+            out.put(']').put('}');
         }
+        return row;
     }
 
     /** One track as a GeoJSON feature. */

@@ -8,6 +8,7 @@ paths:
         arrives. When the stream ends, resume from the last cursor, on any node.
       parameters:
         - {name: after, in: query, description: A cursor to resume from., schema: {type: string}}
+        - {name: version, in: query, description: Of the binary form. 2 is about a quarter of the size., schema: {type: integer, minimum: 1, maximum: 2, default: 1}}
         - {name: lineage, in: query, description: Adds `applied`., schema: {type: boolean, default: false}}
         - {name: shards, in: query, description: 'Only these shards, as in `1,4`.', schema: {type: string}}
         - {name: format, in: query, schema: {type: string, enum: [json, binary], default: json}}

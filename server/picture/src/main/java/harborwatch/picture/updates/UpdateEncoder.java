@@ -19,7 +19,7 @@ final class UpdateEncoder {
     private static final long LEAST_TOLD_LAG_MS = 1_000;
     private static final ByteBuffer NO_LINEAGE = new Lineage().encode();
 
-    private record Key(int shard, long sequence, boolean binary, boolean lineage) {}
+    private record Key(int shard, long sequence, boolean binary, int version, boolean lineage) {}
 
     private final Names names;
     private final JsonBytes json = new JsonBytes();
@@ -32,7 +32,7 @@ final class UpdateEncoder {
     }
 
     byte[] updates(Commit commit, UpdateQuery query) {
-        var key = new Key(commit.shard(), commit.position().sequence(), query.binary(), query.lineage());
+        var key = new Key(commit.shard(), commit.position().sequence(), query.binary(), query.version(), query.lineage());
         byte[] bytes = recent.get(key);
         if (bytes == null) {
             while (recentBytes > CACHE_BYTES) {
@@ -47,7 +47,7 @@ final class UpdateEncoder {
 
     byte[] cursor(Cursor cursor, long behindMs, UpdateQuery query) {
         if (query.binary()) {
-            return new UpdateFrame.Cursor(cursor.text()).toBytes();
+            return new UpdateFrame.Cursor(cursor.text(), cursor.logTime()).toBytes(query.version());
         }
         json.put(CURSOR).putString(cursor.text()).put(LOG_TIME).putNumber(cursor.logTime());
         if (behindMs >= LEAST_TOLD_LAG_MS) {
@@ -59,7 +59,7 @@ final class UpdateEncoder {
     private byte[] encode(Commit commit, UpdateQuery query) {
         if (query.binary()) {
             ByteBuffer encoded = query.lineage() ? commit.encodedLineage() : NO_LINEAGE;
-            return UpdateFrame.Updates.toBytes(scratch, commit.shard(), commit.epoch(), commit.tracks(), encoded);
+            return UpdateFrame.Updates.toBytes(scratch, query.version(), commit.shard(), commit.epoch(), commit.tracks(), encoded);
         }
         Lineage lineage = query.lineage() ? commit.lineage() : null;
         UpdateJson.writeLines(json, commit.tracks(), lineage, commit.shard(), commit.epoch(), names);

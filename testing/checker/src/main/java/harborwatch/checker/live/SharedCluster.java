@@ -38,7 +38,7 @@ public final class SharedCluster implements Subject {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final Duration RETRY = Duration.ofMillis(100);
     /** Sent to each checker once all that was sent here has been seen. Relaying goes on after it. */
-    private static final UpdateFrame DONE = new UpdateFrame.Cursor("done");
+    private static final UpdateFrame DONE = new UpdateFrame.Cursor("done", 0);
 
     private final LiveCluster cluster;
     private final int part;
@@ -132,7 +132,7 @@ public final class SharedCluster implements Subject {
     /** A checker that has gone needs nothing more, and one that has crashed has no verdict to give. */
     private synchronized void relay(UpdateFrame frame, int checker) {
         try {
-            outbound.get(checker).getOutputStream().write(frame.toBytes());
+            outbound.get(checker).getOutputStream().write(frame.toBytes(UpdateFrame.COMPACT));
         } catch (IOException gone) {
             return;
         }

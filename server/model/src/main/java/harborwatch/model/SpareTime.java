@@ -1,0 +1,49 @@
+package harborwatch.model;
+
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.lang.management.ManagementFactory;
+import java.util.concurrent.locks.LockSupport;
+/**
+ * Makes heavy reads give way to observations. Time that a task took beyond its own CPU time was spent waiting, mostly for a
+ * core, so its thread then rests for some times as long. On a machine with room to spare, it hardly rests at all.
+ */
+public final class SpareTime {
+    private static final int REST_OVER_WAIT = 6;
+    private static final long LONGEST_REST_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final int WAITING_TASKS = 16_384;
+
+    private SpareTime() {}
+
+    /** Has a thread for every four cores. */
+    public static ExecutorService pool(String name) {
+        int threads = Math.max(1, Runtime.getRuntime().availableProcessors() / 4);
+        return new ThreadPoolExecutor(
+                threads,
+                threads,
+                0,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(WAITING_TASKS),
+                Thread.ofPlatform().name(name, 1).daemon().factory()) {
+            @Override
+            public void execute(Runnable task) {
+                super.execute(() -> {
+                    long waitedBefore = waitedNanos();
+                    task.run();
+                    LockSupport.parkNanos(restNanos(waitedNanos() - waitedBefore));
+                });
+            }
+        };
+    }
+
+    /** A clock that runs only while the calling thread does not. */
+    public static long waitedNanos() {
+        return System.nanoTime() - ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    }
+
+    public static long restNanos(long waitedNanos) {
+        return Math.clamp(REST_OVER_WAIT * waitedNanos, 0, LONGEST_REST_NANOS);
+    }
+}
