@@ -16,6 +16,7 @@ import { SceneBuilder, type Look, type Scene } from './scene';
 import type { Track } from './track';
 
 const STATUS_EVERY_MS = 250;
+const TIME_OVER_BUILDING = 10;
 /** Ages and labels change even when no track does. */
 const SCENE_AT_LEAST_EVERY_MS = 1000;
 const HISTORY_TIMEOUT_MS = 60_000;
@@ -55,6 +56,8 @@ export class Engine {
   private failure?: { error: unknown };
   private sceneTimeMs = 0;
   private sceneDueAtMs = 0;
+  /** Frames can come far more often than a large scene is worth building. */
+  private restedAtMs = 0;
   private wake?: () => void;
 
   constructor(origin: string) {
@@ -109,7 +112,9 @@ export class Engine {
     if (freshness.silentMs() > WARN_AFTER_MS) this.picture.freeze(freshness.nowMs());
     const stopped = freshness.ageMs() > WARN_AFTER_MS;
     if (stopped) this.recovery.onOutage(this.picture.liveCount());
-    const scene = performance.now() >= this.sceneDueAtMs ? this.buildScene() : undefined;
+    const fromMs = performance.now();
+    const scene = fromMs >= this.sceneDueAtMs ? this.buildScene() : undefined;
+    if (scene) this.restedAtMs = fromMs + TIME_OVER_BUILDING * (performance.now() - fromMs);
     const status: Status = {
       node: this.link.node,
       nowMs: this.answered === undefined ? 0 : freshness.nowMs(),
@@ -189,7 +194,9 @@ export class Engine {
     this.failure = undefined;
     this.staleAreas = frame.staleAreas;
     this.freshness.hear(frame);
-    if (this.picture.apply(frame, this.freshness.nowMs()) && this.look?.playbackMs === undefined) this.sceneChanged();
+    if (!this.picture.apply(frame, this.freshness.nowMs()) || this.look?.playbackMs !== undefined) return;
+    this.sceneDueAtMs = Math.min(this.sceneDueAtMs, this.restedAtMs);
+    if (performance.now() >= this.sceneDueAtMs) this.sceneChanged();
   }
 
   private sceneChanged(): void {

@@ -55,8 +55,8 @@ final class RehearsedWires implements ObservationLines.Listener {
     void publish(Commit commit) {
         UpdateJson.writeLines(json, commit.tracks(), commit.lineage(), commit.shard(), commit.epoch(), Names.NONE);
         var _ = json.take();
-        encryptAndDecrypt(
-                new UpdateFrame.Updates(commit.shard(), commit.epoch(), commit.tracks(), commit.lineage()).toBytes(UpdateFrame.COMPACT));
+        encryptAndDecrypt(new UpdateFrame.Updates(commit.shard(), commit.epoch(), commit.tracks(), commit.lineage())
+                .toBytes(UpdateFrame.COMPACT));
     }
 
     @Override

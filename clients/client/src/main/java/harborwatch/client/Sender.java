@@ -1,7 +1,7 @@
 package harborwatch.client;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import harborwatch.client.Packet.Part;
 import harborwatch.model.ObservationFormat;

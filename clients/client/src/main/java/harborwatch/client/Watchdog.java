@@ -1,14 +1,15 @@
 package harborwatch.client;
 
+import java.net.URI;
 import java.net.http.HttpTimeoutException;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
-import java.util.HashMap;
-import java.net.URI;
+import java.util.stream.Stream;
+
 /**
  * Says when requests to a node that has fallen silent should be sent again elsewhere. A plain timeout short enough for that
  * would also fire on a node that is only busy, and resending would double its load and leave every refusal in doubt.

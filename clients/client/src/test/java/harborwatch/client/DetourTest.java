@@ -1,8 +1,9 @@
 package harborwatch.client;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class DetourTest {
     @Test

@@ -3,6 +3,7 @@ package harborwatch.history;
 import harborwatch.history.observations.ObservationPage;
 import harborwatch.history.observations.ObservationQuery;
 import harborwatch.model.Bbox;
+import harborwatch.model.SpareTime;
 import harborwatch.stream.cluster.Directory;
 import harborwatch.stream.cluster.Peers;
 import harborwatch.stream.log.KeyValueStore;
@@ -56,7 +57,7 @@ public final class History implements AutoCloseable {
                 barrier,
                 retention,
                 readers("history-tracks-"),
-                readers("history-areas-"),
+                SpareTime.pool("history-areas-"),
                 Executors.newVirtualThreadPerTaskExecutor());
     }
 

@@ -2,6 +2,7 @@ package harborwatch.model;
 
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+
 /** Rows as the second form of the binary update stream has them. The layout is in docs/picture.md. */
 final class CompactRows {
     private static final int KIND_SHIFT = 2;
@@ -35,7 +36,8 @@ final class CompactRows {
             out.putSignedVarint(rows.id(row) - id).putSignedVarint(rows.version(row) - version);
             out.putSignedVarint(rows.time(row) - time);
             out.putSignedVarint(rows.latE7(row) - lat).putSignedVarint(rows.lonE7(row) - lon);
-            out.putSignedVarint(Math.round(rows.eastMps(row) * 100)).putSignedVarint(Math.round(rows.northMps(row) * 100));
+            out.putSignedVarint(Math.round(rows.eastMps(row) * 100))
+                    .putSignedVarint(Math.round(rows.northMps(row) * 100));
             out.putVarint(Math.round(rows.errM(row) * 10));
             if (flags != 0) {
                 out.putByte(flags);
@@ -79,8 +81,10 @@ final class CompactRows {
             rows.setVelocity(row, in.getSignedVarint() / 100f, in.getSignedVarint() / 100f);
             float errM = in.getVarint() / 10f;
             Status status = Status.of(head & 3);
-            rows.setHead(row, version, status, Kind.of(head >> KIND_SHIFT & 3), (head & HAS_FLAGS) == 0 ? 0 : in.getByte());
-            rows.setPosition(row, time, lat, lon, errM, (head & HAS_ALTITUDE) == 0 ? Float.NaN : in.getSignedVarint() / 10f);
+            rows.setHead(
+                    row, version, status, Kind.of(head >> KIND_SHIFT & 3), (head & HAS_FLAGS) == 0 ? 0 : in.getByte());
+            rows.setPosition(
+                    row, time, lat, lon, errM, (head & HAS_ALTITUDE) == 0 ? Float.NaN : in.getSignedVarint() / 10f);
             if ((head & HAS_CONDITION) != 0) {
                 rows.setCondition(row, (char) in.getVarint());
             }

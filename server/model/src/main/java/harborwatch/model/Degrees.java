@@ -22,7 +22,8 @@ public final class Degrees {
         double square = ratio * ratio;
         // The arc tangent from 0 to 1, by formula 4.4.47 of Abramowitz and Stegun.
         double radians = ratio
-                * (0.9998660 + square * (-0.3302995 + square * (0.1801410 + square * (-0.0851330 + square * 0.0208351))));
+                * (0.9998660
+                        + square * (-0.3302995 + square * (0.1801410 + square * (-0.0851330 + square * 0.0208351))));
         double inQuadrant = across > along ? 90 - Math.toDegrees(radians) : Math.toDegrees(radians);
         return Math.copySign(north < 0 ? 180 - inQuadrant : inQuadrant, east);
     }

@@ -1,11 +1,12 @@
 package harborwatch.model;
 
+import java.lang.management.ManagementFactory;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.lang.management.ManagementFactory;
 import java.util.concurrent.locks.LockSupport;
+
 /**
  * Makes heavy reads give way to observations. Time that a task took beyond its own CPU time was spent waiting, mostly for a
  * core, so its thread then rests for some times as long. On a machine with room to spare, it hardly rests at all.

@@ -17,7 +17,8 @@ public sealed interface UpdateFrame {
         private static final int TAG = 1;
 
         /** The same as {@link #toBytes}, for a lineage that is encoded already. Composes in {@code scratch}. */
-        public static byte[] toBytes(ByteWriter scratch, int version, int shard, long epoch, TrackRows tracks, ByteBuffer lineage) {
+        public static byte[] toBytes(
+                ByteWriter scratch, int version, int shard, long epoch, TrackRows tracks, ByteBuffer lineage) {
             begin(scratch, version, TAG).putVarint(shard).putVarint(epoch);
             if (version == COMPACT) {
                 CompactRows.write(scratch, tracks);
@@ -37,7 +38,8 @@ public sealed interface UpdateFrame {
     default byte[] toBytes(int version) {
         return switch (this) {
             case Updates(int shard, long epoch, TrackRows tracks, Lineage lineage) ->
-                Updates.toBytes(new ByteWriter(256 + tracks.size() * 96), version, shard, epoch, tracks, lineage.encode());
+                Updates.toBytes(
+                        new ByteWriter(256 + tracks.size() * 96), version, shard, epoch, tracks, lineage.encode());
             case Cursor(String text, long logTime) -> {
                 ByteWriter out = begin(new ByteWriter(), version, Cursor.TAG).putString(text);
                 yield end(version == COMPACT ? out.putVarint(logTime) : out);
@@ -61,7 +63,12 @@ public sealed interface UpdateFrame {
         boolean isCompact = in.getVersion("an update frame", COMPACT) == COMPACT;
         int tag = in.getByte();
         return switch (tag) {
-            case Updates.TAG -> new Updates(in.getVarintAsInt(), in.getVarint(), isCompact ? CompactRows.read(in) : TrackRows.read(in), Lineage.read(in));
+            case Updates.TAG ->
+                new Updates(
+                        in.getVarintAsInt(),
+                        in.getVarint(),
+                        isCompact ? CompactRows.read(in) : TrackRows.read(in),
+                        Lineage.read(in));
             case Cursor.TAG -> new Cursor(in.getString(), isCompact ? in.getVarint() : 0);
             default -> throw new FormatException("an update frame has the unknown type " + tag);
         };

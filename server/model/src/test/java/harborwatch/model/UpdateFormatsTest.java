@@ -1,9 +1,9 @@
 package harborwatch.model;
 
-import static org.assertj.core.api.Assertions.within;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
@@ -80,13 +80,27 @@ class UpdateFormatsTest {
         rows.setVelocity(1, 0, 9);
         for (int i = 0; i < 1_000; i++) {
             int row = rows.add((1L << 50) + (random.nextLong(60_000) << 12));
-            rows.setHead(row, random.nextInt(5_000), Status.of(random.nextInt(2)), Kind.of(random.nextInt(4)), random.nextInt(40) < 4 ? 11 : 0);
-            rows.setPosition(row, 1799100903120L - random.nextInt(2_000), 390_000_000 + random.nextInt(1_000_000),
-                    230_000_000 + random.nextInt(10_000_000), random.nextInt(300) / 10f, i % 10 == 0 ? random.nextInt(9_000) : Float.NaN);
+            rows.setHead(
+                    row,
+                    random.nextInt(5_000),
+                    Status.of(random.nextInt(2)),
+                    Kind.of(random.nextInt(4)),
+                    random.nextInt(40) < 4 ? 11 : 0);
+            rows.setPosition(
+                    row,
+                    1799100903120L - random.nextInt(2_000),
+                    390_000_000 + random.nextInt(1_000_000),
+                    230_000_000 + random.nextInt(10_000_000),
+                    random.nextInt(300) / 10f,
+                    i % 10 == 0 ? random.nextInt(9_000) : Float.NaN);
             rows.setVelocity(row, random.nextInt(-900, 900) / 100f, random.nextInt(-900, 900) / 100f);
             String identity = i % 50 == 0 ? "uas:é" + i : i % 10 == 0 ? "icao:ffffff" : "mmsi:999999999";
             rows.setIdentity(row, Identity.keyOf(identity), i % 50 == 0 ? identity : null);
-            rows.setCondition(row, i % 3 == 0 ? Condition.of(Emergency.values()[i % 4], NavStatus.values()[i % 5], i) : Condition.NONE);
+            rows.setCondition(
+                    row,
+                    i % 3 == 0
+                            ? Condition.of(Emergency.values()[i % 4], NavStatus.values()[i % 5], i)
+                            : Condition.NONE);
         }
         byte[] bytes = new UpdateFrame.Updates(5, 9, rows, lineage).toBytes(UpdateFrame.COMPACT);
 

@@ -4,6 +4,7 @@ import harborwatch.api.standards.NameDirectory;
 import harborwatch.history.Backups;
 import harborwatch.history.History;
 import harborwatch.history.Retention;
+import harborwatch.model.SpareTime;
 import harborwatch.node.config.NodeConfig;
 import harborwatch.node.gossip.Gossip;
 import harborwatch.node.hosting.HostedShards;
@@ -34,7 +35,14 @@ record DataPath(
         var network = new StreamNetwork(peers, shards, gossip, System::nanoTime, firstRequestId);
         Router router = network.router();
         var context = new PictureContext(
-                shards, peers, directory, router::barrier, names, System::nanoTime, gossip.clock()::bestEstimateMs);
+                shards,
+                peers,
+                directory,
+                router::barrier,
+                names,
+                System::nanoTime,
+                gossip.clock()::bestEstimateMs,
+                SpareTime::waitedNanos);
         var picture = new Picture(context, thread("updates"), thread("views"));
         // History takes up to 1.4 times its budget, and a disk that it had filled would refuse observations for days.
         long mostForHistory = Files.getFileStore(config.data()).getTotalSpace() / 5 * 3;

@@ -45,7 +45,9 @@ class UpdateStreamTest {
 
         FakeSubscriber open(FakeCluster.Node node, Integer... shards) {
             var subscriber = new FakeSubscriber(this::read);
-            node.picture.subscribe(new UpdateQuery(true, true, new TreeSet<>(List.of(shards)), cursor), subscriber);
+            node.picture.subscribe(
+                    new UpdateQuery(true, UpdateFrame.FIXED_ROWS, true, new TreeSet<>(List.of(shards)), cursor),
+                    subscriber);
             return subscriber;
         }
 

@@ -75,7 +75,7 @@ final class StreamClient {
 
     private void read(byte[] frame) {
         switch (UpdateFrame.decode(ByteBuffer.wrap(frame, Integer.BYTES, frame.length - Integer.BYTES))) {
-            case UpdateFrame.Cursor(String text, _) -> cursor = Cursor.parse(text);
+            case UpdateFrame.Cursor line -> cursor = Cursor.parse(line.text());
             case UpdateFrame.Updates updates -> check(updates);
         }
     }

@@ -48,7 +48,7 @@ public final class ObservationEndpoints implements Endpoints {
                 request,
                 reads,
                 "application/x-ndjson",
-                () -> history.observations(query).thenApply(page -> lines(page, query)));
+                () -> history.observations(query).thenApplyAsync(page -> lines(page, query), Replies.SPARE_TIME));
     }
 
     private static ObservationQuery queryOf(RoutingContext request) {

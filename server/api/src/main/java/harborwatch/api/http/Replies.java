@@ -1,10 +1,9 @@
 package harborwatch.api.http;
 
-import java.util.concurrent.Executor;
-import harborwatch.model.SpareTime;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import harborwatch.control.Refusal;
 import harborwatch.model.FormatException;
+import harborwatch.model.SpareTime;
 import harborwatch.picture.port.PictureException;
 import harborwatch.stream.gateway.UnavailableException;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
@@ -55,7 +55,9 @@ public final class Replies {
 
     /** Completes when the reply has left this node's memory, which a slow reader can put off. */
     public static Future<Void> send(RoutingContext request, String contentType, byte[] body) {
-        request.response().putHeader(HttpHeaders.CONTENT_TYPE, contentType).putHeader(HttpHeaders.CONTENT_LENGTH, Integer.toString(body.length));
+        request.response()
+                .putHeader(HttpHeaders.CONTENT_TYPE, contentType)
+                .putHeader(HttpHeaders.CONTENT_LENGTH, Integer.toString(body.length));
         return sendFrom(request, body, 0);
     }
 

@@ -1,6 +1,5 @@
 package harborwatch.api.picture;
 
-import harborwatch.model.UpdateFrame;
 import harborwatch.api.access.Access;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Endpoints;
@@ -9,6 +8,7 @@ import harborwatch.api.http.Params;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.model.Bbox;
+import harborwatch.model.UpdateFrame;
 import harborwatch.picture.Picture;
 import harborwatch.picture.updates.Cursor;
 import harborwatch.picture.updates.UpdateQuery;
@@ -51,7 +51,8 @@ public final class PictureEndpoints implements Endpoints {
         String after = request.queryParams().get("after");
         var query = new UpdateQuery(
                 isBinary(request),
-                (int) Params.number(request, "version", UpdateFrame.FIXED_ROWS, UpdateFrame.COMPACT, UpdateFrame.FIXED_ROWS),
+                (int) Params.number(
+                        request, "version", UpdateFrame.FIXED_ROWS, UpdateFrame.COMPACT, UpdateFrame.FIXED_ROWS),
                 Params.flag(request, "lineage"),
                 shards(request),
                 after == null ? null : Cursor.parse(after.strip()));

@@ -1,15 +1,15 @@
 package harborwatch.api.picture;
 
-import java.util.concurrent.CompletableFuture;
-import harborwatch.api.http.Replies;
 import static harborwatch.model.JsonBytes.literal;
 
 import harborwatch.api.http.ApiException;
+import harborwatch.api.http.Replies;
 import harborwatch.model.JsonBytes;
 import harborwatch.model.TrackRows;
 import harborwatch.picture.view.TrackList;
 import io.vertx.ext.web.RoutingContext;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 
 /** Sends lists of tracks. A long one goes a slice at a time, as the client takes it and as the node has time. */
@@ -51,8 +51,10 @@ public final class TrackReplies {
 
     private static void sendFeatures(
             RoutingContext request, ChunkedReply reply, TrackList tracks, int from, JsonBytes out) {
-        Replies.when(request, CompletableFuture.supplyAsync(() -> writeSlice(tracks, from, out), Replies.SPARE_TIME), next ->
-                reply.write(List.of(out.take())).onSuccess(_ -> {
+        Replies.when(
+                request,
+                CompletableFuture.supplyAsync(() -> writeSlice(tracks, from, out), Replies.SPARE_TIME),
+                next -> reply.write(List.of(out.take())).onSuccess(_ -> {
                     if (next == tracks.size()) {
                         reply.end();
                     } else {

@@ -1,6 +1,5 @@
 package harborwatch.picture.follow;
 
-import java.util.function.Supplier;
 import harborwatch.picture.port.PictureContext;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -8,8 +7,8 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** One thread's view of the world. Whatever shares a loop shares its thread, and so needs no locks. */
 public final class Loop {

@@ -13,6 +13,7 @@ import java.util.function.LongSupplier;
  * @param barrier for a shard, the sequence of a commit that was appended after the call
  * @param nanoTime a monotonic clock
  * @param wallTimeMs this node's idea of the time, which no answer's correctness rests on
+ * @param waitedNanos a clock that runs only while the calling thread does not
  */
 public record PictureContext(
         LocalShards local,
@@ -21,4 +22,17 @@ public record PictureContext(
         IntFunction<CompletableFuture<Long>> barrier,
         Names names,
         LongSupplier nanoTime,
-        LongSupplier wallTimeMs) {}
+        LongSupplier wallTimeMs,
+        LongSupplier waitedNanos) {
+    /** For a thread that never waits for a core. */
+    public PictureContext(
+            LocalShards local,
+            Peers peers,
+            Directory directory,
+            IntFunction<CompletableFuture<Long>> barrier,
+            Names names,
+            LongSupplier nanoTime,
+            LongSupplier wallTimeMs) {
+        this(local, peers, directory, barrier, names, nanoTime, wallTimeMs, () -> 0);
+    }
+}

@@ -32,7 +32,8 @@ final class UpdateEncoder {
     }
 
     byte[] updates(Commit commit, UpdateQuery query) {
-        var key = new Key(commit.shard(), commit.position().sequence(), query.binary(), query.version(), query.lineage());
+        var key =
+                new Key(commit.shard(), commit.position().sequence(), query.binary(), query.version(), query.lineage());
         byte[] bytes = recent.get(key);
         if (bytes == null) {
             while (recentBytes > CACHE_BYTES) {
@@ -59,7 +60,8 @@ final class UpdateEncoder {
     private byte[] encode(Commit commit, UpdateQuery query) {
         if (query.binary()) {
             ByteBuffer encoded = query.lineage() ? commit.encodedLineage() : NO_LINEAGE;
-            return UpdateFrame.Updates.toBytes(scratch, query.version(), commit.shard(), commit.epoch(), commit.tracks(), encoded);
+            return UpdateFrame.Updates.toBytes(
+                    scratch, query.version(), commit.shard(), commit.epoch(), commit.tracks(), encoded);
         }
         Lineage lineage = query.lineage() ? commit.lineage() : null;
         UpdateJson.writeLines(json, commit.tracks(), lineage, commit.shard(), commit.epoch(), names);

@@ -10,6 +10,7 @@ import harborwatch.picture.port.Subscriber;
 import harborwatch.stream.commit.Commit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One subscriber's update stream. Its whole state is a cursor, so a slow subscriber only falls behind. */
@@ -94,8 +95,16 @@ final class UpdateStream {
             hasSent = true;
             sendWithCursor(new ArrayList<>(), merge, nowMs);
         }
-        if (hasSent && room > 0) {
-            sendBatch(merge, mayRead ? room : 0, nowMs);
+        if (!hasSent || room <= 0) {
+            return;
+        }
+        if (hasTurn && !turns.isResting(nowMs)) {
+            LongSupplier waitedNanos = feeds.loop().context().waitedNanos();
+            long before = waitedNanos.getAsLong();
+            sendBatch(merge, room, nowMs);
+            turns.onWaitedForCore(waitedNanos.getAsLong() - before, feeds.loop().nowMs());
+        } else {
+            sendBatch(merge, isBehind ? 0 : room, nowMs);
         }
     }
 

@@ -2,7 +2,6 @@ package harborwatch.picture.view;
 
 import static harborwatch.model.JsonBytes.literal;
 
-import com.google.common.primitives.Bytes;
 import harborwatch.model.JsonBytes;
 import harborwatch.model.Status;
 import harborwatch.model.UpdateJson;

@@ -2,6 +2,7 @@ package harborwatch.picture.view;
 
 import harborwatch.model.Bbox;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+
 /**
  * What changed in one tile after some stamp, encoded once for all the viewers that were at that stamp. Beside the records
  * it has what a viewer selects them by, in one flat array.

@@ -1,14 +1,14 @@
 package harborwatch.picture.view;
 
-import java.util.Objects;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import harborwatch.model.Bbox;
 import harborwatch.model.TrackRows;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package harborwatch.picture.view;
 
-import java.util.LinkedHashSet;
 import harborwatch.model.Bbox;
 import harborwatch.model.Identity;
 import harborwatch.model.Name;
@@ -20,6 +19,7 @@ import java.util.Collection;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -223,7 +223,14 @@ final class TileTable {
         }
     }
 
-    private void put(@Nullable Entry entry, boolean isReintroduced, TrackRows rows, int row, int shard, long epoch, long logTime) {
+    private void put(
+            @Nullable Entry entry,
+            boolean isReintroduced,
+            TrackRows rows,
+            int row,
+            int shard,
+            long epoch,
+            long logTime) {
         long id = rows.id(row);
         Status status = rows.status(row);
         if (status.isFinal()) {

@@ -1,7 +1,5 @@
 package harborwatch.picture.view;
 
-import it.unimi.dsi.fastutil.longs.LongCollection;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import harborwatch.picture.port.PictureException;
 import harborwatch.picture.port.Subscriber;
 import harborwatch.picture.view.ViewFormat.Header;
@@ -9,6 +7,8 @@ import harborwatch.picture.view.ViewFormat.StaleShard;
 import harborwatch.picture.view.ViewFormat.State;
 import harborwatch.stream.cluster.ClusterTime;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -1,12 +1,12 @@
 package harborwatch.picture.view;
 
-import java.util.function.LongSupplier;
-import harborwatch.picture.follow.Loop;
 import harborwatch.picture.follow.Feeds;
+import harborwatch.picture.follow.Loop;
 import harborwatch.picture.port.PictureContext;
 import harborwatch.picture.port.Subscriber;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /** A node's copy of the picture, and all the views and reads that it serves. */
 public final class Views {

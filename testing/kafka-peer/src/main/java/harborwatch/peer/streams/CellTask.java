@@ -114,7 +114,8 @@ final class CellTask {
 
         step.parcels().forEach((to, parcel) -> tell(to, new Input.Handoff(partition, parcel), nowMs));
         step.ghosts().forEach((to, ghosts) -> tell(to, new Input.Ghosts(partition, ghosts), nowMs));
-        byte[] updates = new UpdateFrame.Updates(partition, 0, step.changes(), step.lineage()).toBytes(UpdateFrame.FIXED_ROWS);
+        byte[] updates =
+                new UpdateFrame.Updates(partition, 0, step.changes(), step.lineage()).toBytes(UpdateFrame.FIXED_ROWS);
         context.forward(new Record<>(partition, updates, nowMs), TrackingApp.UPDATES);
         store.save(step, nowMs);
         repeats.save();
