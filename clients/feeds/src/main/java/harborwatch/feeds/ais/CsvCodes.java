@@ -19,7 +19,7 @@ final class CsvCodes {
             Map.entry("sailing", 8),
             Map.entry("pushing", 12),
             Map.entry("towing", 11),
-            Map.entry("unknown", AisValues.UNDEFINED_STATUS),
+            Map.entry("unknown value", AisValues.UNDEFINED_STATUS),
             Map.entry("defined", AisValues.UNDEFINED_STATUS));
 
     private static final List<Map.Entry<String, Integer>> SHIP_TYPES = List.of(
