@@ -11,6 +11,10 @@ final class Assignment {
     static final int NONE = -1;
     /** Bounds the work in an absurd crowd. A search that gets this far takes the best way out that it has seen. */
     private static final int MOST_COLUMNS_SEARCHED = 200;
+    /** Each row adds this many to what searches may use, which bounds the mean. */
+    private static final int USUAL_COLUMNS_SEARCHED = 6;
+
+    private static final int MOST_COLUMNS_SAVED = 2_000;
 
     private int rows;
     private int edges;
@@ -25,6 +29,8 @@ final class Assignment {
     private double[] price = new double[0];
     private double[] distance = new double[0];
     private int[] reachedBy = new int[0];
+    private boolean[] isSearched = new boolean[0];
+    private int searchesLeft;
     private final IntArrayList frontier = new IntArrayList();
     private final IntArrayList searched = new IntArrayList();
 
@@ -64,11 +70,14 @@ final class Assignment {
             price = new double[2 * columns];
             distance = new double[2 * columns];
             reachedBy = new int[2 * columns];
+            isSearched = new boolean[2 * columns];
         }
         Arrays.fill(rowOfColumn, 0, columns, NONE);
         Arrays.fill(reachedBy, 0, columns, NONE);
         Arrays.fill(price, 0, columns, 0);
+        searchesLeft = MOST_COLUMNS_SEARCHED;
         for (int row = 0; row < rows; row++) {
+            searchesLeft = Math.min(searchesLeft + USUAL_COLUMNS_SEARCHED, MOST_COLUMNS_SAVED);
             augment(row);
         }
     }
@@ -115,6 +124,8 @@ final class Assignment {
                 break;
             }
             searched.add(column);
+            isSearched[column] = true;
+            searchesLeft--;
             if (rowOfColumn[column] == NONE) {
                 shortest = distance[column];
                 freeColumn = column;
@@ -137,7 +148,7 @@ final class Assignment {
             double through = soFar + fullCost(edge);
             if (reachedBy[column] == NONE) {
                 frontier.add(column);
-            } else if (through >= distance[column] || searched.contains(column)) {
+            } else if (through >= distance[column] || isSearched[column]) {
                 continue;
             }
             distance[column] = through;
@@ -153,7 +164,7 @@ final class Assignment {
                 nearest = i;
             }
         }
-        return nearest == NONE || searched.size() == MOST_COLUMNS_SEARCHED ? NONE : frontier.removeInt(nearest);
+        return nearest == NONE || searchesLeft == 0 || searched.size() == MOST_COLUMNS_SEARCHED ? NONE : frontier.removeInt(nearest);
     }
 
     /** Gives the path's last row a column, or none, and each row before it the column that the next gave up. */
@@ -177,6 +188,7 @@ final class Assignment {
     private void forget(IntArrayList columns) {
         for (int i = 0; i < columns.size(); i++) {
             reachedBy[columns.getInt(i)] = NONE;
+            isSearched[columns.getInt(i)] = false;
         }
         columns.clear();
     }

@@ -25,7 +25,10 @@ final class Associator {
     private static final double COARSE_MARGIN = 2;
 
     private static final double GOOD_FIT_SQUARED = 8;
-    private static final int PLOTS_AT_ONCE = 64;
+    private static final int PLOTS_AT_ONCE = TrackIndex.SEARCHES_AT_ONCE;
+    /** A plot that fits this many tracks starts no more, or a stuck sensor would heap them up without end. */
+    private static final int MOST_ON_ONE_SPOT = 48;
+
     private static final int MOST_EDGES = 8;
     /** A plot this close to a track shows that the sensor covers the track. */
     private static final double COVER_MARGIN = 2.5;
@@ -147,13 +150,7 @@ final class Associator {
 
     /** Each stage fetches for many plots at once, so that their waits for memory overlap. */
     private void addRows(int from, int to) {
-        tracks.prefetch.forSearch(plots, from, to);
-        candidates.clear();
-        for (int row = from; row < to; row++) {
-            IntArrayList slots = gate.candidates(plots.get(row));
-            candidates.addElements(candidates.size(), slots.elements(), 0, slots.size());
-            firstCandidate[row - from + 1] = candidates.size();
-        }
+        tracks.index.nearEach(plots, from, to, Gate.SEARCH_SIGMAS, candidates, firstCandidate);
         tracks.prefetch.forGating(candidates);
         for (int row = from; row < to; row++) {
             addRow(plots.get(row), firstCandidate[row - from], firstCandidate[row - from + 1]);
@@ -162,6 +159,7 @@ final class Associator {
 
     private void addRow(Report plot, int from, int to) {
         int count = 0;
+        int fitting = 0;
         double newTrackCost = Math.min(newTrackCost(plot), coarsePlots.explain(plot, GATE_SQUARED) + COARSE_MARGIN);
         for (int i = from; i < to; i++) {
             Track track = tracks.at(candidates.getInt(i));
@@ -169,6 +167,9 @@ final class Associator {
                 continue;
             }
             double cost = gate.cost(track, plot, GATE_SQUARED) + Score.doubt(track) + WEAVING_COST * track.weaving();
+            if (cost < newTrackCost && ++fitting >= MOST_ON_ONE_SPOT && !track.isGhost()) {
+                plot.explainedBy = track;
+            }
             if (cost < newTrackCost
                     && edges.mayTake(track, plot)
                     && (mayTakeAnother(track, plot) || !tracks.looks.isTaken(track, plot))) {

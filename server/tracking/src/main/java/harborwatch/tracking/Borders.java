@@ -17,6 +17,9 @@ final class Borders {
     private static final long FORESIGHT_MS = 4_000;
 
     private static final int SETTLED_HITS = 10;
+    /** How finely a tile of each level is sampled for its owners. */
+    private static final int[] SURVEY_STEPS = {1, 4, 8};
+
     private static final int MOST_CACHED_TILES = 500_000;
 
     private final Territory territory;
@@ -26,6 +29,7 @@ final class Borders {
     private final Trails.Chord chord = new Trails.Chord();
     private final Sweep sweep = new Sweep();
     private final LongArrayList tiles = new LongArrayList();
+    private final Box box = new Box();
     private final Position position = new Position();
     private final IntSet found = new IntArraySet();
     private long revision;
@@ -43,7 +47,7 @@ final class Borders {
         long nowMs = clock.nowMs();
         if (track.hits < SETTLED_HITS || track.surveyedMs <= Math.max(revisedMs, nowMs - FORESIGHT_MS)) {
             found.clear();
-            addNeighbours(sweep.present(track, nowMs).widened(PLOT_SCATTER_M, track.isLive() ? FORESIGHT_MS : 0));
+            addNeighbours(sweep.present(track, nowMs).widen(PLOT_SCATTER_M, track.isLive() ? FORESIGHT_MS : 0));
             if (track.wasEverLive && track.speedSquared() > 1) {
                 addNeighbours(sweep.past(track, trails.chord(track, nowMs, chord), nowMs));
             }
@@ -56,7 +60,7 @@ final class Borders {
     int[] neighboursWithin(Track track, double distanceM) {
         forgetIfRevised();
         found.clear();
-        addNeighbours(sweep.present(track, clock.nowMs()).widened(distanceM, 0));
+        addNeighbours(sweep.present(track, clock.nowMs()).widen(distanceM, 0));
         return found.toIntArray();
     }
 
@@ -85,13 +89,15 @@ final class Borders {
     }
 
     private void addNeighbours(Sweep region) {
-        Tiling tiling = region.cover(tiles, position);
+        int level = region.bound(box, position);
+        Tiling tiling = Sweep.tiling(level);
+        tiling.cover(box, tiles);
         for (int i = 0; i < tiles.size(); i++) {
             long tile = tiles.getLong(i);
-            long key = tiling == Sweep.FINE ? tile : ~tile;
+            long key = tile * Sweep.LEVELS + level;
             int[] neighbours = neighboursByTile.get(key);
             if (neighbours == null) {
-                neighbours = survey(tiling, tile, tiling == Sweep.FINE ? 1 : 4);
+                neighbours = survey(tiling, tile, SURVEY_STEPS[level]);
                 neighboursByTile.put(key, neighbours);
             }
             for (int neighbour : neighbours) {

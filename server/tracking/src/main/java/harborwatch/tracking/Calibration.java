@@ -108,7 +108,7 @@ final class Calibration {
         double nearestM = Double.MAX_VALUE;
         IntArrayList slots = tracks.index.near(plot.position, plot.timeMs, jumpReach, 1);
         // A search that was cut short may lack the plot's own track.
-        for (int i = 0; i < slots.size() && slots.size() < SweepGrid.MOST_FOUND; i++) {
+        for (int i = 0; i < slots.size() && slots.size() < Search.MOST_FOUND; i++) {
             Track track = tracks.at(slots.getInt(i));
             if (track != null
                     && track.wasEverLive

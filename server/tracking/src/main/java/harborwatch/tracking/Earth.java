@@ -1,5 +1,6 @@
 package harborwatch.tracking;
 
+import java.util.Arrays;
 import java.util.function.DoubleUnaryOperator;
 
 /** Short distances on the WGS 84 ellipsoid, poles and antimeridian included, by table instead of trigonometry. */
@@ -19,6 +20,11 @@ final class Earth {
     private static final double[] EAST_SCALE =
             tabulate(lat -> RADIANS_PER_E7 * EQUATOR_RADIUS_M * StrictMath.cos(lat) / flattening(lat));
 
+    private static final double[] INVERSE_EAST_SCALE =
+            Arrays.stream(EAST_SCALE).map(scale -> 1 / Math.max(scale, 1e-12)).toArray();
+
+    static final double MOST_LAT_E7_PER_M = 1 / metresPerLatE7(0);
+
     private Earth() {}
 
     static boolean isPolar(int latE7) {
@@ -31,6 +37,12 @@ final class Earth {
 
     static double metresPerLonE7(int latE7) {
         return interpolate(EAST_SCALE, latE7);
+    }
+
+    /** Errs on the large side. */
+    static double mostLonE7PerM(int latE7) {
+        int fromPole = POLE_E7 - Math.abs(latE7);
+        return isPolar(latE7) ? 1 / (metresPerLonE7(latE7) + 1e-12) : INVERSE_EAST_SCALE[fromPole >> STEP_BITS];
     }
 
     static double sine(int latE7) {
@@ -46,7 +58,7 @@ final class Earth {
     }
 
     static int clampLatitude(long latE7) {
-        return Math.clamp(latE7, -POLE_E7, POLE_E7);
+        return latE7 > POLE_E7 ? POLE_E7 : latE7 < -POLE_E7 ? -POLE_E7 : (int) latE7;
     }
 
     private static double interpolate(double[] table, int latE7) {

@@ -7,7 +7,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 final class Gate {
     static final double NO_FIT = Double.POSITIVE_INFINITY;
 
-    private static final double SEARCH_SIGMAS = 4;
+    static final double SEARCH_SIGMAS = 4;
     /** Beyond this squared distance the cost grows slowly, since manoeuvres and bad plots give errors a long tail. */
     private static final double TAIL_START = 14;
 

@@ -20,10 +20,6 @@ final class Prefetch {
         this.tracks = tracks;
     }
 
-    void forSearch(List<Report> plots, int from, int to) {
-        checksum += tracks.index.fetchBuckets(plots, from, to);
-    }
-
     void forGating(IntArrayList slots) {
         int sum = 0;
         for (int i = 0; i < slots.size(); i++) {

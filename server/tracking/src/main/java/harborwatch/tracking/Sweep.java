@@ -2,18 +2,22 @@ package harborwatch.tracking;
 
 import static harborwatch.tracking.Numbers.square;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /** Where reports of a track could lie: within a reach of a straight course, over a span of time. */
 final class Sweep {
     static final Tiling FINE = new Tiling(15);
     static final Tiling COARSE = new Tiling(18);
 
+    private static final Tiling WIDE = new Tiling(21);
+
+    static final int LEVELS = 3;
+
     private static final long OLDEST_REPORT_MS = 31_000;
     private static final long RECENT_MS = 4_000;
     private static final long AHEAD_MS = 1_500;
     private static final double SIGMAS = 3;
     private static final double LARGEST_FINE_M = 800;
+    private static final double LARGEST_COARSE_M = 3_000;
     private static final double LARGEST_M = 15_000;
     private static final double LARGEST_REACH_M = 4_000;
     /** A transponder's own reports find its track wherever it is, and they can be minutes apart. */
@@ -27,6 +31,10 @@ final class Sweep {
     float reachM;
     private long fromMs;
     private long toMs;
+
+    static Tiling tiling(int level) {
+        return level == 0 ? FINE : level == 1 ? COARSE : WIDE;
+    }
 
     /** How fast the region that a track may be in grows. A fast object can turn, or be timed by a wrong clock. */
     static double spreadMps(Track track) {
@@ -51,18 +59,23 @@ final class Sweep {
         return along(track, chord.eastMps, chord.northMps, chord.strayM);
     }
 
-    /** A copy that reaches further and lasts longer. */
-    Sweep widened(double extraM, long extraMs) {
-        var wider = new Sweep();
-        wider.latE7 = latE7;
-        wider.lonE7 = lonE7;
-        wider.timeMs = timeMs;
-        wider.eastMps = eastMps;
-        wider.northMps = northMps;
-        wider.reachM = (float) (reachM + extraM);
-        wider.fromMs = fromMs;
-        wider.toMs = toMs + extraMs;
-        return wider;
+    Sweep copy(Sweep other) {
+        latE7 = other.latE7;
+        lonE7 = other.lonE7;
+        timeMs = other.timeMs;
+        eastMps = other.eastMps;
+        northMps = other.northMps;
+        reachM = other.reachM;
+        fromMs = other.fromMs;
+        toMs = other.toMs;
+        return this;
+    }
+
+    /** Makes it reach further and last longer. */
+    Sweep widen(double extraM, long extraMs) {
+        reachM += (float) extraM;
+        toMs += extraMs;
+        return this;
     }
 
     boolean contains(Sweep other, Offset scratch) {
@@ -74,16 +87,16 @@ final class Sweep {
                 && gapSquared(other, scratch, other.fromMs) <= square(reachM - other.reachM / 2);
     }
 
-    /** Lists the tiles that it touches, and returns their tiling. */
-    Tiling cover(LongArrayList tiles, Position scratch) {
+    /** Sets a box around it, and returns the level of the finest tiling in which that touches few tiles. */
+    int bound(Box box, Position scratch) {
         double halfS = (toMs - fromMs) * 0.5e-3;
         double middleS = (fromMs - timeMs) * 1e-3 + halfS;
         double halfWidth = Numbers.clamp(Math.abs(eastMps) * halfS + reachM, 0, LARGEST_M);
         double halfHeight = Numbers.clamp(Math.abs(northMps) * halfS + reachM, 0, LARGEST_M);
         scratch.set(latE7, lonE7).move(eastMps * middleS, northMps * middleS);
-        Tiling tiling = halfWidth + halfHeight < 2 * LARGEST_FINE_M ? FINE : COARSE;
-        tiling.cover(scratch.latE7, scratch.lonE7, halfWidth, halfHeight, tiles);
-        return tiling;
+        box.around(scratch.latE7, scratch.lonE7, halfWidth, halfHeight);
+        double halfSizeM = (halfWidth + halfHeight) / 2;
+        return halfSizeM < LARGEST_FINE_M ? 0 : halfSizeM < LARGEST_COARSE_M ? 1 : 2;
     }
 
     private double gapSquared(Sweep other, Offset toOther, long atMs) {

@@ -1,9 +1,13 @@
 package harborwatch.tracking;
 
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /** Divides the Earth into near-square tiles: bands of latitude, each cut into as many columns as fit. */
 final class Tiling {
+    private static final long PER_FULL_TURN = Long.divideUnsigned(-1, Earth.FULL_TURN_E7);
+
     private final int heightBits;
     private final int[] columnsOfBand;
 
@@ -23,25 +27,35 @@ final class Tiling {
 
     long tileAt(int latE7, int lonE7) {
         int band = band(latE7);
-        return tile(band, column(columnsOfBand[band], lonE7));
+        return (long) band << 32 | wrap(columnsOfBand[band], column(columnsOfBand[band], lonE7));
     }
 
     /** Replaces the contents of {@code tiles} with those that a box around a position touches. */
     void cover(int latE7, int lonE7, double halfWidthM, double halfHeightM, LongArrayList tiles) {
+        cover(new Box().around(latE7, lonE7, halfWidthM, halfHeightM), tiles);
+    }
+
+    void cover(Box box, LongArrayList tiles) {
         tiles.clear();
-        boolean polar = Earth.isPolar(latE7);
-        double radiusM = polar ? Math.hypot(halfWidthM, halfHeightM) : halfWidthM;
-        long halfHeightE7 = (long) ((polar ? radiusM : halfHeightM) / Earth.metresPerLatE7(latE7));
-        int south = Earth.clampLatitude(latE7 - halfHeightE7);
-        int north = Earth.clampLatitude(latE7 + halfHeightE7);
-        double narrowest = Earth.metresPerLonE7(Math.max(-south, north));
-        long halfWidthE7 = (long) Numbers.clamp(radiusM / (narrowest + 1e-12), 0, Earth.FULL_TURN_E7);
-        for (int band = band(south); band <= band(north); band++) {
+        for (int band = band(box.southE7); band <= band(box.northE7); band++) {
             int columns = columnsOfBand[band];
-            int first = column(columns, lonE7 - halfWidthE7);
-            int last = Math.min(column(columns, lonE7 + halfWidthE7), first + columns - 1);
+            int first = column(columns, box.westE7);
+            int last = Math.min(column(columns, box.eastE7), first + columns - 1);
             for (int column = first; column <= last; column++) {
-                tiles.add(tile(band, column));
+                tiles.add((long) band << 32 | wrap(columns, column));
+            }
+        }
+    }
+
+    /** Appends a hash of each tile that a box touches. Neighbours in a band get neighbouring numbers. */
+    void hash(Box box, int mask, IntArrayList hashes) {
+        for (int band = band(box.southE7); band <= band(box.northE7); band++) {
+            int columns = columnsOfBand[band];
+            int first = column(columns, box.westE7);
+            int last = Math.min(column(columns, box.eastE7), first + columns - 1);
+            int start = HashCommon.mix(band << 5 | heightBits);
+            for (int column = first; column <= last; column++) {
+                hashes.add((start + wrap(columns, column)) & mask);
             }
         }
     }
@@ -65,12 +79,12 @@ final class Tiling {
         return Earth.clampLatitude(((long) band << heightBits) - Earth.POLE_E7);
     }
 
+    /** Multiplies by the inverse of a full turn, in fixed point. */
     private static int column(int columns, long lonE7) {
-        return (int) Math.floor((lonE7 * (1.0 / Earth.FULL_TURN_E7) + 0.5) * columns);
+        return (int) Math.multiplyHigh((lonE7 + Earth.FULL_TURN_E7 / 2) * columns, PER_FULL_TURN);
     }
 
-    private long tile(int band, int column) {
-        int columns = columnsOfBand[band];
-        return (long) band << 32 | (column >= 0 && column < columns ? column : Math.floorMod(column, columns));
+    private static int wrap(int columns, int column) {
+        return column >= 0 && column < columns ? column : Math.floorMod(column, columns);
     }
 }

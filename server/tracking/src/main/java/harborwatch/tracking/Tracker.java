@@ -28,6 +28,7 @@ public final class Tracker implements Tracking {
     private final Edges edges;
     private final Lifecycle lifecycle;
     private final LateReports lateReports;
+    private final Budget budget;
     private final Associator associator;
     private long reviewedUntilMs;
     private long lessonsAwakeMs;
@@ -40,6 +41,7 @@ public final class Tracker implements Tracking {
     /** For fitting and trying other odds. */
     public Tracker(Territory territory, LongSupplier newTrackIds, DoubleOdds doubleOdds) {
         changes = new Changes(tracks, inbox, newTrackIds);
+        budget = new Budget(tracks.index, changes);
         edges = new Edges(territory, tracks, sensors, inbox, changes, clock);
         lifecycle = new Lifecycle(tracks, sensors, changes, edges, doubleOdds, clock);
         lateReports = new LateReports(tracks, changes, clock);
@@ -136,14 +138,19 @@ public final class Tracker implements Tracking {
             sensors.upkeep(REVIEW_MS);
         }
         reviewedUntilMs = clock.awakeMs();
-        tracks.forNextShare((double) dueMs / REVIEW_MS, this::review);
+        budget.open(dueMs);
+        tracks.forNextShare((double) dueMs / REVIEW_MS, track -> {
+            review(track);
+            return budget.spend(Budget.REVIEW);
+        });
     }
 
     private void review(Track track) {
-        boolean dormant = clock.awakeMs() - track.heardAwakeMs > DORMANT_MS
-                && track.speedSquared() < 1
-                && track.neighbours.length == 0;
-        if (track.reviews++ % DORMANT_REVIEWS != 0 && dormant) {
+        boolean dormant = TrackIndex.isLost(track, clock.nowMs() - REVIEW_MS)
+                || (clock.awakeMs() - track.heardAwakeMs > DORMANT_MS
+                        && track.speedSquared() < 1
+                        && track.neighbours.length == 0);
+        if (track.reviews++ % DORMANT_REVIEWS != 0 && dormant && !track.isGhost()) {
             return;
         }
         tracks.index.follow(track);

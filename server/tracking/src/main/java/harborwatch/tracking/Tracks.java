@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** All tracks and ghosts, by slot and by id, with the flat arrays that hold the rest of their state. */
@@ -93,17 +94,19 @@ final class Tracks {
         }
     }
 
-    /** Visits a share of the slots, carrying on from where the last call stopped. The action may remove tracks. */
-    void forNextShare(double share, Consumer<Track> action) {
-        for (visitsDue += Math.min(share, 1) * slots; visitsDue >= 1; visitsDue--) {
+    /**
+     * Visits a share of the slots, carrying on from where the last call stopped. The action may remove tracks. Once it
+     * returns false, the rest of the share is left for the next call.
+     */
+    void forNextShare(double share, Predicate<Track> action) {
+        boolean goOn = true;
+        for (visitsDue = Math.min(visitsDue + share * slots, slots); visitsDue >= 1 && goOn; visitsDue--) {
             nextVisit = nextVisit + 1 < slots ? nextVisit + 1 : 0;
             if (nextVisit % VISITS_AT_ONCE == 0) {
                 prefetch.forReview(nextVisit, Math.min(nextVisit + VISITS_AT_ONCE, slots));
             }
             Track track = bySlot[nextVisit];
-            if (track != null) {
-                action.accept(track);
-            }
+            goOn = track == null || action.test(track);
         }
     }
 

@@ -1,0 +1,34 @@
+package harborwatch.tracking;
+
+/**
+ * What a step may spend on upkeep: about a third of the time since the last one, and rows that fit a record. Work is
+ * counted and not timed, so that the tracker stays deterministic. Its unit is one entry of the index, about 3 ns.
+ */
+final class Budget {
+    static final int REVIEW = 200;
+
+    private static final long WORK_PER_MS = 100_000;
+    private static final long LONGEST_MS = 1_000;
+    private static final int MOST_ROWS = 20_000;
+
+    private final TrackIndex index;
+    private final Changes changes;
+    private long workLimit;
+    private int rowLimit;
+
+    Budget(TrackIndex index, Changes changes) {
+        this.index = index;
+        this.changes = changes;
+    }
+
+    void open(long elapsedMs) {
+        workLimit = index.work() + Math.min(elapsedMs, LONGEST_MS) * WORK_PER_MS;
+        rowLimit = changes.rows.size() + MOST_ROWS;
+    }
+
+    /** Counts work besides that of searches. Returns false once the budget is used up. */
+    boolean spend(int work) {
+        workLimit -= work;
+        return index.work() < workLimit && changes.rows.size() < rowLimit;
+    }
+}
