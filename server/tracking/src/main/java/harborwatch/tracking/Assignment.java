@@ -164,7 +164,9 @@ final class Assignment {
                 nearest = i;
             }
         }
-        return nearest == NONE || searchesLeft == 0 || searched.size() == MOST_COLUMNS_SEARCHED ? NONE : frontier.removeInt(nearest);
+        return nearest == NONE || searchesLeft == 0 || searched.size() == MOST_COLUMNS_SEARCHED
+                ? NONE
+                : frontier.removeInt(nearest);
     }
 
     /** Gives the path's last row a column, or none, and each row before it the column that the next gave up. */

@@ -13,8 +13,8 @@ final class Box {
         long halfHeightE7 = (long) ((polar ? radiusM : halfHeightM) * Earth.MOST_LAT_E7_PER_M);
         southE7 = Earth.clampLatitude(latE7 - halfHeightE7);
         northE7 = Earth.clampLatitude(latE7 + halfHeightE7);
-        long halfWidthE7 = Math.min(
-                (long) (radiusM * Earth.mostLonE7PerM(Math.max(-southE7, northE7))), Earth.FULL_TURN_E7 / 2);
+        long halfWidthE7 =
+                Math.min((long) (radiusM * Earth.mostLonE7PerM(Math.max(-southE7, northE7))), Earth.FULL_TURN_E7 / 2);
         westE7 = lonE7 - halfWidthE7;
         eastE7 = lonE7 + halfWidthE7;
         return this;

@@ -193,8 +193,7 @@ final class Lifecycle {
 
     /** Coarse plots cannot tell a track from a sharp one within their reach, nor from any if that exceeds a search. */
     private boolean isTooCoarseToTell(Track track) {
-        return track.isCoarse()
-                && (track.lastErrorM > Search.WIDEST_M || duplicates.hasSharpTrackWithinError(track));
+        return track.isCoarse() && (track.lastErrorM > Search.WIDEST_M || duplicates.hasSharpTrackWithinError(track));
     }
 
     private boolean isVague(Track track) {

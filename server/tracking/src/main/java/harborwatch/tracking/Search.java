@@ -18,7 +18,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 final class Search {
     static final int MOST_FOUND = 64;
 
-    private static final double WIDEST_M = 2_500;
+    static final double WIDEST_M = 2_500;
     private static final int MOST_READ = 1_500;
 
     private final SweepGrid present;

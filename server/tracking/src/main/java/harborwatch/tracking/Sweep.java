@@ -2,7 +2,6 @@ package harborwatch.tracking;
 
 import static harborwatch.tracking.Numbers.square;
 
-
 /** Where reports of a track could lie: within a reach of a straight course, over a span of time. */
 final class Sweep {
     static final Tiling FINE = new Tiling(15);

@@ -80,7 +80,7 @@ final class SensorMix {
             desk.step();
         }
         int[] tracks = new int[OBJECTS];
-        desk.liveRows().forEach(row -> tracks[objectOf(desk.picture.rows().id(row))]++);
+        desk.liveRows().forEach(row -> tracks[objectOf(row)]++);
         for (int object = 0; object < OBJECTS; object++) {
             doubledS[object] = tracks[object] > 1 ? doubledS[object] + 1 : 0;
             longestDoubleS = Math.max(longestDoubleS, doubledS[object]);
@@ -88,8 +88,15 @@ final class SensorMix {
         }
     }
 
-    int objectOf(long track) {
-        List<Integer> sources = sourcesByTrack.get(track);
+    /** A track that has just given up its id has no lineage under its new one, and counts for the nearest object. */
+    private int objectOf(int row) {
+        List<Integer> sources = sourcesByTrack.get(desk.picture.rows().id(row));
+        if (sources == null) {
+            double timeS = (desk.picture.rows().time(row) - Desk.START_MS) * 1e-3;
+            return Collections.min(
+                    IntStream.range(0, OBJECTS).boxed().toList(),
+                    Comparator.comparingDouble(object -> desk.missM(row, eastM(object, timeS), northM(object, timeS))));
+        }
         return Collections.max(sources, Comparator.comparingInt(source -> Collections.frequency(sources, source)));
     }
 

@@ -9,11 +9,15 @@ import org.junit.jupiter.api.Test;
 class SensorMixTest {
     private static final int MIXES = 400;
 
+    /** Kept in place of the mix, whose trackers take megabytes. */
+    private record Outcome(String mix, int longestDoubleS, double shownShare) {}
+
     /** The mixes that still break the promise mostly have a sensor that is 100 m off and does not say so. */
     @Test
     void fewMixesOfSensorsShowAnObjectTwice() {
-        List<SensorMix> mixes = LongStream.range(5_000, 5_000 + MIXES)
+        List<Outcome> mixes = LongStream.range(5_000, 5_000 + MIXES)
                 .mapToObj(seed -> new SensorMix(seed).play())
+                .map(mix -> new Outcome(mix.toString(), mix.longestDoubleS, mix.shownShare))
                 .toList();
 
         assertThat(mixes.stream().filter(mix -> mix.longestDoubleS > 10)).hasSizeLessThan(MIXES / 50);

@@ -1,5 +1,6 @@
 package harborwatch.benchmarks.tracker;
 
+import com.google.common.primitives.ImmutableDoubleArray;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
@@ -28,10 +29,10 @@ final class AwkwardTraffic {
         BURST_MS(40, 1_000, 2_400),
         LATITUDE(39, 80, 89.99);
 
-        private final double[] values;
+        private final ImmutableDoubleArray values;
 
         Trait(double... values) {
-            this.values = values;
+            this.values = ImmutableDoubleArray.copyOf(values);
         }
     }
 
@@ -43,7 +44,7 @@ final class AwkwardTraffic {
 
     static AwkwardTraffic draw(RandomGenerator random) {
         return new AwkwardTraffic(Arrays.stream(Trait.values())
-                .mapToInt(trait -> random.nextInt(trait.values.length))
+                .mapToInt(trait -> random.nextInt(trait.values.length()))
                 .toArray());
     }
 
@@ -56,7 +57,7 @@ final class AwkwardTraffic {
     AwkwardTraffic vary(RandomGenerator random) {
         int[] varied = choices.clone();
         random.ints(2, 0, varied.length)
-                .forEach(trait -> varied[trait] = random.nextInt(Trait.values()[trait].values.length));
+                .forEach(trait -> varied[trait] = random.nextInt(Trait.values()[trait].values.length()));
         return new AwkwardTraffic(varied);
     }
 
@@ -107,6 +108,6 @@ final class AwkwardTraffic {
     }
 
     private double get(Trait trait) {
-        return trait.values[choices[trait.ordinal()]];
+        return trait.values.get(choices[trait.ordinal()]);
     }
 }

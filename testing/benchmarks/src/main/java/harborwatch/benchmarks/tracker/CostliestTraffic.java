@@ -3,6 +3,7 @@ package harborwatch.benchmarks.tracker;
 import harborwatch.checker.offline.Partitioning;
 import harborwatch.checker.offline.TrackerGroup;
 import harborwatch.model.Observations;
+import harborwatch.tracking.DoubleOdds;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -51,7 +52,7 @@ public final class CostliestTraffic {
     }
 
     private static Trial play(AwkwardTraffic traffic) {
-        var trackers = new TrackerGroup(new Partitioning(3, 9));
+        var trackers = new TrackerGroup(new Partitioning(3, 9), DoubleOdds.FITTED);
         var random = new SplittableRandom(1);
         var batch = new Observations();
         long reports = 0;
