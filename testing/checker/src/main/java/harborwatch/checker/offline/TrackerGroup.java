@@ -9,6 +9,8 @@ import harborwatch.tracking.SensorEstimate;
 import harborwatch.tracking.Step;
 import harborwatch.tracking.Territory;
 import harborwatch.tracking.Tracker;
+import harborwatch.tracking.Tracking;
+import harborwatch.tracking.jipda.JipdaTracker;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -86,7 +88,7 @@ public final class TrackerGroup {
         final int number;
         final Observations admitted = new Observations();
         final TrackTable committed = new TrackTable();
-        Tracker tracker;
+        Tracking tracker;
         byte[] lessons = {};
 
         Member(int number) {
@@ -94,8 +96,10 @@ public final class TrackerGroup {
             tracker = newTracker();
         }
 
-        Tracker newTracker() {
-            return new Tracker(this, () -> ++lastTrackId, doubleOdds);
+        Tracking newTracker() {
+            return JipdaTracker.ON_TRIAL
+                    ? new JipdaTracker(() -> ++lastTrackId)
+                    : new Tracker(this, () -> ++lastTrackId, doubleOdds);
         }
 
         Step step(long nowMs) {
