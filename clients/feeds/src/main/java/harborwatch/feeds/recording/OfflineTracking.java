@@ -5,7 +5,6 @@ import harborwatch.tracking.Step;
 import harborwatch.tracking.Territory;
 import harborwatch.tracking.Tracker;
 import harborwatch.tracking.Tracking;
-import harborwatch.tracking.jipda.JipdaTracker;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -21,9 +20,7 @@ public final class OfflineTracking {
     private OfflineTracking() {}
 
     public static void run(Timeline timeline, Consumer<Step> steps) throws IOException {
-        Tracking tracker = JipdaTracker.ON_TRIAL
-                ? new JipdaTracker(new AtomicLong()::incrementAndGet)
-                : new Tracker(Territory.EVERYWHERE, new AtomicLong()::incrementAndGet);
+        Tracking tracker = new Tracker(Territory.EVERYWHERE, new AtomicLong()::incrementAndGet);
         var batch = new Observations();
         while (timeline.hasNext()) {
             long nowMs = Math.ceilDiv(timeline.nextTimeMs(), STEP_MS) * STEP_MS;

@@ -9,8 +9,6 @@ import harborwatch.tracking.SensorEstimate;
 import harborwatch.tracking.Step;
 import harborwatch.tracking.Territory;
 import harborwatch.tracking.Tracker;
-import harborwatch.tracking.Tracking;
-import harborwatch.tracking.jipda.JipdaTracker;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -88,7 +86,7 @@ public final class TrackerGroup {
         final int number;
         final Observations admitted = new Observations();
         final TrackTable committed = new TrackTable();
-        Tracking tracker;
+        Tracker tracker;
         byte[] lessons = {};
 
         Member(int number) {
@@ -96,10 +94,8 @@ public final class TrackerGroup {
             tracker = newTracker();
         }
 
-        Tracking newTracker() {
-            return JipdaTracker.ON_TRIAL
-                    ? new JipdaTracker(() -> ++lastTrackId)
-                    : new Tracker(this, () -> ++lastTrackId, doubleOdds);
+        Tracker newTracker() {
+            return new Tracker(this, () -> ++lastTrackId, doubleOdds);
         }
 
         Step step(long nowMs) {
