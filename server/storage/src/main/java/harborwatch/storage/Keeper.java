@@ -36,8 +36,6 @@ import org.slf4j.LoggerFactory;
 final class Keeper implements RaftMember.Owner {
     private static final Logger log = LoggerFactory.getLogger(Keeper.class);
     private static final Duration TICK = Duration.ofSeconds(1);
-    // On a small disk, all logs together must not outgrow the room between two checkpoints.
-    private static final int SHARE_OF_ROOM_BETWEEN_CHECKPOINTS = 32;
     private static final Duration SLOW_RETRY = Duration.ofSeconds(3);
     private static final Duration FAILURES_COUNT_FOR = Duration.ofSeconds(10);
     private static final Duration CLOSE_WITHIN = Duration.ofMinutes(2);
@@ -59,8 +57,7 @@ final class Keeper implements RaftMember.Owner {
     private volatile @Nullable Throwable failure;
     private volatile long neededIndex = -1;
     private long nextCutNs = System.nanoTime();
-    private long nextCheckpointNs;
-    private long checkpointedBytes;
+    private final CheckpointSchedule checkpoints;
     private volatile DiskRoom.Level room = DiskRoom.Level.AMPLE;
     private long nextNoticeNs = System.nanoTime() + GATE_NOTICE_EVERY.toNanos();
 
@@ -79,10 +76,8 @@ final class Keeper implements RaftMember.Owner {
         this.delivery = delivery;
         exports = new Exports(folder, delivery);
 
-        // Logs that start together should not all write their checkpoints together.
-        nextCheckpointNs = System.nanoTime()
-                + ThreadLocalRandom.current()
-                        .nextLong(services.retention().checkpointEvery().toNanos());
+        checkpoints = new CheckpointSchedule(
+                services.retention().checkpointEvery(), System::nanoTime, ThreadLocalRandom.current());
         thread = Thread.ofPlatform().name("log-" + group + "-keeper").daemon().unstarted(this::keep);
     }
 
@@ -162,7 +157,7 @@ final class Keeper implements RaftMember.Owner {
         failure = null;
         neededIndex = -1;
         LogCutter cutter = new LogCutter(services.retention(), disk.files().times());
-        checkpointedBytes = 0;
+        checkpoints.onLogOpened();
         boolean yields = membersHint.getFirst() != services.self();
         RaftMember.Parts parts = new RaftMember.Parts(
                 group,
@@ -243,16 +238,10 @@ final class Keeper implements RaftMember.Owner {
     }
 
     private void checkpointIfDue(LogFiles files) {
-        long written = files.bytesWritten();
-        long allowed = Math.max(0, services.room().spareBytes()) / SHARE_OF_ROOM_BETWEEN_CHECKPOINTS;
-        boolean due = System.nanoTime() - nextCheckpointNs >= 0
-                || written - checkpointedBytes > Math.max(allowed, LogFiles.SEGMENT_BYTES / 4);
-        if (!due || delivery.lastIndex() <= folder.checkpointEnd().index()) {
+        if (delivery.lastIndex() <= folder.checkpointEnd().index()
+                || !checkpoints.beginIfDue(files.bytesWritten(), services.room().spareBytes())) {
             return;
         }
-        checkpointedBytes = written;
-        nextCheckpointNs =
-                System.nanoTime() + services.retention().checkpointEvery().toNanos();
         try {
             folder.save(delivery.capture());
         } catch (IOException e) {

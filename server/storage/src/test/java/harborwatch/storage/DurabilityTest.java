@@ -11,11 +11,13 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nothing is confirmed before it is on disk, while writes stall and fail. {@code -Dseeds=50} runs more. */
 class DurabilityTest extends LogFixture {
@@ -135,6 +137,35 @@ class DurabilityTest extends LogFixture {
         }
         write(1, MARK_BYTES);
         awaitComplete(1, 2, 3);
+    }
+
+    /** A follower commits by itself an entry that needs only its copy, so it must not be told so of any other. */
+    @ParameterizedTest(name = "of {0} members")
+    @ValueSource(ints = {3, 5})
+    void noReplicaAppliesAnEntryThatIsOneDiskShortOfAMajority(int count) throws Exception {
+        int[] all = IntStream.rangeClosed(1, count).toArray();
+        for (int node : all) {
+            nodes.giveFaultyDisk(node);
+            start(node, IntStream.of(all).boxed().toList());
+        }
+        write(3, MARK_BYTES);
+        awaitComplete(all);
+        int leader = leader();
+        int follower = leader % count + 1;
+        int[] stalled = IntStream.of(all)
+                .filter(node -> node != follower && (count == 3 || node != leader))
+                .toArray();
+
+        IntStream.of(stalled).forEach(node -> nodes.disk(node).stallAfter(0));
+        ask(leader, ledger -> ledger.append(4, MARK_BYTES));
+        await("the follower's copy", () -> nodes.disk(follower).holds(Ledger.entry(4, MARK_BYTES)));
+        Thread.sleep(300);
+        assertThat(this.<List<Long>>ask(follower, ledger -> List.copyOf(ledger.numbers)))
+                .isEqualTo(written);
+
+        IntStream.of(stalled).forEach(node -> nodes.disk(node).mend());
+        write(1, MARK_BYTES);
+        awaitComplete(all);
     }
 
     private void commitWhileADiskStalls(SplittableRandom random) throws Exception {

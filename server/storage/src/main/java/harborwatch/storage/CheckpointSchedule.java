@@ -1,0 +1,44 @@
+package harborwatch.storage;
+
+import java.time.Duration;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+
+/** Weighs the CPU of a replica's checkpoints against the log that a restart must read, and the room that it takes. */
+final class CheckpointSchedule {
+    private static final long BYTES_TO_REPLAY = 32 << 20;
+    private static final int MOST_IN_AN_INTERVAL = 3;
+    // On a small disk, all logs together must not outgrow the room between two checkpoints.
+    private static final int SHARE_OF_ROOM = 32;
+    private static final long LEAST_BYTES = 1 << 20;
+
+    private final long intervalNs;
+    private final LongSupplier nanoTime;
+    private long lastNs;
+    private long lastBytes;
+
+    CheckpointSchedule(Duration interval, LongSupplier nanoTime, RandomGenerator random) {
+        this.nanoTime = nanoTime;
+        intervalNs = interval.toNanos();
+        // The first comes early, and logs that start together do not write theirs together.
+        lastNs = nanoTime.getAsLong() - intervalNs + random.nextLong(intervalNs / MOST_IN_AN_INTERVAL);
+    }
+
+    void onLogOpened() {
+        lastBytes = 0;
+    }
+
+    /** True if a checkpoint is due, which the caller then writes. {@code logBytes} counts from the log's opening. */
+    boolean beginIfDue(long logBytes, long spareBytes) {
+        long ageNs = nanoTime.getAsLong() - lastNs;
+        long bytes = logBytes - lastBytes;
+        boolean due = ageNs >= intervalNs
+                || (ageNs >= intervalNs / MOST_IN_AN_INTERVAL && bytes >= BYTES_TO_REPLAY)
+                || bytes > Math.max(spareBytes / SHARE_OF_ROOM, LEAST_BYTES);
+        if (due) {
+            lastNs += ageNs;
+            lastBytes = logBytes;
+        }
+        return due;
+    }
+}

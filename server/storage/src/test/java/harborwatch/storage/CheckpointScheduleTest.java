@@ -1,0 +1,24 @@
+package harborwatch.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.SplittableRandom;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CheckpointScheduleTest {
+    private long second;
+
+    @ParameterizedTest(name = "{0} MiB a second with {1} MiB to spare: every {2} s")
+    @CsvSource({"0,50000,30", "2,50000,16", "20,50000,10", "2,100,2", "2,-5,1"})
+    void comesSoonerForABusyLogAndASmallDisk(long mibPerSecond, long spareMib, int every) {
+        var schedule = new CheckpointSchedule(
+                Duration.ofSeconds(30), () -> Duration.ofSeconds(second).toNanos(), new SplittableRandom(1));
+        int count = 0;
+        for (second = 1; second <= 480; second++) {
+            count += schedule.beginIfDue((second * mibPerSecond) << 20, spareMib << 20) ? 1 : 0;
+        }
+        assertThat(count).isBetween(480 / every, 480 / every + 1);
+    }
+}
