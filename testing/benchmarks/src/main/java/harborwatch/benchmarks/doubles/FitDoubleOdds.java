@@ -27,7 +27,7 @@ public final class FitDoubleOdds {
     /** Doubles are rare, so each counts for this many sound tracks. */
     private static final double DOUBLE_WEIGHT = 10;
     /** The odds are scaled so that this share of the sound examples has odds over {@link #DOUBTFUL_ODDS}. */
-    private static final double DOUBTED_SHARE = 0.03;
+    private static final double DOUBTED_SHARE = 0.025;
 
     private static final double DOUBTFUL_ODDS = 0.04;
 
