@@ -43,7 +43,7 @@ final class TokenCommand {
 
     @Command(description = "Prints a new token. It cannot be shown again.")
     void issue(
-            @Parameters(paramLabel = "ROLE", description = "sensor, officer or admin.") Role role,
+            @Parameters(paramLabel = "ROLE", description = "sensor, officer, supervisor or admin.") Role role,
             @Parameters(paramLabel = "NAME", description = "Who holds it.") String name,
             @Option(
                             names = "--sensor",

@@ -212,6 +212,46 @@ final class InterfaceTest {
                 .doesNotContain(token, admin);
     }
 
+    @Test
+    void onlyASupervisorCorrectsATrackAndTheCorrectionIsKeptUnderTheTokensName() throws Exception {
+        String supervisor = command("token", "issue", "supervisor", "Day lead").strip();
+        String officer = command("token", "issue", "officer", "Day shift").strip();
+        String report =
+                "{\"sensor\":\"%s\",\"seq\":1,\"time\":%d,\"lat\":10,\"lon\":10,\"identity\":\"mmsi:240000777\"}";
+        long now = System.currentTimeMillis();
+        assertThat(call("POST", "/v1/observations", supervisor, report.formatted("far", now))
+                        .statusCode())
+                .isEqualTo(403);
+        assertThat(call("POST", "/v1/observations", admin, report.formatted("correction:x", now))
+                        .body())
+                .contains("invalid");
+        call("POST", "/v1/observations", admin, report.formatted("far", now));
+        String id = "";
+        while (id.isEmpty()) {
+            id = JsonMapper.shared()
+                    .readTree(
+                            call("GET", "/v1/tracks?bbox=9,9,11,11", admin, "").body())
+                    .at("/features/0/properties/track")
+                    .asString("");
+        }
+        String end = "{\"action\":\"end\",\"track\":\"" + id + "\"}";
+
+        assertThat(call("POST", "/v1/corrections", officer, end).statusCode()).isEqualTo(403);
+        assertThat(call("POST", "/v1/corrections", supervisor, end.replace("end", "merge"))
+                        .statusCode())
+                .isEqualTo(400);
+        assertThat(call("POST", "/v1/corrections", supervisor, end).statusCode())
+                .isEqualTo(200);
+        assertThat(call("POST", "/v1/corrections", supervisor, end).statusCode())
+                .isEqualTo(404);
+
+        String span = "from=" + (now - 10_000) + "&to=" + (now + 60_000);
+        assertThat(call("GET", "/v1/observations?track=" + id + "&" + span, officer, "")
+                        .body())
+                .containsOnlyOnce(":Day lead")
+                .contains("end:" + id);
+    }
+
     private void checkReply(Operation operation, HttpResponse<String> reply) throws Exception {
         assertThat(reply.statusCode())
                 .as("%s gave %s", operation.path, reply.body())

@@ -81,6 +81,7 @@ final class JsonUpdates {
                 case "nav_status" -> line.condition = Condition.with(line.condition, NavStatus.valueOf(constant()));
                 case "emergency" -> line.condition = Condition.with(line.condition, Emergency.valueOf(constant()));
                 case "unconfirmed" -> line.flags |= in.getBooleanValue() ? TrackRows.FLAG_UNCONFIRMED : 0;
+                case "identity_corrected" -> line.flags |= in.getBooleanValue() ? TrackRows.FLAG_IDENTITY_CORRECTED : 0;
                 case "coasting" -> line.flags |= in.getBooleanValue() ? TrackRows.FLAG_COASTING : 0;
                 case "identity_conflict" -> line.flags |= in.getBooleanValue() ? TrackRows.FLAG_IDENTITY_CONFLICT : 0;
                 case "shard" -> line.shard = in.getIntValue();

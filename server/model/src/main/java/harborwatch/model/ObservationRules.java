@@ -66,6 +66,9 @@ public final class ObservationRules {
      */
     public static void enforce(Observations batch, int row) {
         checkText("sensor", batch.sensor[row]);
+        if (batch.sensor[row].startsWith(Correction.SENSOR_PREFIX)) {
+            throw new FormatException("sensor must not begin with " + Correction.SENSOR_PREFIX);
+        }
         SEQ.check(batch.seq[row]);
         TIME.check(batch.time[row]);
         LAT.check(Degrees.fromE7(batch.latE7[row]));

@@ -29,6 +29,10 @@ public final class TrackRows {
     public static final int FLAG_UNCONFIRMED = 8;
     /** The track is or has been on the screens, so it has a history. Every later row must have this too. */
     public static final int FLAG_WAS_SHOWN = 16;
+    /** A supervisor has set or cleared the identity. */
+    public static final int FLAG_IDENTITY_CORRECTED = 32;
+    /** It takes the reports of a track that a supervisor has removed, so that they start no other. */
+    public static final int FLAG_SUPPRESSED = 64;
 
     private static final int ID = 0;
     private static final int HEAD = 1;

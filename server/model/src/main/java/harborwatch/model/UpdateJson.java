@@ -38,6 +38,7 @@ public final class UpdateJson {
     private static final byte[] EMERGENCY = key("emergency");
     private static final byte[] COASTING = literal(",\"coasting\":true");
     private static final byte[] CONFLICT = literal(",\"identity_conflict\":true");
+    private static final byte[] CORRECTED = literal(",\"identity_corrected\":true");
     private static final byte[] SHARD = key("shard");
     private static final byte[] EPOCH = key("epoch");
     private static final byte[] APPLIED = literal(",\"applied\":{");
@@ -87,6 +88,9 @@ public final class UpdateJson {
             writeIfKnown(out, SHIP_TYPE, name.hull().shipType());
             writeIfKnown(out, LENGTH, name.hull().lengthM());
             writeIfKnown(out, BEAM, name.hull().beamM());
+        }
+        if ((rows.flags(row) & TrackRows.FLAG_IDENTITY_CORRECTED) != 0) {
+            out.put(CORRECTED);
         }
         if ((rows.flags(row) & TrackRows.FLAG_COASTING) != 0) {
             out.put(COASTING);

@@ -15,6 +15,7 @@ import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Limits;
 import harborwatch.api.ingest.IngestEndpoints;
 import harborwatch.api.monitoring.MonitoringEndpoints;
+import harborwatch.api.picture.CorrectionEndpoint;
 import harborwatch.api.picture.EmergencyEndpoint;
 import harborwatch.api.picture.PictureEndpoints;
 import harborwatch.api.picture.SearchEndpoint;
@@ -30,6 +31,7 @@ import harborwatch.control.topology.Topology;
 import harborwatch.node.config.NodeConfig;
 import harborwatch.node.gossip.Contact;
 import harborwatch.node.link.Address;
+import harborwatch.stream.message.Message.Submit;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
@@ -81,6 +83,7 @@ final class HttpFront implements AutoCloseable {
                 new ObservationEndpoints(data.history()),
                 new HistoryEndpoints(data.history(), data.names()),
                 sensors,
+                new CorrectionEndpoint(data.picture(), order -> data.router().submit(Submit.UNKNOWN_SENDER, order)),
                 new EmergencyEndpoint(data.picture()),
                 new NameEndpoints(data.names(), tokens),
                 new OgcEndpoints(data.picture()::tracksWithUnconfirmed),

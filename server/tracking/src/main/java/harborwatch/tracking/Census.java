@@ -56,7 +56,7 @@ final class Census {
             stillTracks.addTo(tile, 1);
         }
         CrowdedArea area = byTile.get(tile);
-        if (area == null) {
+        if (area == null || track.isBeacon()) {
             track.mooring = null;
         } else if (track.mooring == null || track.mooring.area != area) {
             Mooring.enrol(track, area);

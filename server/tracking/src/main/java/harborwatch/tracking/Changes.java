@@ -141,6 +141,7 @@ final class Changes {
             heir.version = holder.version;
             heir.birthMs = holder.birthMs;
             heir.wasEverLive = true;
+            heir.label = holder.label;
             heir.identityIntervalS = holder.identityIntervalS;
             if (!heir.hasIdentity()) {
                 copyFixes(holder, heir);
@@ -151,6 +152,7 @@ final class Changes {
             closeId(holder, Status.ENDED, 0);
         }
         tracks.holders.unbind(holder);
+        holder.label = null;
         holder.fixCourse = null;
         holder.identityIntervalS = 0;
         holder.condition = Condition.NONE;
@@ -174,7 +176,7 @@ final class Changes {
     }
 
     /** Writes the last row of a track's id, and leaves the track with none. */
-    private void closeId(Track track, Status last, long survivor) {
+    void closeId(Track track, Status last, long survivor) {
         touch(track);
         int row = track.row;
         Status status = track.status;
@@ -208,7 +210,11 @@ final class Changes {
         }
         Track survivor = one.outranks(other) ? one : other;
         Track merged = survivor == one ? other : one;
-        boolean takesOver = isBetterInformed(merged, survivor);
+        mergeInto(merged, survivor, isBetterInformed(merged, survivor));
+    }
+
+    /** @param takesOver the survivor is to have the other's state */
+    void mergeInto(Track merged, Track survivor, boolean takesOver) {
         tracks.trails.absorb(survivor, merged, takesOver ? merged.timeMs : survivor.timeMs);
         if (takesOver) {
             survivor.isBehind = merged.isBehind;

@@ -71,7 +71,7 @@ final class Duplicates {
 
     /** True if a track may be shown. If it carries on a track that lost its object, the two are merged instead. */
     boolean admit(Track track) {
-        Track lost = track.wasEverLive ? null : lostPredecessor(track);
+        Track lost = track.wasEverLive || track.isSuppressed ? null : lostPredecessor(track);
         if (lost != null) {
             merge(track, lost);
             return false;
@@ -202,6 +202,9 @@ final class Duplicates {
                 || (track.hasIdentity() && Identities.areTwoTransponders(track, other))
                 || (track.isMoored() && other.isMoored())
                 || (track.differsInNatureFrom(other) && !Identities.areAliases(track, other))
+                || (track.identity != other.identity && (track.isBeacon() || other.isBeacon()))
+                || (track.isInDistress() && other.isInDistress() && track.identity != other.identity)
+                || (track.label != null && other.label != null && !track.label.equals(other.label))
                 || track.isFarCoarserThan(other)
                 || other.isFarCoarserThan(track)
                 || overflies(track, other)
@@ -392,7 +395,7 @@ final class Duplicates {
     private void merge(Track track, Track other) {
         if (Identities.conflict(track, other)) {
             Track displaced = Identities.isDisplacedBy(track, other) ? track : other;
-            if (!displaced.isGhost()) {
+            if (!displaced.isGhost() && !displaced.isInDistress()) {
                 changes.finish(displaced, Status.ENDED, 0);
             }
         } else if (other.isGhost()) {

@@ -157,7 +157,7 @@ final class Edges {
 
     /** Hides a track that doubles a neighbour's, and sends it over to be merged. */
     void sendToMerge(Track track, Track ghost) {
-        if (track.isLive()) {
+        if (track.isLive() && !track.isInDistress()) {
             track.status = Status.TENTATIVE;
             track.isUnconfirmed = true;
             changes.touch(track);
@@ -165,6 +165,14 @@ final class Edges {
         if (handoffs < MOST_HANDOFFS_PER_STEP && territory.isReachable(ghost.ghostOf)) {
             release(track, ghost.ghostOf, ghost.id);
         }
+    }
+
+    boolean canReach(int other) {
+        return other != territory.self() && territory.isReachable(other);
+    }
+
+    void handOver(Track track, int other) {
+        release(track, other, 0);
     }
 
     void releaseCells(CellSet cells, int neighbour) {

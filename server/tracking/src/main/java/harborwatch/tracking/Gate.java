@@ -64,6 +64,9 @@ final class Gate {
     }
 
     double cost(Track track, Report report, double widestSquared) {
+        if (track.identity != report.identity && (track.isBeacon() || report.isBeacon())) {
+            return NO_FIT;
+        }
         if (!track.wasEverLive && !LateReports.isWithinReach(track, report)) {
             return NO_FIT;
         }

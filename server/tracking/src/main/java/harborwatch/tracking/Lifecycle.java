@@ -76,7 +76,9 @@ final class Lifecycle {
     }
 
     void welcome(Track track) {
-        if (!track.hasIdentity()) {
+        if (track.isInDistress()) {
+            showDistress(track);
+        } else if (!track.hasIdentity()) {
             edges.announce(track);
         } else if (!edges.askForNamesakes(track)) {
             ready.add(track);
@@ -89,7 +91,9 @@ final class Lifecycle {
         track.missesInARow = 0;
         track.heardAwakeMs = Math.max(track.heardAwakeMs, report.dueAwakeMs);
         track.flags &= ~TrackRows.FLAG_COASTING;
-        if (!track.isLive()) {
+        if (track.isInDistress() && !track.isLive()) {
+            showDistress(track);
+        } else if (!track.isLive()) {
             edges.announce(track);
             ready.add(track);
         } else if (track.isUnconfirmed) {
@@ -109,6 +113,7 @@ final class Lifecycle {
                     && isProven(track)
                     && !edges.awaitsGhostsNear(track)
                     && duplicates.admit(track)
+                    && !Corrections.holdsBack(track)
                     && suspicion.admits(track)) {
                 track.wasEverLive = true;
                 track.score = (float) Math.max(track.score, Score.TO_SHOW);
@@ -138,7 +143,9 @@ final class Lifecycle {
                     || Pace.missedPlots(track) > PLOTS_DUE_TO_DROP_CANDIDATE) {
                 tracks.remove(track);
             }
-        } else if (isOver(track, quietMs) || track.timeMs > clock.nowMs() + STRANDED_AHEAD_MS) {
+        } else if (track.isInDistress() && quietMs < SHIP_QUIET_TO_END_MS && !isStranded(track)) {
+            reviewDistress(track, quietMs);
+        } else if (isOver(track, quietMs) || isStranded(track)) {
             if (!track.wasEverLive && !track.isBehind && track.patch != null) {
                 track.patch.countStray();
             }
@@ -153,12 +160,50 @@ final class Lifecycle {
         }
     }
 
+    private boolean isStranded(Track track) {
+        return track.timeMs > clock.nowMs() + STRANDED_AHEAD_MS;
+    }
+
+    /** A signal of distress needs no proof. */
+    private void showDistress(Track track) {
+        track.isSuppressed = false;
+        track.wasEverLive = true;
+        track.score = (float) Math.max(track.score, Score.TO_SHOW);
+        setStatus(track, Status.LIVE);
+    }
+
+    /** It is never hidden, and its id survives a merge with any track that does not signal the same distress. */
+    private void reviewDistress(Track track, long quietMs) {
+        if (!track.isLive()) {
+            showDistress(track);
+        }
+        if (!duplicates.yieldsToNamesake(track)) {
+            flag(track, quietMs);
+            var _ = duplicates.review(track);
+        }
+    }
+
+    /** True if a senior track signals distress under the same identity. One of the two may rest on a wild fix. */
+    private boolean isSecondSignal(Track track) {
+        Track namesake = tracks.holders.namesake(track);
+        return namesake != null
+                && namesake.isInDistress()
+                && namesake.outranks(track)
+                && !Identities.areTwoTransponders(track, namesake);
+    }
+
     /** Decides whether a track is published as unconfirmed. */
     private void classify(Track track) {
         long quietMs = clock.awakeMs() - track.heardAwakeMs;
-        boolean unconfirmed = track.isLive()
-                ? suspicion.doubts(track) || wasLostInAnOutage(track) || isTooCoarseToTell(track)
-                : isProbablyReal(track, quietMs);
+        boolean unconfirmed;
+        if (track.isInDistress()) {
+            unconfirmed =
+                    !track.isLive() || isSecondSignal(track) || (!track.isBeacon() && isPastFinding(track, quietMs));
+        } else if (track.isLive()) {
+            unconfirmed = suspicion.doubts(track) || wasLostInAnOutage(track) || isTooCoarseToTell(track);
+        } else {
+            unconfirmed = !track.isSuppressed && isProbablyReal(track, quietMs);
+        }
         if (unconfirmed != track.isUnconfirmed) {
             track.isUnconfirmed = unconfirmed;
             changes.touch(track);
@@ -177,7 +222,7 @@ final class Lifecycle {
 
     /** After an outage a track's gate holds much else, so one report far from its course proves nothing. */
     void noteFoundAgain(Track track, double offCourseM) {
-        if (offCourseM > (track.isFlying() ? LOST_FLIGHT_M : LOST_SHIP_M)) {
+        if (offCourseM > (track.isFlying() ? LOST_FLIGHT_M : LOST_SHIP_M) && !track.isInDistress()) {
             track.score = (float) Math.min(track.score, Score.TO_LEAVE_SCREEN / 2);
             track.lastFixWasFarOff = true;
             if (track.isLive()) {
@@ -285,7 +330,7 @@ final class Lifecycle {
         long nowMs = track.timeMs + quietMs;
         boolean recently = track.identityIntervalS > 0 && nowMs - track.identityTimeMs < VOUCHING_MS;
         boolean alone = track.identityTimeMs >= track.timeMs;
-        return alone ? track.hasIdentity() : recently && Identities.isFresh(track, nowMs);
+        return alone ? track.hasIdentity() || track.label != null : recently && Identities.isFresh(track, nowMs);
     }
 
     /** A young track that falls silent was probably never real, so it is not carried through a silence. */
@@ -322,7 +367,7 @@ final class Lifecycle {
     }
 
     private static long longestShownQuietMs(Track track) {
-        if (!track.hasIdentity()) {
+        if (!track.hasIdentity() && track.label == null) {
             return QUIET_TO_END_MS;
         }
         if (track.speedMps() < Motion.ANCHORED_MPS + track.errMps) {

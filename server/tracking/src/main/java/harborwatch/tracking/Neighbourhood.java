@@ -103,6 +103,9 @@ final class Neighbourhood {
     }
 
     private static boolean mayShareAnObject(Track track, Track other) {
+        if (other.isBeacon()) {
+            return false;
+        }
         if (!track.isFlying()) {
             return !other.isFlying() && !other.isFarCoarserThan(track) && !track.differsInNatureFrom(other);
         }

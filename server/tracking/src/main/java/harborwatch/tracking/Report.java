@@ -2,6 +2,7 @@ package harborwatch.tracking;
 
 import static harborwatch.tracking.Numbers.square;
 
+import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
@@ -146,6 +147,10 @@ final class Report {
     /** What the plot costs as clutter, when it is weighed as evidence. */
     double clutterCost() {
         return isInHeavyClutter() ? -Numbers.roughLog(clutterPerM2()) : patch.clutterCost();
+    }
+
+    boolean isBeacon() {
+        return hasIdentity() && Emergency.ofBeacon(identity) != Emergency.NONE;
     }
 
     boolean isCoarse() {

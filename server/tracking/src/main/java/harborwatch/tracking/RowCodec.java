@@ -1,6 +1,7 @@
 package harborwatch.tracking;
 
 import harborwatch.model.FormatException;
+import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
@@ -53,13 +54,19 @@ final class RowCodec {
         track.wasEverShown |= track.wasEverLive || unconfirmed;
         int flags = track.flags
                 | (track.wasEverShown ? TrackRows.FLAG_WAS_SHOWN : 0)
+                | (track.label != null ? TrackRows.FLAG_IDENTITY_CORRECTED : 0)
+                | (track.isSuppressed ? TrackRows.FLAG_SUPPRESSED : 0)
                 | (unconfirmed ? TrackRows.FLAG_UNCONFIRMED : 0);
         Status status = unconfirmed ? Status.TENTATIVE : track.status;
         rows.setHead(row, track.version, status, flies ? Kind.AIRCRAFT : track.kind, flags);
         rows.setPosition(row, track.timeMs, track.latE7, track.lonE7, track.errM, track.altM);
         rows.setCondition(row, track.condition);
         rows.setVelocity(row, track.eastMps, track.northMps);
-        rows.setIdentity(row, track.identity, track.identityText);
+        if (track.label == null) {
+            rows.setIdentity(row, track.identity, track.identityText);
+        } else {
+            rows.setIdentity(row, track.label.identity(), track.label.text());
+        }
 
         Gaussian p = tracks.filters.mixture(track, belief);
         double xx = root(p.xx);
@@ -114,7 +121,8 @@ final class RowCodec {
             Suspicion.resume(track, clock);
         }
         track.kind = (octet(rows.memo(row, 3), 4) & KIND_INFERRED) != 0 ? Kind.UNKNOWN : rows.kind(row);
-        track.flags = rows.flags(row) & ~(TrackRows.FLAG_WAS_SHOWN | TrackRows.FLAG_UNCONFIRMED);
+        track.flags = rows.flags(row) & (TrackRows.FLAG_COASTING | TrackRows.FLAG_IDENTITY_CONFLICT);
+        track.isSuppressed = (rows.flags(row) & TrackRows.FLAG_SUPPRESSED) != 0;
         track.wasEverShown = rows.wasEverShown(row);
         track.timeMs = rows.time(row);
         track.latE7 = rows.latE7(row);
@@ -124,7 +132,11 @@ final class RowCodec {
         track.altM = rows.altM(row);
         track.heardAwakeMs = clock.awakeMs();
         track.leap = null;
-        tracks.holders.bind(track, rows.identity(row), rows.identityText(row));
+        // A corrected track's row has no room for its transponder's identity, which the next fix gives it again.
+        boolean corrected = (rows.flags(row) & TrackRows.FLAG_IDENTITY_CORRECTED) != 0;
+        track.label = corrected ? new Track.Label(rows.identity(row), rows.identityText(row)) : null;
+        tracks.holders.bind(
+                track, corrected ? Identity.NONE : rows.identity(row), corrected ? null : rows.identityText(row));
 
         long counts = rows.memo(row, 3);
         long ageMs = Integer.toUnsignedLong((int) (track.timeMs - (rows.memo(row, 2) >> 32)));
@@ -137,7 +149,7 @@ final class RowCodec {
         // The track of a lone fix lies exactly on it.
         track.fixBefore = Report.fingerprint(track.latE7, track.lonE7);
         track.wasEverLive = (octet(counts, 4) & EVER_LIVE) != 0;
-        track.identityIntervalS = octet(counts, 5);
+        track.identityIntervalS = corrected ? 0 : octet(counts, 5);
         track.identityTimeMs = track.timeMs - (counts >>> 48) * IDENTITY_AGE_UNIT_MS;
         tracks.filters.start(track, readBelief(rows, row), octet(counts, 1) / 255.0, (octet(counts, 0) >> 4) / 15.2);
         track.fixCourse = track.hasIdentity() ? Course.of(track) : null;

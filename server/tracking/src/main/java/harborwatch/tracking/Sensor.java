@@ -2,6 +2,7 @@ package harborwatch.tracking;
 
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.Correction;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,9 @@ final class Sensor {
     final String name;
     /** The same at every tracker, and never zero. */
     final int key;
+
+    /** Its reports are corrections. */
+    final boolean isSupervisor;
 
     final Rhythm rhythm = new Rhythm();
     /** How far its clock is ahead, which puts every plot behind its track by that much of its motion. */
@@ -70,6 +74,7 @@ final class Sensor {
     Sensor(String name, int key) {
         this.name = name;
         this.key = key;
+        isSupervisor = name.startsWith(Correction.SENSOR_PREFIX);
     }
 
     /** Follows the newest report of a look. After a silence, the backlog's gaps say nothing about tracks. */

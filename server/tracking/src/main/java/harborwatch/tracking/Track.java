@@ -158,6 +158,13 @@ final class Track {
     /** The times of its first fix and of its newest. */
     long namedMs;
 
+    /** What a supervisor has said that it is. This is published, while the tracker goes by what it hears. */
+    @Nullable
+    Label label;
+
+    /** A supervisor has removed its object from the picture; see {@link Corrections}. */
+    boolean isSuppressed;
+
     long identityTimeMs;
     /** Where its last fix put it. */
     @Nullable
@@ -189,6 +196,9 @@ final class Track {
     int row = NONE;
 
     int column = NONE;
+
+    /** The identity is {@link Identity#NONE} if it has been cleared. */
+    record Label(long identity, @Nullable String text) {}
 
     Track(int slot) {
         this.slot = slot;
@@ -237,6 +247,11 @@ final class Track {
 
     boolean hasIdentity() {
         return identity != Identity.NONE;
+    }
+
+    /** A beacon is small and adrift, so no plot and no other track is its own. */
+    boolean isBeacon() {
+        return hasIdentity() && Emergency.ofBeacon(identity) != Emergency.NONE;
     }
 
     boolean isInDistress() {
@@ -303,6 +318,12 @@ final class Track {
 
     /** The fixed rule for which of two ids survives a merge. */
     boolean outranks(Track other) {
+        if (isInDistress() != other.isInDistress()) {
+            return isInDistress();
+        }
+        if ((label == null) != (other.label == null)) {
+            return label != null;
+        }
         if (wasEverLive != other.wasEverLive) {
             return wasEverLive;
         }

@@ -29,6 +29,7 @@ public final class Tracker implements Tracking {
     private final Lifecycle lifecycle;
     private final LateReports lateReports;
     private final Budget budget;
+    private final Corrections corrections;
     private final Associator associator;
     private long reviewedUntilMs;
     private long lessonsAwakeMs;
@@ -50,6 +51,7 @@ public final class Tracker implements Tracking {
         var updater = new Updater(tracks, changes, edges, lifecycle, calibration, fastStarter, lateReports, clock);
         var births = new Births(tracks, changes, lifecycle, calibration, fastStarter, lateReports, clock);
         associator = new Associator(tracks, changes, edges, updater, births, calibration);
+        corrections = new Corrections(tracks, inbox, changes, edges, births, clock);
     }
 
     @Override
@@ -96,7 +98,7 @@ public final class Tracker implements Tracking {
     @Override
     public void releaseCells(CellSet cells, int neighbour, long nowMs) {
         enter(nowMs);
-        inbox.drain(associator::associate);
+        inbox.drain(this::take);
         edges.releaseCells(cells, neighbour);
     }
 
@@ -104,7 +106,7 @@ public final class Tracker implements Tracking {
     public Step finishStep(long nowMs) {
         enter(nowMs);
         reviewWhatIsDue();
-        inbox.drain(associator::associate);
+        inbox.drain(this::take);
         lateReports.refilter();
         tracks.census.work();
         lifecycle.showProven();
@@ -122,6 +124,14 @@ public final class Tracker implements Tracking {
     @Override
     public List<SensorEstimate> sensorEstimates() {
         return sensors.estimates();
+    }
+
+    private void take(List<Report> look) {
+        if (look.getFirst().sensor.isSupervisor) {
+            look.forEach(corrections::apply);
+        } else {
+            associator.associate(look);
+        }
     }
 
     private byte[] lessonsIfDue() {

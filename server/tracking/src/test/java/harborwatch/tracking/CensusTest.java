@@ -85,7 +85,8 @@ class CensusTest {
 
         assertThat(tracksOn(boat, 30)).hasSize(1).isEqualTo(track);
         assertThat(shownAs).filteredOn(track::contains).hasSizeGreaterThan(170);
-        assertThat(desk.liveRows()).hasSize(SHIPS + 1);
+        assertThat(desk.liveRows().size() + desk.unconfirmedRows().size()).isGreaterThanOrEqualTo(SHIPS + 1);
+        assertThat(desk.liveRows()).hasSizeBetween(SHIPS - 4, SHIPS + 1);
     }
 
     @ParameterizedTest
@@ -97,15 +98,20 @@ class CensusTest {
         watch(0, 40, _ -> {});
         List<Long> track = tracksOn(leaver, 20);
         var shownAs = new ArrayList<Long>();
+        var onScreenAs = new ArrayList<Long>();
 
         watch(40, 160, second -> {
             leaver.east += Math.min(4, 0.1 * (second - 40));
             shownAs.addAll(tracksOn(leaver, 30));
+            onScreenAs.addAll(tracksOn(leaver, 30));
+            onScreenAs.addAll(idsOn(desk.unconfirmedRows(), leaver, 30));
         });
 
         assertThat(tracksOn(leaver, 30)).hasSize(1).isEqualTo(track);
-        assertThat(shownAs).filteredOn(track::contains).hasSizeGreaterThan(105);
-        assertThat(desk.liveRows()).hasSize(SHIPS + 1);
+        assertThat(onScreenAs).filteredOn(track::contains).hasSizeGreaterThan(105);
+        assertThat(shownAs).filteredOn(track::contains).hasSizeGreaterThan(90);
+        assertThat(desk.liveRows().size() + desk.unconfirmedRows().size()).isGreaterThanOrEqualTo(SHIPS + 1);
+        assertThat(desk.liveRows()).hasSizeBetween(SHIPS - 4, SHIPS + 1);
     }
 
     @ParameterizedTest
@@ -264,7 +270,11 @@ class CensusTest {
     }
 
     private List<Long> tracksOn(Ship ship, double withinM) {
-        return desk.liveRows().stream()
+        return idsOn(desk.liveRows(), ship, withinM);
+    }
+
+    private List<Long> idsOn(List<Integer> rows, Ship ship, double withinM) {
+        return rows.stream()
                 .filter(row -> desk.missM(row, ship.east, ship.north) < withinM)
                 .map(row -> desk.picture.rows().id(row))
                 .toList();

@@ -2,6 +2,7 @@ package harborwatch.tracking;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.model.Correction;
 import harborwatch.model.Observations;
 import harborwatch.model.Revisions;
 import harborwatch.model.Status;
@@ -18,6 +19,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Trackers fed by hand, with every step checked against the contract of {@link Step}. */
 final class Desk {
@@ -75,6 +77,23 @@ final class Desk {
         pending.setIdentity(row, identity);
         pending.speedMps[row] = speedMps;
         pending.courseDeg[row] = courseDeg;
+    }
+
+    /** Queues a correction where its track was last published. */
+    void correct(Correction.Action action, long id, long into, @Nullable String identity) {
+        int row = picture.rowOf(id);
+        var correction = new Correction(
+                action,
+                new Correction.Target(id, holders.getOrDefault(id, 0)),
+                new Correction.Target(into, holders.getOrDefault(into, 0)),
+                identity);
+        pending.addAll(correction.toObservation(
+                "test",
+                nextSeq,
+                nowMs,
+                picture.rows().latE7(row),
+                picture.rows().lonE7(row)));
+        unapplied.add(nextSeq++);
     }
 
     /** Calls the sensors at the start of each second. */

@@ -9,19 +9,21 @@ public enum Access {
     STATUS,
     READ,
     WRITE,
+    CORRECT,
     MANAGE;
 
     public boolean allows(Role role) {
         return switch (this) {
             case PUBLIC, ANY_TOKEN -> true;
             case STATUS, READ -> role != Role.SENSOR;
-            case WRITE -> role != Role.OFFICER;
+            case WRITE -> role == Role.SENSOR || role == Role.ADMIN;
+            case CORRECT -> role == Role.SUPERVISOR || role == Role.ADMIN;
             case MANAGE -> role == Role.ADMIN;
         };
     }
 
     /** A node that is cut off cannot know of revocations, but must still let people find out what is wrong. */
     public boolean needsFreshTokens() {
-        return this == READ || this == WRITE || this == MANAGE;
+        return this == READ || this == WRITE || this == CORRECT || this == MANAGE;
     }
 }

@@ -9,6 +9,8 @@ public enum Role {
     SENSOR,
     /** Reads. */
     OFFICER,
+    /** Reads, and corrects tracks. */
+    SUPERVISOR,
     /** Does everything. */
     ADMIN;
 
@@ -23,6 +25,6 @@ public enum Role {
                 return role;
             }
         }
-        throw new FormatException("role must be sensor, officer or admin");
+        throw new FormatException("role must be sensor, officer, supervisor or admin");
     }
 }

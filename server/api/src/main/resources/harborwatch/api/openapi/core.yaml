@@ -231,7 +231,7 @@ paths:
               required: [name, role]
               properties:
                 name: {type: string, minLength: 1, maxLength: 128}
-                role: {type: string, enum: [sensor, officer, admin]}
+                role: {type: string, enum: [sensor, officer, supervisor, admin]}
                 sensors: {type: array, items: {type: string}, description: 'Names, or prefixes that end in `*`.'}
       responses:
         '201': {$ref: '#/components/responses/Token'}
@@ -344,7 +344,7 @@ components:
       properties:
         id: {type: string}
         name: {type: string}
-        role: {type: string, enum: [sensor, officer, admin]}
+        role: {type: string, enum: [sensor, officer, supervisor, admin]}
         sensors: {type: array, items: {type: string}}
         issued_at: {type: integer, format: int64}
         token: {type: string, description: Only in the reply that issues it.}

@@ -68,6 +68,36 @@ paths:
             application/octet-stream:
               schema: {type: string, format: binary}
         default: {$ref: '#/components/responses/Error'}
+  /v1/corrections:
+    post:
+      operationId: correctTrack
+      summary: Merges a track into another, ends it, or sets or clears its identity
+      description: Needs a supervisor's or an admin's token. Only live and unconfirmed tracks can be corrected.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [action, track]
+              properties:
+                action: {type: string, enum: [merge, end, identify]}
+                track: {type: string}
+                into: {type: string, description: For merge. The track that survives.}
+                identity: {type: [string, 'null'], maxLength: 96, description: For identify. Null clears it.}
+      responses:
+        '200':
+          description: The correction is durable, and the picture shows it. It is kept as this observation.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [sensor, seq, time]
+                properties:
+                  sensor: {type: string}
+                  seq: {type: integer, format: int64}
+                  time: {type: integer, format: int64}
+        default: {$ref: '#/components/responses/Error'}
   /v1/tracks:
     get:
       operationId: listTracks
@@ -143,6 +173,7 @@ components:
         name: {type: string}
         callsign: {type: string}
         unconfirmed: {type: boolean}
+        identity_corrected: {type: boolean}
         coasting: {type: boolean}
         identity_conflict: {type: boolean}
         emergency: {type: string}
