@@ -49,6 +49,11 @@ final class Contributors {
         }
     }
 
+    /** For {@link Minute#prefetch}. */
+    long peek(int slot) {
+        return slot * SENSORS_PER_SLOT < entries.length ? entries[slot * SENSORS_PER_SLOT] : 0;
+    }
+
     List<Contribution> of(int slot) {
         return entriesOf(slot)
                 .mapToObj(entry -> new Contribution(
@@ -62,7 +67,11 @@ final class Contributors {
         out.putLong(startTime).putVarint(names.size());
         names.forEach(out::putString);
         for (int slot = 0; slot < slots; slot++) {
-            entriesOf(slot).forEach(out::putVarint);
+            int end = Math.min((slot + 1) * SENSORS_PER_SLOT, entries.length);
+            for (int at = slot * SENSORS_PER_SLOT; at < end && entries[at] != 0; at++) {
+                out.putVarint(entries[at]);
+            }
+            further.getOrDefault(slot, LongArrayList.of()).forEach((long entry) -> out.putVarint(entry));
             out.putVarint(0);
         }
     }

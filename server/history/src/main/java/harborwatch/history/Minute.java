@@ -49,6 +49,9 @@ final class Minute {
     // That of a revision has its bits inverted.
     private final IntArrayList points = new IntArrayList();
 
+    @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the early reads.
+    private long prefetched;
+
     Minute(int shard, long number) {
         this.shard = shard;
         this.number = number;
@@ -68,6 +71,20 @@ final class Minute {
         return newest.rowOf(id);
     }
 
+    /** Reads what {@link #record} and the contributors will need, in a loop short enough for the misses to overlap. */
+    void prefetch(int[] slotOfRow) {
+        long sum = 0;
+        for (int slot : slotOfRow) {
+            if (slot >= 0) {
+                sum += rows().id(slot)
+                        + rows().identity(slot)
+                        + slots.getInt(slot * EMPTY_SLOT.length + KEPT_OFFSET)
+                        + contributors.peek(slot);
+            }
+        }
+        prefetched = sum;
+    }
+
     /** Takes what {@link #slotOf} gave, and returns the track's slot. */
     int record(int slot, TrackRows updates, int row, long epoch) {
         if (slot == TrackTable.ABSENT) {
@@ -78,7 +95,7 @@ final class Minute {
             if (rows().identity(slot) != updates.identity(row)) {
                 formerIdentities.add(rows(), slot);
             }
-            rows().set(slot, updates, row);
+            rows().update(slot, updates, row);
         }
         int at = slot * EMPTY_SLOT.length;
         slots.elements()[at + EPOCH] = Math.toIntExact(epoch);

@@ -102,6 +102,7 @@ final class OpenMinutes {
             boolean inSpan = updates.time(row) >= from && updates.time(row) < to;
             slotOfRow[row] = inSpan ? minute.slotOf(updates.id(row)) : ELSEWHERE;
         }
+        minute.prefetch(slotOfRow);
         for (int row = 0; row < slotOfRow.length; row++) {
             boolean wanted = slotOfRow[row] != ELSEWHERE && isWorthKeeping(updates, row);
             slotOfRow[row] = wanted ? minute.record(slotOfRow[row], updates, row, commit.epoch()) : TrackTable.ABSENT;

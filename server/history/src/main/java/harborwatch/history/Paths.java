@@ -3,6 +3,7 @@ package harborwatch.history;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 
@@ -11,6 +12,9 @@ import java.util.List;
  * of those on either side the nearest.
  */
 final class Paths {
+    private static final Comparator<Point> BY_PLACE =
+            Comparator.comparingInt(Point::latE6).thenComparingInt(Point::lonE6).thenComparingInt(Point::eastDmps);
+
     private final long from;
     private final long to;
     private final long stepMs;
@@ -79,6 +83,10 @@ final class Paths {
         for (Point point : more) {
             if (path.isEmpty() || stepOf(path.getLast()) != stepOf(point)) {
                 path.add(point);
+            } else if (point.time() == path.getLast().time()) {
+                // Two shards can each have a point for the moment of a handoff. Which one stands must not depend on
+                // their order.
+                path.set(path.size() - 1, Collections.min(List.of(path.getLast(), point), BY_PLACE));
             } else if (point.time() < from
                     ? point.time() > path.getLast().time()
                     : point.time() < path.getLast().time()) {

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  *      6      identity key
  *      7..10  the tracker's memo; word 7 of a merged track is the surviving track
  * </pre>
+ *
+ * <p>In a change, a memo of zeros means that the one before still serves.
  */
 public final class TrackRows {
     public static final int MEMO_WORDS = 4;
@@ -98,6 +100,17 @@ public final class TrackRows {
         identityText[row] = source.identityText[sourceRow];
     }
 
+    /** Like {@link #set}, but keeps the memo if the change has none. */
+    public void update(int row, TrackRows changes, int changedRow) {
+        boolean hadText = Identity.needsText(identity(row));
+        int count = changes.hasMemo(changedRow) ? WORDS : MEMO;
+        System.arraycopy(changes.words, changedRow * WORDS, words, row * WORDS, count);
+        // Most rows have no text, and are spared the cache miss.
+        if (hadText || Identity.needsText(identity(row))) {
+            identityText[row] = changes.identityText[changedRow];
+        }
+    }
+
     /** Removes a row by moving the last row into its place. */
     public void removeBySwap(int row) {
         set(row, this, --size);
@@ -121,7 +134,16 @@ public final class TrackRows {
     }
 
     public void setHead(int row, long version, Status status, Kind kind, int flags) {
-        words[row * WORDS + HEAD] = version << 24 | (long) status.ordinal() << 16 | (long) kind.ordinal() << 8 | flags;
+        setHead(row, version, status.ordinal() << 16 | kind.ordinal() << 8 | flags);
+    }
+
+    void setHead(int row, long version, int labels) {
+        words[row * WORDS + HEAD] = version << 24 | labels;
+    }
+
+    /** The status, kind and flags together. */
+    public int labels(int row) {
+        return (int) words[row * WORDS + HEAD] & 0xffffff;
     }
 
     public void setPosition(int row, long timeMs, int latE7, int lonE7, float errM, float altM) {
@@ -229,6 +251,10 @@ public final class TrackRows {
     /** Set only where {@link Identity#needsText} holds. */
     public @Nullable String identityText(int row) {
         return identityText[row];
+    }
+
+    public boolean hasMemo(int row) {
+        return (memo(row, 0) | memo(row, 1) | memo(row, 2) | memo(row, 3)) != 0;
     }
 
     public long memo(int row, int word) {

@@ -28,7 +28,7 @@ public final class TrackTable {
         if (row == ABSENT) {
             rowById.put(id, rows.add(source, sourceRow));
         } else {
-            rows.set(row, source, sourceRow);
+            rows.update(row, source, sourceRow);
         }
     }
 

@@ -192,7 +192,7 @@ final class Changes {
     /** Writes the track's row now, if it has changed, since the track is about to leave. */
     void flush(Track track) {
         if (track.row != Track.NONE) {
-            codec.write(track, rows, track.row);
+            codec.writeChange(track, rows, track.row);
             track.row = Track.NONE;
         }
     }

@@ -5,6 +5,8 @@ import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
 
 /**
  * Packs a track into a row, and back. The memo holds the covariance as a Cholesky factor in half floats, which is
@@ -19,6 +21,7 @@ import harborwatch.model.TrackRows;
  */
 final class RowCodec {
     private static final int FORMAT = 1;
+    private static final long MEMO_EVERY_MS = 4_096;
     private static final double LEAST_VARIANCE = 1e-4;
     private static final double LARGEST_HALF_FLOAT = 65_000;
     /** A row does not say how sharp its reports were. A settled track is about this much sharper. */
@@ -43,13 +46,46 @@ final class RowCodec {
     private final Tracks tracks;
     private final Gaussian belief = new Gaussian();
 
+    /** By slot: a hash of what decides on a new memo, plus the version, as of the last change. */
+    private long[] stamps = {};
+
     RowCodec(Tracks tracks) {
         this.tracks = tracks;
     }
 
     void write(Track track, TrackRows rows, int row) {
-        boolean flies =
-                track.kind == Kind.UNKNOWN && track.isLive() && track.speedMps() > SURELY_FLYING_MPS + 3 * track.errMps;
+        writeUpdate(track, rows, row);
+        writeMemo(track, rows, row);
+    }
+
+    /** A settled track's memo changes little, so a worker that takes over can start from one a few seconds old. */
+    void writeChange(Track track, TrackRows rows, int row) {
+        writeUpdate(track, rows, row);
+        // The id spreads the tracks' turns over the period.
+        long period = (track.timeMs + (HashCommon.mix(track.id) >>> 48)) / MEMO_EVERY_MS;
+        long standing = (long) rows.labels(row) << 8
+                | Math.min(track.hits, 15) << 3
+                | (track.isLive() ? 4 : 0)
+                | (track.isProvenDistinct ? 2 : 0)
+                | (track.wasEverLive ? 1 : 0);
+        long stamp = HashCommon.murmurHash3(
+                HashCommon.murmurHash3(track.id + track.identity * 31) + (period << 32 | standing));
+        if (track.slot >= stamps.length) {
+            stamps = Arrays.copyOf(stamps, 2 * track.slot + 2);
+        }
+        // A version that was published by another tracker meanwhile breaks the count.
+        boolean isAsBefore = stamps[track.slot] + 1 == stamp + track.version;
+        stamps[track.slot] = stamp + track.version;
+        if (!track.status.isFinal() && !(isAsBefore && track.isLive())) {
+            writeMemo(track, rows, row);
+        }
+    }
+
+    private static boolean flies(Track track) {
+        return track.kind == Kind.UNKNOWN && track.isLive() && track.speedMps() > SURELY_FLYING_MPS + 3 * track.errMps;
+    }
+
+    private static void writeUpdate(Track track, TrackRows rows, int row) {
         boolean unconfirmed = track.isUnconfirmed && !track.status.isFinal();
         track.wasEverShown |= track.wasEverLive || unconfirmed;
         int flags = track.flags
@@ -58,7 +94,7 @@ final class RowCodec {
                 | (track.isSuppressed ? TrackRows.FLAG_SUPPRESSED : 0)
                 | (unconfirmed ? TrackRows.FLAG_UNCONFIRMED : 0);
         Status status = unconfirmed ? Status.TENTATIVE : track.status;
-        rows.setHead(row, track.version, status, flies ? Kind.AIRCRAFT : track.kind, flags);
+        rows.setHead(row, track.version, status, flies(track) ? Kind.AIRCRAFT : track.kind, flags);
         rows.setPosition(row, track.timeMs, track.latE7, track.lonE7, track.errM, track.altM);
         rows.setCondition(row, track.condition);
         rows.setVelocity(row, track.eastMps, track.northMps);
@@ -67,7 +103,9 @@ final class RowCodec {
         } else {
             rows.setIdentity(row, track.label.identity(), track.label.text());
         }
+    }
 
+    private void writeMemo(Track track, TrackRows rows, int row) {
         Gaussian p = tracks.filters.mixture(track, belief);
         double xx = root(p.xx);
         double yx = p.xy / xx;
@@ -93,8 +131,8 @@ final class RowCodec {
                         | octet(Math.min(track.hits, 15)) << 24
                         | nibble(track.usualGapMs) << 28
                         | octet(Math.min(track.missesInARow, DEMOTED - 1)
-                                        | (unconfirmed && track.isLive() ? DEMOTED : 0)
-                                        | (flies ? KIND_INFERRED : 0)
+                                        | (rows.isUnconfirmed(row) && track.isLive() ? DEMOTED : 0)
+                                        | (flies(track) ? KIND_INFERRED : 0)
                                         | (track.isProvenDistinct ? PROVEN_DISTINCT : 0)
                                         | (track.wasEverLive ? EVER_LIVE : 0))
                                 << 32

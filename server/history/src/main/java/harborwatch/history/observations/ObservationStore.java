@@ -31,7 +31,7 @@ public final class ObservationStore {
     private List<Segment> stored = List.of();
     private long storedBytes;
     private Segment open = NONE;
-    private ByteWriter[] openLanes = newLanes();
+    private ByteWriter[] openLanes = Lanes.empty();
 
     /** What is kept at one moment. */
     record View(KeyValueStore store, List<Segment> stored, Segment open, ByteBuffer[] openLanes) {
@@ -67,11 +67,7 @@ public final class ObservationStore {
             begin(commit);
         }
         synchronized (this) {
-            long bytes = open.bytes();
-            for (int lane = 0; lane < Lanes.COUNT; lane++) {
-                openLanes[lane].putBytes(part.lanes()[lane]);
-                bytes += part.lanes()[lane].remaining();
-            }
+            long bytes = open.bytes() + part.appendTo(openLanes);
             open = new Segment(
                     open.number(),
                     open.startedAt(),
@@ -153,7 +149,7 @@ public final class ObservationStore {
         boolean present = in.remaining() > 0;
         long first = present ? in.getVarint() : 0;
         open = present ? Segment.read(in) : NONE;
-        openLanes = newLanes();
+        openLanes = Lanes.empty();
         for (int lane = 0; present && lane < Lanes.COUNT; lane++) {
             openLanes[lane].putBytes(in.take(in.getCount()));
         }
@@ -230,9 +226,5 @@ public final class ObservationStore {
                 .putLong(segment)
                 .put((byte) (lane + 1))
                 .array();
-    }
-
-    private static ByteWriter[] newLanes() {
-        return Stream.generate(ByteWriter::new).limit(Lanes.COUNT).toArray(ByteWriter[]::new);
     }
 }

@@ -3,6 +3,7 @@ package harborwatch.stream.commit;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.CellSet;
+import harborwatch.model.PackedRows;
 import harborwatch.model.TrackRows;
 import harborwatch.tracking.Parcel;
 
@@ -29,7 +30,8 @@ public sealed interface Cargo {
         var out = new ByteWriter();
         switch (this) {
             case Tracks(Parcel parcel, ShardCounters causes) -> {
-                parcel.tracks().write(out.putByte('T'));
+                // Rounded as in a record, so that a version is the same wherever it is read.
+                PackedRows.write(out.putByte('P'), parcel.tracks());
                 causes.write(out.putBlob(parcel.detail()));
             }
             case Ids(IdSet savedIds) -> savedIds.write(out.putByte('I'));
@@ -50,6 +52,8 @@ public sealed interface Cargo {
         var in = new ByteReader(bytes);
         int type = in.getByte();
         return switch (type) {
+            case 'P' -> new Tracks(new Parcel(PackedRows.read(in), in.getBlob()), ShardCounters.read(in));
+            // From a release before 0.5.0.
             case 'T' -> new Tracks(new Parcel(TrackRows.read(in), in.getBlob()), ShardCounters.read(in));
             case 'I' -> new Ids(IdSet.read(in));
             case 'R' -> new Cell(CellSet.read(in), IdSet.read(in), in.getLong());

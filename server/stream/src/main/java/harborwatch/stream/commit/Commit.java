@@ -3,6 +3,7 @@ package harborwatch.stream.commit;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Lineage;
+import harborwatch.model.PackedRows;
 import harborwatch.model.Revisions;
 import harborwatch.model.TrackRows;
 import java.nio.ByteBuffer;
@@ -35,7 +36,7 @@ public record Commit(
         ByteBuffer encodedLedger,
         ByteBuffer entry) {
     private static final int VERSION = 2;
-    private static final int WITHOUT_OBSERVATIONS = 1;
+    private static final int FIRST_VERSION = 1;
 
     /** A record as the worker composes it, before the log has had its say. */
     public record Draft(
@@ -57,7 +58,7 @@ public record Commit(
             scratch.putByte(VERSION).putVarint(epoch).putVarint(previous + 1);
             scratch.putVarint(sequence - previous - 1).putLong(logTime);
             dependencies.write(scratch);
-            tracks.write(scratch);
+            PackedRows.write(scratch, tracks);
             scratch.putVarint(released.length).putLongs(released, released.length);
             int lengthAt = scratch.size();
             lineage.write(scratch.putInt(0));
@@ -84,15 +85,15 @@ public record Commit(
         if (epoch != term || sequence != previous.sequence() + 1) {
             return null;
         }
-        long skipped = version == WITHOUT_OBSERVATIONS ? 0 : in.getVarint();
+        long skipped = version == FIRST_VERSION ? 0 : in.getVarint();
         long logTime = in.getLong();
         ShardCounters dependencies = ShardCounters.read(in);
-        TrackRows tracks = TrackRows.read(in);
+        TrackRows tracks = version == FIRST_VERSION ? TrackRows.read(in) : PackedRows.read(in);
         long[] released = new long[in.getCount()];
         in.getLongs(released, released.length);
         ByteBuffer lineage = in.take(in.getInt());
-        ByteBuffer observations = in.take(version == WITHOUT_OBSERVATIONS ? 0 : in.getCount());
-        Revisions revisions = version == WITHOUT_OBSERVATIONS ? new Revisions() : Revisions.read(in);
+        ByteBuffer observations = in.take(version == FIRST_VERSION ? 0 : in.getCount());
+        Revisions revisions = version == FIRST_VERSION ? new Revisions() : Revisions.read(in);
         ByteBuffer ledger = in.take(in.remaining());
         var position = new LogPosition(index, sequence + skipped);
         return new Commit(

@@ -4,6 +4,7 @@ import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
+import java.util.stream.Stream;
 
 /**
  * The layout of a segment: one worker's observations over some seconds or minutes, in lanes of bytes. A lane only grows
@@ -18,6 +19,10 @@ public final class Lanes {
     public static final int COUNT = DATA_LANES + INDEX_LANES;
 
     private Lanes() {}
+
+    public static ByteWriter[] empty() {
+        return Stream.generate(ByteWriter::new).limit(COUNT).toArray(ByteWriter[]::new);
+    }
 
     /** The index lane for a track's id or an identity's key. */
     public static int indexLane(long key) {

@@ -23,7 +23,9 @@ public final class SegmentEncoder {
     /** Numbers in a lane are held plus one, so that this is what tables start with. */
     private static final int NEW = 0;
 
-    private final Lane[] lanes = Stream.generate(Lane::new).limit(Lanes.COUNT).toArray(Lane[]::new);
+    private final Lane[] lanes =
+            Stream.generate(Lane::new).limit(Lanes.DATA_LANES).toArray(Lane[]::new);
+    private final ByteWriter[] added = Lanes.empty();
     private final Map<String, Sensor> sensors = new HashMap<>();
     private final Long2IntOpenHashMap trackNumbers = new Long2IntOpenHashMap(16, 0.5f);
     private final long[] values = new long[Fields.COUNT];
@@ -35,7 +37,6 @@ public final class SegmentEncoder {
     private long prefetched;
 
     private static final class Lane {
-        final ByteWriter added = new ByteWriter();
         long[] last = {};
         int sensors;
         int tracks;
@@ -63,11 +64,7 @@ public final class SegmentEncoder {
         startedAt = bytes == 0 ? logTime : startedAt;
         part.clear();
         if (begins || batch.size() > 0) {
-            Span span = addAll(batch);
-            ByteBuffer[] added = new ByteBuffer[Lanes.COUNT];
-            Arrays.setAll(added, lane -> lanes[lane].added.view());
-            new SegmentPart(begins, span, added, ByteBuffer.wrap(restored)).write(part);
-            Arrays.stream(lanes).forEach(lane -> lane.added.clear());
+            SegmentPart.write(part, begins, addAll(batch), restored, added);
             bytes += batch.size() > 0 ? part.size() : 0;
         }
         return part.view();
@@ -118,7 +115,7 @@ public final class SegmentEncoder {
         Lane lane = lanes[laneNumber];
         int sensor = writeSensor(laneNumber, source);
         int track = writeTrack(laneNumber, trackKey, trackId, knownNumber);
-        ByteWriter out = lane.added;
+        ByteWriter out = added[laneNumber];
         long[] last = lane.last;
 
         int shape = Fields.get(rows, row, values);
@@ -154,11 +151,11 @@ public final class SegmentEncoder {
         Lane lane = lanes[laneNumber];
         int known = sensor.numberByLane[laneNumber];
         int number = known == NEW ? lane.sensors++ : known - 1;
-        lane.added.putVarint(number);
+        added[laneNumber].putVarint(number);
         if (known == NEW) {
             sensor.numberByLane[laneNumber] = number + 1;
             lane.last = Fields.withRoom(lane.last, number);
-            lane.added.putString(sensor.name);
+            added[laneNumber].putString(sensor.name);
         }
         return Fields.ofSensor(number);
     }
@@ -167,13 +164,13 @@ public final class SegmentEncoder {
         Lane lane = lanes[laneNumber];
         int known = knownBeforeStep == NEW ? trackNumbers.get(key) : knownBeforeStep;
         int number = known == NEW ? lane.tracks++ : known - 1;
-        lane.added.putVarint(number);
+        added[laneNumber].putVarint(number);
         if (known == NEW) {
             trackNumbers.put(key, number + 1);
             lane.last = Fields.withRoom(lane.last, number);
             lane.last[Fields.ofTrack(number) + Fields.TRACK_LAT] = lane.latE7;
             lane.last[Fields.ofTrack(number) + Fields.TRACK_LON] = lane.lonE7;
-            lane.added.putSignedVarint(id - lane.newestTrack);
+            added[laneNumber].putSignedVarint(id - lane.newestTrack);
             lane.newestTrack = id;
             index(id, laneNumber);
         }
@@ -186,6 +183,6 @@ public final class SegmentEncoder {
     }
 
     private void index(long key, int dataLane) {
-        Lanes.addToIndex(lanes[Lanes.indexLane(key)].added, key, dataLane);
+        Lanes.addToIndex(added[Lanes.indexLane(key)], key, dataLane);
     }
 }

@@ -34,7 +34,6 @@ import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -157,8 +156,7 @@ public final class ReadObservations implements Callable<Integer> {
 
         private final int number;
         private final SegmentEncoder encoder = new SegmentEncoder();
-        private final ByteWriter[] lanes =
-                Stream.generate(ByteWriter::new).limit(Lanes.COUNT).toArray(ByteWriter[]::new);
+        private final ByteWriter[] lanes = Lanes.empty();
         private long startedAt;
 
         Shard(int number) {
@@ -180,7 +178,7 @@ public final class ReadObservations implements Callable<Integer> {
                     Arrays.stream(lanes).forEach(ByteWriter::clear);
                 }
                 startedAt = part.begins() ? logTime : startedAt;
-                IntStream.range(0, Lanes.COUNT).forEach(lane -> lanes[lane].putBytes(part.lanes()[lane]));
+                part.appendTo(lanes);
             }
         }
     }

@@ -2,6 +2,7 @@ package harborwatch.peer.streams;
 
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.PackedRows;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackTable;
 import harborwatch.tracking.Step;
@@ -30,7 +31,7 @@ final class TrackStore {
             steps.forEachRemaining(step -> {
                 var in = new ByteReader(step.value);
                 tracksBorn = in.getVarint();
-                TrackRows changes = TrackRows.read(in);
+                TrackRows changes = PackedRows.read(in);
                 long[] released = new long[in.getCount()];
                 in.getLongs(released, released.length);
                 apply(changes, LongArrayList.wrap(released));
@@ -70,7 +71,7 @@ final class TrackStore {
             storedTimes.clear();
         }
         out.clear();
-        (snapshot ? tracks.rows() : step.changes()).write(out.putVarint(tracksBorn));
+        PackedRows.write(out.putVarint(tracksBorn), snapshot ? tracks.rows() : step.changes());
         out.putVarint(released.size()).putLongs(released.elements(), released.size());
         stepsByTime.put(timeMs, out.toBytes());
         storedTimes.add(timeMs);
