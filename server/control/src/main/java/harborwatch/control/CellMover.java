@@ -21,7 +21,9 @@ import org.slf4j.LoggerFactory;
 /** For one term of the controller: keeps the cell map true from the workers' reports, and has the balancer's moves made. */
 final class CellMover {
     private static final Logger log = LoggerFactory.getLogger(CellMover.class);
-    private static final long FORGET_MOVE_AFTER_MS = 12_000;
+    private static final long FORGET_MOVE_AFTER_MS = 20_000;
+    /** On fewer, every node holds every shard, and ranges save nothing that repays the moves. */
+    private static final int FEWEST_NODES_TO_GATHER = 6;
 
     private final Workers workers;
     private final Supplier<Health> health;
@@ -62,7 +64,7 @@ final class CellMover {
             List<ShardReport> current = newest.values().stream()
                     .filter(report -> led.contains(report.shard()))
                     .toList();
-            balancer.plan(nowMs, current, cells, List.copyOf(startedAtMs.keySet()))
+            balancer.plan(nowMs, current, cells, List.copyOf(startedAtMs.keySet()), topology.members().size() >= FEWEST_NODES_TO_GATHER)
                     .forEach(move -> start(move, nowMs));
         }
         return cells;

@@ -41,8 +41,9 @@ public final class Balancer {
      *
      * @param reports the newest from each worker that is alive; other shards are left alone
      * @param cells the map without the moves that are {@code underWay}
+     * @param gathers whether to turn hashed water into ranges
      */
-    public List<Move> plan(long nowMs, Collection<ShardReport> reports, CellMap cells, Collection<Move> underWay) {
+    public List<Move> plan(long nowMs, Collection<ShardReport> reports, CellMap cells, Collection<Move> underWay, boolean gathers) {
         recent.add(reports);
         lasting.add(reports);
         Set<Integer> workers = new TreeSet<>();
@@ -60,17 +61,21 @@ public final class Balancer {
             expected = expected.assign(move.cells(), move.to());
             free.removeAll(List.of(move.from(), move.to()));
         }
+        List<Move> moves = gathers ? gather(new Layout(recent.profileByRate(), expected, workers), free, nowMs) : List.of();
         var now = new Layout(recent.profile(), expected, workers);
-        List<Move> moves = relieveStrained(now, free);
+        if (moves.isEmpty()) {
+            moves = relieveStrained(now, free);
+        }
         if (moves.isEmpty() && lasting.isWarm()) {
-            var layout = new Layout(lasting.profile(), expected, workers);
-            if (!underWay.isEmpty() || !gathering.plan(layout, workers, nowMs)) {
-                level(layout, now, free, nowMs);
-            }
-            moves = layout.moves();
+            moves = level(new Layout(lasting.profile(), expected, workers), now, free, nowMs);
         }
         movedAtMs = moves.isEmpty() ? movedAtMs : nowMs;
         return moves;
+    }
+
+    private List<Move> gather(Layout layout, Set<Integer> free, long nowMs) {
+        gathering.plan(layout, free, nowMs);
+        return layout.moves();
     }
 
     private List<Move> relieveStrained(Layout layout, Set<Integer> free) {
@@ -85,7 +90,7 @@ public final class Balancer {
         return layout.moves();
     }
 
-    private void level(Layout layout, Layout now, Set<Integer> free, long nowMs) {
+    private List<Move> level(Layout layout, Layout now, Set<Integer> free, long nowMs) {
         double mean = layout.meanCost();
         double meanNow = now.meanCost();
         IntPredicate takes = shard -> free.contains(shard) && !isStrained(shard);
@@ -105,6 +110,7 @@ public final class Balancer {
                     .filter(free::contains)
                     .forEach(shard -> Levelling.join(layout, shard, takes));
         }
+        return layout.moves();
     }
 
     private boolean isStrained(int shard) {

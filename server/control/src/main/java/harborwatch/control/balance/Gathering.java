@@ -16,27 +16,26 @@ final class Gathering {
     private static final int LEVELS_ABOVE_BASE = 3;
 
     private static final double LEAST_RATE = 500;
-    private static final long LASTING_MS = 5_000;
+    /** The sooner new traffic is gathered, the fewer tracks and ids there are to move. */
+    private static final long LASTING_MS = 1_000;
     /** Fewer and larger ranges are worth leaving their shards this far above the mean. */
     private static final double FULLEST_OVER_MEAN = 1.1;
 
     private final Map<Range, Long> busySinceMs = new HashMap<>();
 
-    /** Returns false if there is nothing to gather, now or soon. */
-    boolean plan(Layout layout, Set<Integer> shards, long nowMs) {
-        List<Range> busy =
-                layout.profile.loadedCells(Math.max(0, layout.cells().baseLevel() - LEVELS_ABOVE_BASE)).stream()
-                        .filter(region -> layout.profile.rate(region) >= LEAST_RATE
-                                && !layout.cells().isAssigned(region))
-                        .filter(region ->
-                                layout.cells().runsIn(region).stream().allMatch(run -> shards.contains(run.owner())))
-                        .toList();
+    /** Leaves alone the regions in which a shard that is not {@code free} has anything. */
+    void plan(Layout layout, Set<Integer> free, long nowMs) {
+        List<Range> busy = layout.profile.loadedCells(Math.max(0, layout.cells().baseLevel() - LEVELS_ABOVE_BASE)).stream()
+                .filter(region -> layout.profile.rate(region) >= LEAST_RATE && !layout.cells().isAssigned(region))
+                .toList();
         busySinceMs.keySet().retainAll(Set.copyOf(busy));
         busy.forEach(region -> busySinceMs.putIfAbsent(region, nowMs));
-        if (busySinceMs.values().stream().anyMatch(sinceMs -> nowMs - sinceMs >= LASTING_MS)) {
-            deal(layout, CellSet.of(busy).ranges());
+        List<Range> still = busy.stream()
+                .filter(region -> layout.cells().runsIn(region).stream().allMatch(run -> free.contains(run.owner())))
+                .toList();
+        if (still.stream().anyMatch(region -> nowMs - busySinceMs.getOrDefault(region, nowMs) >= LASTING_MS)) {
+            deal(layout, CellSet.of(still).ranges());
         }
-        return !busy.isEmpty();
     }
 
     private static void deal(Layout layout, List<Range> regions) {

@@ -1,5 +1,6 @@
 package harborwatch.control.balance;
 
+import java.util.function.ToDoubleFunction;
 import harborwatch.model.CellSet;
 import harborwatch.stream.shard.ShardReport;
 import harborwatch.stream.shard.ShardReport.Load;
@@ -39,6 +40,15 @@ final class Heat {
     }
 
     Profile profile() {
+        return profile(Load::busyFraction);
+    }
+
+    /** As if every observation cost the same. A worker that is cold or saturated says little about its cells' cost. */
+    Profile profileByRate() {
+        return profile(Load::observationsPerSecond);
+    }
+
+    private Profile profile(ToDoubleFunction<Load> cost) {
         var places = new LongArrayList();
         var costs = new DoubleArrayList();
         var rates = new DoubleArrayList();
@@ -48,7 +58,7 @@ final class Heat {
                 int taken = Math.min(leaves.length, samplesPerLoad);
                 for (int sample = 0; sample < taken; sample++) {
                     places.add(CellSet.placeOf(leaves[sample * leaves.length / taken]));
-                    costs.add((double) load.busyFraction() / taken / rounds.size());
+                    costs.add(cost.applyAsDouble(load) / taken / rounds.size());
                     rates.add((double) load.observationsPerSecond() / taken / rounds.size());
                 }
             }

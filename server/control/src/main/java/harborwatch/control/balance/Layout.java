@@ -1,5 +1,6 @@
 package harborwatch.control.balance;
 
+import harborwatch.model.Cells;
 import harborwatch.control.balance.Balancer.Move;
 import harborwatch.model.CellMap;
 import harborwatch.model.CellMap.Run;
@@ -70,11 +71,25 @@ final class Layout {
                 .toList();
     }
 
-    /** The shard with a worker to which this place is assigned. */
-    OptionalInt assigneeAt(long place) {
-        boolean assigned = place >= 0 && place < CellSet.END && cells.isAssigned(new Range(place, place + 1));
-        int owner = assigned ? cells.ownerOf(CellSet.leafAt(place)) : CellMap.MIXED;
-        return shards.contains(owner) ? OptionalInt.of(owner) : OptionalInt.empty();
+    /** The shard with a worker that has the next place before or after a range, unless that is another hashed base cell. */
+    OptionalInt neighbourOf(Range range, boolean atStart) {
+        long edge = atStart ? range.first() : range.end();
+        long place = atStart ? edge - 1 : edge;
+        if (place < 0 || place >= CellSet.END) {
+            return OptionalInt.empty();
+        }
+        boolean cutsBaseCell = baseCellAt(edge).first() != edge;
+        int owner = cells.ownerOf(CellSet.leafAt(place));
+        return shards.contains(owner) && (cutsBaseCell || cells.isAssigned(new Range(place, place + 1)))
+                ? OptionalInt.of(owner)
+                : OptionalInt.empty();
+    }
+
+    /** The part of a range that shares a base cell with what comes before or after it. It may be empty. */
+    Range splitBaseCellAt(Range range, boolean atStart) {
+        return atStart
+                ? new Range(range.first(), range.first() == 0 ? 0 : Math.min(range.end(), baseCellAt(range.first() - 1).end()))
+                : new Range(Math.max(range.first(), baseCellAt(range.end()).first()), range.end());
     }
 
     void give(Range range, int shard) {
@@ -99,5 +114,9 @@ final class Layout {
                         pair.getKey().getFirst(),
                         pair.getKey().getLast()))
                 .toList();
+    }
+
+    private Range baseCellAt(long place) {
+        return Range.of(Cells.parent(CellSet.leafAt(place), cells.baseLevel()));
     }
 }

@@ -39,7 +39,7 @@ final class Levelling {
             var options = new ArrayList<Step>();
             for (Range range : layout.rangesOf(from)) {
                 for (boolean atStart : List.of(true, false)) {
-                    OptionalInt neighbour = layout.assigneeAt(atStart ? range.first() - 1 : range.end());
+                    OptionalInt neighbour = layout.neighbourOf(range, atStart);
                     IntStream.concat(neighbour.stream().filter(takes), coldest.stream())
                             .forEach(to -> step(layout, from, range, atStart, to, fullest)
                                     .ifPresent(options::add));
@@ -55,22 +55,29 @@ final class Levelling {
         }
     }
 
-    /** Gives each small range of a shard, but for its largest, to a neighbour on the curve that has room. */
+    /**
+     * Gives a shard's small ranges, and its idle parts of split base cells, to neighbours on the curve that have room. Idle
+     * ranges stay as they are, or traffic that returned would all fall on one shard.
+     */
     static void join(Layout layout, int from, IntPredicate takes) {
         double mean = layout.meanCost();
-        layout.rangesOf(from).stream()
-                .sorted(Comparator.comparingDouble(layout.profile::cost).reversed())
-                .skip(1)
-                .filter(range -> layout.profile.cost(range) <= SMALL_OF_MEAN * mean)
-                .toList()
-                .forEach(range -> IntStream.concat(
-                                layout.assigneeAt(range.first() - 1).stream(), layout.assigneeAt(range.end()).stream())
-                        .filter(to -> to != from && takes.test(to))
-                        .boxed()
-                        .min(Comparator.comparingDouble(layout::costOf))
-                        .filter(to -> layout.profile.cost(range) == 0
-                                || layout.costOf(to) + layout.profile.cost(range) <= JOIN_UP_TO_OVER_MEAN * mean)
-                        .ifPresent(to -> layout.give(range, to)));
+        for (Range range : layout.rangesOf(from)) {
+            double cost = layout.profile.cost(range);
+            boolean isSmall = cost > 0
+                    && cost <= SMALL_OF_MEAN * mean
+                    && cost < layout.costOf(from) / 2
+                    && layout.cells().isAssigned(range);
+            for (boolean atStart : List.of(true, false)) {
+                Range part = isSmall ? range : layout.splitBaseCellAt(range, atStart);
+                double partCost = layout.profile.cost(part);
+                int to = layout.neighbourOf(range, atStart).orElse(from);
+                boolean fits = partCost == 0 || (isSmall && layout.costOf(to) + partCost <= JOIN_UP_TO_OVER_MEAN * mean);
+                if (part.first() < part.end() && to != from && takes.test(to) && fits) {
+                    layout.give(part, to);
+                    break;
+                }
+            }
+        }
     }
 
     private static Optional<Step> step(Layout layout, int from, Range range, boolean atStart, int to, double fullest) {
@@ -82,7 +89,7 @@ final class Levelling {
         Range part = atStart ? layout.profile.head(range, wanted) : layout.profile.tail(range, wanted);
         double cost = layout.profile.cost(part);
         boolean addsEdge = !part.equals(range)
-                && !layout.assigneeAt(atStart ? range.first() - 1 : range.end()).equals(OptionalInt.of(to));
+                && !layout.neighbourOf(range, atStart).equals(OptionalInt.of(to));
         double gain = (wanted - Math.abs(cost - wanted)) / (addsEdge ? NEW_EDGE_PENALTY : 1);
         return cost < MOST_OF_GAP * gap ? Optional.of(new Step(part, to, gain)) : Optional.empty();
     }

@@ -1,5 +1,6 @@
 package harborwatch.control.balance;
 
+import com.google.common.geometry.S2CellId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.control.balance.Balancer.Move;
@@ -28,6 +29,7 @@ class BalancerTest {
     private CellMap cells = new CellMap(9, 6);
     private int shards = 6;
     private int coasts = 1;
+    private boolean gathers = true;
     private IntToDoubleFunction speeds = _ -> 1;
     private long nowMs;
     private double[] rates = new double[0];
@@ -52,8 +54,8 @@ class BalancerTest {
         run(random, 30, 2_000_000, 0.5);
         int split = cells.assigned().size();
         run(random, 200, 400_000, 0);
-        assertThat(split).isGreaterThan(usual + 3);
-        assertThat(cells.assigned().size()).isLessThan(split).isLessThanOrEqualTo(usual + 3);
+        assertThat(split).isGreaterThan(usual);
+        assertThat(cells.assigned().size()).isLessThan(split).isLessThanOrEqualTo(2 * shards);
     }
 
     @ParameterizedTest
@@ -66,6 +68,19 @@ class BalancerTest {
         assertThat(Arrays.stream(rates).min().orElseThrow()).isPositive();
         assertThat(Arrays.stream(rates).max().orElseThrow()).isLessThan(1.6 * 150_000 / shards);
         assertThat(run(random, 120, 150_000, 0)).hasSizeLessThan(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aSmallClusterSplitsOnlyItsHotCellsAndJoinsThemAgain(long seed) {
+        var random = new SplittableRandom(seed);
+        gathers = false;
+        run(random, 15, 2_000_000, 0.5);
+        assertThat(Arrays.stream(rates).max().orElseThrow()).isLessThan(WORKER_CAPACITY);
+        assertThat(splitBaseCells()).isPositive();
+
+        run(random, 200, 0, 0);
+        assertThat(splitBaseCells()).isZero();
     }
 
     @Test
@@ -84,6 +99,15 @@ class BalancerTest {
     }
 
     @Test
+    void aSilenceLeavesTheRangesSpread() {
+        var random = new SplittableRandom(1);
+        run(random, 30, 400_000, 0);
+        run(random, 200, 0, 0);
+        run(random, 1, 400_000, 0);
+        assertThat(Arrays.stream(rates).max().orElseThrow()).isLessThan(1.5 * 400_000 / shards);
+    }
+
+    @Test
     void givesASlowWorkerLessWater() {
         var random = new SplittableRandom(1);
         run(random, 30, 900_000, 0);
@@ -94,6 +118,13 @@ class BalancerTest {
         speeds = _ -> 1;
         run(random, 60, 900_000, 0);
         assertThat(rates[2]).isGreaterThan(0.55 * 900_000 / shards);
+    }
+
+    private long splitBaseCells() {
+        return cells.assigned().stream()
+                .flatMapToLong(run -> Arrays.stream(run.range().cells()))
+                .filter(cell -> new S2CellId(cell).level() > 9 && cells.ownerOfWhole(Cells.parent(cell, 9)) == CellMap.MIXED)
+                .count();
     }
 
     private long ownersOnTheFirstCoast(SplittableRandom random) {
@@ -120,7 +151,7 @@ class BalancerTest {
                 reports.add(report(shard, leaves, owners, rate / leaves.length));
             }
             nowMs += 1_000;
-            List<Move> moves = balancer.plan(nowMs, reports, cells, List.of());
+            List<Move> moves = balancer.plan(nowMs, reports, cells, List.of(), gathers);
             assertThat(moves).allMatch(move -> cells.belongsTo(move.cells(), move.from()));
             moves.forEach(move -> cells = cells.assign(move.cells(), move.to()));
             all.addAll(moves);

@@ -15,12 +15,16 @@ import java.util.stream.IntStream;
 final class CellMoves {
     private static final int MAX_MOVES = 128;
     private static final int TRACKS_PER_RECORD = 2_000;
+    /** Giving and taking tracks is work on top of the usual. */
+    private static final int TRACKS_PER_MS = 5;
+
     private static final int CHUNK_BYTES_PER_RECORD = 200_000;
     /** About a kilometre. */
     private static final int SLICE_LEVEL = 13;
 
     private final List<CellMove> moves = new ArrayList<>();
     private final TransferSender outgoing;
+    private long nextReleaseAtMs = Long.MIN_VALUE;
 
     CellMoves(TransferSender outgoing) {
         this.outgoing = outgoing;
@@ -64,20 +68,19 @@ final class CellMoves {
     /** Takes the moves one step further with this record, and returns those whose cells it must release. */
     List<CellMove> advance(Pending record, long nowMs) {
         var releasing = new ArrayList<CellMove>();
-        int tracks = 0;
         int chunkBytes = 0;
         for (Iterator<CellMove> each = moves.iterator(); each.hasNext(); ) {
             CellMove move = each.next();
             move.noteSaved(record.savedIds);
             boolean isReady = !move.awaitsReceipt(outgoing);
-            if (move.isOverdue(nowMs)) {
+            if (!isReady && move.isOverdue(nowMs)) {
                 each.remove();
             } else if (isReady && move.hasChunks() && chunkBytes < CHUNK_BYTES_PER_RECORD) {
                 Transfer chunk = move.nextChunk(outgoing, nowMs);
                 chunkBytes += chunk.cargo().length;
                 record.transfers.add(chunk);
-            } else if (isReady && !move.hasChunks() && (tracks == 0 || tracks + move.tracks <= TRACKS_PER_RECORD)) {
-                tracks += move.tracks;
+            } else if (isReady && !move.hasChunks() && (move.tracks == 0 || nowMs >= nextReleaseAtMs)) {
+                nextReleaseAtMs = Math.max(nextReleaseAtMs, nowMs) + move.tracks / TRACKS_PER_MS;
                 releasing.add(move);
                 each.remove();
             }
