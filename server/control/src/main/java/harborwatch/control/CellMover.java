@@ -64,7 +64,12 @@ final class CellMover {
             List<ShardReport> current = newest.values().stream()
                     .filter(report -> led.contains(report.shard()))
                     .toList();
-            balancer.plan(nowMs, current, cells, List.copyOf(startedAtMs.keySet()), topology.members().size() >= FEWEST_NODES_TO_GATHER)
+            balancer.plan(
+                            nowMs,
+                            current,
+                            cells,
+                            List.copyOf(startedAtMs.keySet()),
+                            topology.members().size() >= FEWEST_NODES_TO_GATHER)
                     .forEach(move -> start(move, nowMs));
         }
         return cells;

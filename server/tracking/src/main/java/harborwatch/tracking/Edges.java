@@ -10,6 +10,8 @@ import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.SortedMap;
@@ -64,6 +66,7 @@ final class Edges {
         final ByteWriter notes = new ByteWriter();
         final Observations observations = new Observations(0);
         final ByteWriter hops = new ByteWriter(0);
+        final LongSet movedTiles = new LongOpenHashSet(0);
         byte[] lessons = Lessons.NONE;
     }
 
@@ -176,12 +179,16 @@ final class Edges {
     }
 
     void releaseCells(CellSet cells, int neighbour) {
-        shipment(parcels, neighbour).lessons = Lessons.write(sensors, clock.awakeMs());
+        Shipment parcel = shipment(parcels, neighbour);
         tracks.forEach(track -> {
             if (!track.isGhost() && !track.isCandidate() && cells.contains(Cells.leafAt(track.latE7, track.lonE7))) {
+                parcel.movedTiles.add(Patch.TILING.tileAt(track.latE7, track.lonE7));
                 release(track, neighbour, 0);
             }
         });
+        if (!parcel.movedTiles.isEmpty()) {
+            parcel.lessons = Lessons.writeFor(parcel.movedTiles, sensors, clock.awakeMs());
+        }
     }
 
     void acceptParcel(Parcel parcel) {

@@ -2,8 +2,10 @@ package harborwatch.tracking;
 
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What a tracker has learnt about its sensors, for the one that takes over its tracks. Without it, a biased radar's
@@ -17,10 +19,22 @@ final class Lessons {
 
     private Lessons() {}
 
-    /** If not all fit, the sensors that have reported most come first. */
     static byte[] write(Sensors sensors, long awakeMs) {
-        List<Sensor> known = sensors.all().stream()
-                .filter(sensor -> sensor.residuals > 0)
+        return write(sensors.all().stream(), awakeMs);
+    }
+
+    /** Leaves out the sensors that are known to report only from other tiles, or each would spread to every tracker. */
+    static byte[] writeFor(LongSet tiles, Sensors sensors, long awakeMs) {
+        return write(
+                sensors.all().stream()
+                        .filter(sensor -> sensor.patches.isEmpty()
+                                || sensor.patches.keySet().longStream().anyMatch(tiles::contains)),
+                awakeMs);
+    }
+
+    /** If not all fit, the sensors that have reported most come first. */
+    private static byte[] write(Stream<Sensor> sensors, long awakeMs) {
+        List<Sensor> known = sensors.filter(sensor -> sensor.residuals > 0)
                 .sorted(Comparator.comparingLong(sensor -> -sensor.residuals))
                 .toList();
         var out = new ByteWriter().putByte(FORMAT);

@@ -43,7 +43,8 @@ public final class Balancer {
      * @param cells the map without the moves that are {@code underWay}
      * @param gathers whether to turn hashed water into ranges
      */
-    public List<Move> plan(long nowMs, Collection<ShardReport> reports, CellMap cells, Collection<Move> underWay, boolean gathers) {
+    public List<Move> plan(
+            long nowMs, Collection<ShardReport> reports, CellMap cells, Collection<Move> underWay, boolean gathers) {
         recent.add(reports);
         lasting.add(reports);
         Set<Integer> workers = new TreeSet<>();
@@ -61,7 +62,8 @@ public final class Balancer {
             expected = expected.assign(move.cells(), move.to());
             free.removeAll(List.of(move.from(), move.to()));
         }
-        List<Move> moves = gathers ? gather(new Layout(recent.profileByRate(), expected, workers), free, nowMs) : List.of();
+        List<Move> moves =
+                gathers ? gather(new Layout(recent.profileByRate(), expected, workers), free, nowMs) : List.of();
         var now = new Layout(recent.profile(), expected, workers);
         if (moves.isEmpty()) {
             moves = relieveStrained(now, free);

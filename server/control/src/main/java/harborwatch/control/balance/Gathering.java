@@ -25,9 +25,11 @@ final class Gathering {
 
     /** Leaves alone the regions in which a shard that is not {@code free} has anything. */
     void plan(Layout layout, Set<Integer> free, long nowMs) {
-        List<Range> busy = layout.profile.loadedCells(Math.max(0, layout.cells().baseLevel() - LEVELS_ABOVE_BASE)).stream()
-                .filter(region -> layout.profile.rate(region) >= LEAST_RATE && !layout.cells().isAssigned(region))
-                .toList();
+        List<Range> busy =
+                layout.profile.loadedCells(Math.max(0, layout.cells().baseLevel() - LEVELS_ABOVE_BASE)).stream()
+                        .filter(region -> layout.profile.rate(region) >= LEAST_RATE
+                                && !layout.cells().isAssigned(region))
+                        .toList();
         busySinceMs.keySet().retainAll(Set.copyOf(busy));
         busy.forEach(region -> busySinceMs.putIfAbsent(region, nowMs));
         List<Range> still = busy.stream()

@@ -1,6 +1,5 @@
 package harborwatch.control.balance;
 
-import java.util.function.ToDoubleFunction;
 import harborwatch.model.CellSet;
 import harborwatch.stream.shard.ShardReport;
 import harborwatch.stream.shard.ShardReport.Load;
@@ -11,6 +10,7 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.ToDoubleFunction;
 
 /**
  * Where the workers' time has gone lately. It is kept by place and not by shard, so a move changes the shards' totals at

@@ -1,11 +1,11 @@
 package harborwatch.control.balance;
 
-import harborwatch.model.Cells;
 import harborwatch.control.balance.Balancer.Move;
 import harborwatch.model.CellMap;
 import harborwatch.model.CellMap.Run;
 import harborwatch.model.CellSet;
 import harborwatch.model.CellSet.Range;
+import harborwatch.model.Cells;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -88,7 +88,13 @@ final class Layout {
     /** The part of a range that shares a base cell with what comes before or after it. It may be empty. */
     Range splitBaseCellAt(Range range, boolean atStart) {
         return atStart
-                ? new Range(range.first(), range.first() == 0 ? 0 : Math.min(range.end(), baseCellAt(range.first() - 1).end()))
+                ? new Range(
+                        range.first(),
+                        range.first() == 0
+                                ? 0
+                                : Math.min(
+                                        range.end(),
+                                        baseCellAt(range.first() - 1).end()))
                 : new Range(Math.max(range.first(), baseCellAt(range.end()).first()), range.end());
     }
 

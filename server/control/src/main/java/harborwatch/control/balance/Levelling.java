@@ -71,7 +71,8 @@ final class Levelling {
                 Range part = isSmall ? range : layout.splitBaseCellAt(range, atStart);
                 double partCost = layout.profile.cost(part);
                 int to = layout.neighbourOf(range, atStart).orElse(from);
-                boolean fits = partCost == 0 || (isSmall && layout.costOf(to) + partCost <= JOIN_UP_TO_OVER_MEAN * mean);
+                boolean fits =
+                        partCost == 0 || (isSmall && layout.costOf(to) + partCost <= JOIN_UP_TO_OVER_MEAN * mean);
                 if (part.first() < part.end() && to != from && takes.test(to) && fits) {
                     layout.give(part, to);
                     break;
@@ -88,8 +89,8 @@ final class Levelling {
         }
         Range part = atStart ? layout.profile.head(range, wanted) : layout.profile.tail(range, wanted);
         double cost = layout.profile.cost(part);
-        boolean addsEdge = !part.equals(range)
-                && !layout.neighbourOf(range, atStart).equals(OptionalInt.of(to));
+        boolean addsEdge =
+                !part.equals(range) && !layout.neighbourOf(range, atStart).equals(OptionalInt.of(to));
         double gain = (wanted - Math.abs(cost - wanted)) / (addsEdge ? NEW_EDGE_PENALTY : 1);
         return cost < MOST_OF_GAP * gap ? Optional.of(new Step(part, to, gain)) : Optional.empty();
     }

@@ -1,8 +1,8 @@
 package harborwatch.control.balance;
 
-import com.google.common.geometry.S2CellId;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.geometry.S2CellId;
 import harborwatch.control.balance.Balancer.Move;
 import harborwatch.model.CellMap;
 import harborwatch.model.CellMap.Run;
@@ -123,7 +123,8 @@ class BalancerTest {
     private long splitBaseCells() {
         return cells.assigned().stream()
                 .flatMapToLong(run -> Arrays.stream(run.range().cells()))
-                .filter(cell -> new S2CellId(cell).level() > 9 && cells.ownerOfWhole(Cells.parent(cell, 9)) == CellMap.MIXED)
+                .filter(cell ->
+                        new S2CellId(cell).level() > 9 && cells.ownerOfWhole(Cells.parent(cell, 9)) == CellMap.MIXED)
                 .count();
     }
 
