@@ -3,6 +3,7 @@ package harborwatch.checker;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** One word for each observation, by sensor and {@code seq}. Zero means absent. Not thread-safe. */
 public final class SeqTable {
@@ -12,6 +13,9 @@ public final class SeqTable {
     private static final int LAST_PUT_MS = PAGE_SIZE;
 
     private final Map<String, Long2ObjectOpenHashMap<long[]>> pagesBySensor = new HashMap<>();
+    private @Nullable String lastSensor;
+    private long lastNumber;
+    private long @Nullable [] lastPage;
 
     /** Receives entries. */
     public interface Visitor {
@@ -19,21 +23,36 @@ public final class SeqTable {
     }
 
     public long get(String sensor, long seq) {
-        var pages = pagesBySensor.get(sensor);
-        long[] page = pages == null ? null : pages.get(seq >> PAGE_BITS);
+        long[] page = find(sensor, seq);
         return page == null ? 0 : page[(int) seq & (PAGE_SIZE - 1)];
     }
 
     public void put(String sensor, long seq, long word, long nowMs) {
-        long[] page = pagesBySensor
-                .computeIfAbsent(sensor, _ -> new Long2ObjectOpenHashMap<>())
-                .computeIfAbsent(seq >> PAGE_BITS, (long _) -> new long[PAGE_SIZE + 1]);
+        long[] page = find(sensor, seq);
+        if (page == null) {
+            page = lastPage = new long[PAGE_SIZE + 1];
+            pagesBySensor
+                    .computeIfAbsent(sensor, _ -> new Long2ObjectOpenHashMap<>())
+                    .put(seq >> PAGE_BITS, page);
+        }
         page[(int) seq & (PAGE_SIZE - 1)] = word;
         page[LAST_PUT_MS] = Math.max(page[LAST_PUT_MS], nowMs);
     }
 
+    /** Rows come in runs of one sensor, so the page is mostly the last one. */
+    private long @Nullable [] find(String sensor, long seq) {
+        if (seq >> PAGE_BITS != lastNumber || !sensor.equals(lastSensor)) {
+            var pages = pagesBySensor.get(sensor);
+            lastSensor = sensor;
+            lastNumber = seq >> PAGE_BITS;
+            lastPage = pages == null ? null : pages.get(lastNumber);
+        }
+        return lastPage;
+    }
+
     /** Removes the entries that, like all their neighbours in {@code seq}, were last put before a time. */
     public void removeOlderThan(long timeMs, Visitor removed) {
+        lastSensor = null;
         pagesBySensor.forEach((sensor, pages) -> pages.long2ObjectEntrySet().removeIf(entry -> {
             long[] page = entry.getValue();
             if (page[LAST_PUT_MS] >= timeMs) {

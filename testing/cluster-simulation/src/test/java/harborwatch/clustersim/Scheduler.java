@@ -1,19 +1,16 @@
 package harborwatch.clustersim;
 
-import java.util.Comparator;
-import java.util.PriorityQueue;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.TreeMap;
 
 /** Simulated time: runs events in order, and ties in the order that they were scheduled. */
 final class Scheduler {
     /** Late in a minute, so that history stores that minute before a run ends. */
     static final long START_MS = 1_800_000_048_000L;
 
-    private record Event(long atMs, long order, Runnable action) {}
-
-    private final PriorityQueue<Event> events =
-            new PriorityQueue<>(Comparator.comparingLong(Event::atMs).thenComparingLong(Event::order));
+    private final TreeMap<Long, Queue<Runnable>> eventsByMs = new TreeMap<>();
     private long nowMs = START_MS;
-    private long scheduled;
 
     long nowMs() {
         return nowMs;
@@ -24,7 +21,7 @@ final class Scheduler {
     }
 
     void after(long delayMs, Runnable action) {
-        events.add(new Event(nowMs + delayMs, scheduled++, action));
+        eventsByMs.computeIfAbsent(nowMs + delayMs, _ -> new ArrayDeque<>()).add(action);
     }
 
     void every(long periodMs, Runnable action) {
@@ -36,10 +33,13 @@ final class Scheduler {
 
     void runFor(long durationMs) {
         long endMs = nowMs + durationMs;
-        while (!events.isEmpty() && events.element().atMs() <= endMs) {
-            Event next = events.remove();
-            nowMs = next.atMs();
-            next.action().run();
+        while (!eventsByMs.isEmpty() && eventsByMs.firstKey() <= endMs) {
+            nowMs = eventsByMs.firstKey();
+            Queue<Runnable> due = eventsByMs.firstEntry().getValue();
+            while (!due.isEmpty()) {
+                due.remove().run();
+            }
+            eventsByMs.remove(nowMs);
         }
         nowMs = endMs;
     }

@@ -34,7 +34,7 @@ final class TrackReader {
     TrackReader(SimulatedCluster cluster, long seed) {
         this.cluster = cluster;
         random = new SplittableRandom(seed);
-        cluster.scheduler.every(250, this::read);
+        cluster.scheduler.every(Math.max(250, 25L * cluster.shards), this::read);
     }
 
     static History history(Peers peers, Directory directory, IntFunction<CompletableFuture<Long>> barrier) {

@@ -8,10 +8,10 @@ import harborwatch.stream.shard.ShardSnapshot;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Keeps a {@link Tail} of each shard. A replica on this node fills it for free. While that is missing, silent or
@@ -43,7 +43,7 @@ public final class Feeds {
         long rouseAtMs = LONG_AGO;
         int fruitlessAsks;
         /** Nodes whose last answer about this shard did not come. */
-        final Set<Integer> silent = new HashSet<>();
+        final Set<Integer> silent = ConcurrentHashMap.newKeySet();
     }
 
     private final Loop loop;
@@ -131,7 +131,7 @@ public final class Feeds {
         return replicas.isEmpty()
                 ? List.of(self)
                 : replicas.stream()
-                        .sorted(Comparator.comparing(feed(shard).silent::contains)
+                        .sorted(Comparator.comparing(Set.copyOf(feed(shard).silent)::contains)
                                 .thenComparing(node -> !node.equals(best)))
                         .toList();
     }
@@ -164,8 +164,9 @@ public final class Feeds {
         CompletableFuture<ByteBuffer> answer =
                 loop.context().peers().request(node, Question.CHANNEL, question.encode(), timeoutMs);
         Set<Integer> silent = feed(question.shard()).silent;
-        loop.when(answer, _ -> silent.remove(node), _ -> silent.add(node));
-        return answer;
+        return answer.whenComplete((_, failure) -> {
+            var _ = failure == null ? silent.remove(node) : silent.add(node);
+        });
     }
 
     private void add(Commit commit) {

@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Checks the order of each track's updates on every stream, and that no read goes back on any of them. */
 final class Versions {
@@ -27,6 +28,10 @@ final class Versions {
     private final Findings findings;
     private final Bbox harbor;
     private final long startMs;
+
+    @SuppressWarnings("unused") // Keeps the compiler from dropping the reads that warm the cache.
+    private long touched;
+
     private long awkwardCount;
     private long pickedCount;
 
@@ -69,8 +74,18 @@ final class Versions {
         if (updates.epoch() < epochBefore) {
             findings.add(Breach.EPOCH_WENT_DOWN, () -> origin(witness, updates, nowMs) + " after epoch " + epochBefore);
         }
-        for (int row = 0; row < updates.tracks().size(); row++) {
-            check(witness, updates, row, nowMs);
+        // The look-ups come first, in loops so short that their cache misses overlap.
+        TrackRows rows = updates.tracks();
+        @Nullable History[] known = new History[rows.size()];
+        for (int row = 0; row < known.length; row++) {
+            known[row] = tracks.get(rows.id(row));
+        }
+        for (History history : known) {
+            touched += history == null ? 0 : history.versionByWitness[witness.number] + history.endedMs;
+        }
+        for (int row = 0; row < known.length; row++) {
+            History history = known[row];
+            check(witness, history == null ? historyOf(rows.id(row)) : history, updates, row, nowMs);
         }
     }
 
@@ -152,9 +167,8 @@ final class Versions {
         });
     }
 
-    private void check(Witness witness, Updates updates, int row, long nowMs) {
+    private void check(Witness witness, History history, Updates updates, int row, long nowMs) {
         TrackRows rows = updates.tracks();
-        History history = historyOf(rows.id(row));
         long version = rows.version(row);
         long before = history.versionByWitness[witness.number];
         long content = contentOf(updates, row);
