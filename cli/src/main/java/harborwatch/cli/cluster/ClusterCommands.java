@@ -11,6 +11,7 @@ public final class ClusterCommands {
                 DemoCommand.class,
                 ClusterCommand.class,
                 NodeCommand.class,
+                PrecompileCommand.class,
                 InitCommand.class,
                 AddCommand.class,
                 StatusCommand.class,

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 
 /** The nodes of a cluster's folder, run as child processes. Each logs to {@code node-K.log} there. */
 public final class LocalCluster implements AutoCloseable {
@@ -36,21 +37,31 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public void startAll() throws IOException {
+        startAll(_ -> List.of());
+    }
+
+    void startAll(IntFunction<List<String>> jvmOptions) throws IOException {
         for (int node : folder.nodes()) {
             NodeConfig.Listen listen = folder.config(node).listen();
             List.of(listen.http(), listen.peers(), listen.log()).forEach(LocalCluster::requireFree);
         }
         for (int node : folder.nodes()) {
-            start(node);
+            start(node, jvmOptions.apply(node));
         }
     }
 
-    public synchronized Process start(int node) throws IOException {
+    public Process start(int node) throws IOException {
+        return start(node, List.of());
+    }
+
+    private synchronized Process start(int node, List<String> jvmOptions) throws IOException {
         if (closed) {
             throw new IOException("the cluster is stopping");
         }
         Path log = folder.path().resolve("node-" + node + ".log");
-        Process process = new ProcessBuilder(NodeProcess.command(folder.nodeFile(node)))
+        List<String> command = NodeProcess.command(folder.nodeFile(node));
+        command.addAll(1, jvmOptions);
+        Process process = new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .redirectOutput(Redirect.appendTo(log.toFile()))
                 .start();

@@ -6,8 +6,10 @@ import harborwatch.cli.Main;
 import harborwatch.node.config.NodeConfig;
 import harborwatch.node.config.NodeFile;
 import harborwatch.node.link.Address;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,11 +24,19 @@ public final class NodeProcess {
     private NodeProcess() {}
 
     public static List<String> command(Path nodeFile) throws IOException {
-        List<String> command = commandLine(List.of("node", nodeFile.toString()));
+        List<String> command = commandLine(
+                Files.exists(cache()) ? List.of("-XX:AOTCache=" + cache()) : List.of(),
+                List.of("node", nodeFile.toString()));
         if (isCrowded(NodeFile.read(nodeFile), Runtime.getRuntime().availableProcessors())) {
             command.addAll(1, WHEN_CROWDED);
         }
         return command;
+    }
+
+    /** Where {@code precompile} puts the JVM's ahead-of-time cache, and the launcher looks for it: with the jars. */
+    static Path cache() {
+        String firstJar = System.getProperty("java.class.path").split(File.pathSeparator, 2)[0];
+        return Path.of(firstJar).toAbsolutePath().resolveSibling("node.aot");
     }
 
     /** Whether the nodes on this host have under half a core each. */
@@ -38,11 +48,12 @@ public final class NodeProcess {
         return nodesHere > 2L * cores;
     }
 
-    static List<String> commandLine(List<String> arguments) throws IOException {
+    static List<String> commandLine(List<String> jvmOptions, List<String> arguments) throws IOException {
         var command = new ArrayList<String>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(options("/jvm.options"));
         command.addAll(options("/node.options"));
+        command.addAll(jvmOptions);
         String extra = Objects.requireNonNullElse(System.getenv("HARBOR_WATCH_JAVA_OPTS"), "");
         Arrays.stream(extra.split("\\s+")).filter(option -> !option.isEmpty()).forEach(command::add);
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));

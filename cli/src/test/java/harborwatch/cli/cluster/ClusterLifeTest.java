@@ -112,7 +112,7 @@ final class ClusterLifeTest {
     }
 
     private Process start(String... arguments) throws IOException {
-        Process process = new ProcessBuilder(NodeProcess.commandLine(List.of(arguments)))
+        Process process = new ProcessBuilder(NodeProcess.commandLine(List.of(), List.of(arguments)))
                 .redirectError(
                         Redirect.appendTo(folder.path().resolve("test.log").toFile()))
                 .start();

@@ -1,0 +1,88 @@
+package harborwatch.cli.cluster;
+
+import harborwatch.cli.UserError;
+import harborwatch.node.config.ClusterFolder;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "precompile",
+        description = {
+            "Makes this installation's nodes start sooner and reach full speed sooner.",
+            "It runs a throwaway cluster for about a minute, and saves the JVM's ahead-of-time cache beside the"
+                    + " program. Run it again after an upgrade of the program or of Java."
+        },
+        footer = {"", "Example: harbor-watch precompile"})
+final class PrecompileCommand implements Callable<Integer> {
+    private static final int NODES = 3;
+    private static final int RECORDED = 1;
+    private static final List<String> LOAD = List.of(
+            "check", "--objects=6000", "--rate=40000", "--format=json", "--officers=4", "--no-score", "--seconds=30");
+
+    @Option(
+            names = "--base-port",
+            paramLabel = "P",
+            description = "Its ports lie in P..P+999. Default: ${DEFAULT-VALUE}, clear of a node that runs here.")
+    private int basePort = 12_400;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Path cache = NodeProcess.cache();
+        if (!Files.isWritable(cache.resolveSibling("."))) {
+            throw new UserError("run this as a user who may write to " + cache.getParent());
+        }
+        Files.deleteIfExists(cache);
+        ClusterFolder folder = ClusterFolder.create(
+                Files.createTempDirectory("harbor-watch-precompile-"),
+                Collections.nCopies(NODES, ClusterFolder.Host.LOCAL),
+                basePort,
+                Map.of());
+        String recording = "-XX:AOTConfiguration=" + folder.path().resolve("recording");
+        Path log = folder.path().resolve("precompile.log");
+
+        System.err.println("Running " + NODES + " nodes under load in " + folder.path());
+        record(folder, recording, log);
+        Path draft = cache.resolveSibling(cache.getFileName() + ".draft");
+        List<String> create = List.of("-XX:AOTMode=create", recording, "-XX:AOTCache=" + draft);
+        if (run(NodeProcess.commandLine(create, List.of()), log) != 0) {
+            throw new UserError("the JVM could not make its cache; see " + log);
+        }
+        Files.move(draft, cache, StandardCopyOption.ATOMIC_MOVE);
+        folder.delete();
+        System.out.println("Saved " + cache);
+        return 0;
+    }
+
+    private static void record(ClusterFolder folder, String recording, Path log)
+            throws IOException, InterruptedException {
+        try (var cluster = new LocalCluster(folder, _ -> {})) {
+            Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
+            cluster.startAll(node -> node == RECORDED ? List.of("-XX:AOTMode=record", recording) : List.of());
+            cluster.awaitReady();
+            List<String> load = NodeProcess.commandLine(List.of(), LOAD);
+            load.add("--data=" + folder.path());
+            // Its verdict does not matter: a machine too small to keep the promises has still run the code.
+            var _ = run(load, log);
+            // The JVM writes its recording as it exits, which can take longer than the cluster would wait.
+            cluster.process(RECORDED).destroy();
+            cluster.process(RECORDED).waitFor();
+        }
+    }
+
+    private static int run(List<String> command, Path log) throws IOException, InterruptedException {
+        return new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(Redirect.appendTo(log.toFile()))
+                .start()
+                .waitFor();
+    }
+}
