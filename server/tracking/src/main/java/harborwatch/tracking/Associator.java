@@ -100,9 +100,9 @@ final class Associator {
         }
         assignment.solve(columns.size());
         tracks.prefetch.forUpdate(columns);
-        weighTracks();
         learnOfSensor();
         plots.forEach(Report::findClutter);
+        weighTracks();
         for (int row = 0; row < plots.size(); row++) {
             countRivals(row);
             int chosen = assignment.chosenEdge(row);

@@ -20,6 +20,7 @@ final class BiasJump {
     private static final int ROUTINE_PLOTS = 32;
     private static final long LONGEST_TEST_MS = 7_000;
     private static final long REST_MS = 1_000;
+    private static final long CALM_MS = 4_000;
 
     private static final int PROPOSING_SAMPLES = 4;
     private static final double MATCHED_SHARE = 0.7;
@@ -39,6 +40,7 @@ final class BiasJump {
     private int plots;
     private int searches;
     private long startAwakeMs;
+    private long calmUntilAwakeMs;
 
     /** A change of the two components of a bias. */
     record Shift(double first, double second) {}
@@ -93,9 +95,11 @@ final class BiasJump {
         if (searches == MOST_SEARCHES
                 || samples.size() == MOST_SAMPLES
                 || (searches > 0 && awakeMs - startAwakeMs > LONGEST_TEST_MS)) {
+            // Where plots always fit badly, as in clutter or a crowd, the routine tests must do.
+            calmUntilAwakeMs = isUrgent ? awakeMs + CALM_MS : calmUntilAwakeMs;
             rest(awakeMs);
         }
-        isUrgent |= misfitShare >= MISFIT_TO_TEST;
+        isUrgent |= misfitShare >= MISFIT_TO_TEST && awakeMs >= calmUntilAwakeMs;
         if (awakeMs < startAwakeMs || !(isUrgent || (routinely && ++plots % ROUTINE_PLOTS == 0))) {
             return false;
         }

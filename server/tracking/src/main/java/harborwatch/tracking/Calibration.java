@@ -26,6 +26,7 @@ final class Calibration {
     private final Measurement reach = new Measurement().spread(square(STRAY_REACH_M), 0, square(STRAY_REACH_M));
     private final Measurement jumpReach = new Measurement();
     private final AwakeClock clock;
+    private boolean hasEstablishedTracks;
     private long nearestId;
 
     Calibration(Tracks tracks, AwakeClock clock) {
@@ -76,7 +77,8 @@ final class Calibration {
     void watchForJump(Report plot, boolean fitsWell) {
         ErrorModel model = plot.errorModel();
         BiasJump.Known known = plot.sensor.radar == null ? plot.sensor.lastJump : null;
-        if (plot.isCoarse()
+        if (!hasEstablishedTracks
+                || plot.isCoarse()
                 || plot.isInHeavyClutter()
                 || plot.isLate()
                 || Earth.isPolar(plot.position.latE7)
@@ -142,6 +144,7 @@ final class Calibration {
     private void learnFromSettled(Track track, Report report, Measurement residual) {
         Sensor sensor = report.sensor;
         sensor.residuals++;
+        hasEstablishedTracks |= track.spanMs() > ESTABLISHED_MS;
         // A velocity that is mostly noise overshoots, which looks like a clock that is ahead.
         boolean surelyMoves = track.speedSquared() > 4 + square(MOVING_SIGMAS * track.errMps);
         if (surelyMoves && track.lastSensorKey != sensor.key) {

@@ -15,6 +15,12 @@ final class ClutterAlarm {
     private static final double GAIN = 0.4;
     private static final long REVOKING_MS = 3_000;
 
+    enum Level {
+        NONE,
+        SUSPECTED,
+        BELIEVED
+    }
+
     private long scanStartMs;
     private int plots;
     private int unexplained;
@@ -26,23 +32,25 @@ final class ClutterAlarm {
     private long onsetMs;
     private long believedMs;
 
-    /** @param surgedNearby the sensor has a surge in another patch */
-    void count(long timeMs, double scanMs, boolean isOfLiveTrack, boolean surgedNearby) {
+    /** @param nearby what the sensor's other patches have lately shown */
+    void count(long timeMs, double scanMs, boolean isOfLiveTrack, Level nearby) {
         if (timeMs - scanStartMs > scanMs) {
             closeScan(timeMs);
         }
         plots++;
         unexplained += isOfLiveTrack ? 0 : 1;
-        hasSurged |= (usualOfLive >= LEAST_USUAL || surgedNearby) && unexplained > LEAST_PLOTS + SURGE * usualOfLive;
+        hasSurged |=
+                (usualOfLive >= LEAST_USUAL || nearby != Level.NONE) && unexplained > LEAST_PLOTS + SURGE * usualOfLive;
+        if (hasSurged && nearby == Level.BELIEVED && !isBelieved()) {
+            onsetMs = scansInARow == 0 ? scanStartMs : onsetMs;
+            scansInARow = SCANS_TO_BELIEVE;
+            believedMs = timeMs;
+        }
     }
 
     /** True if it is worth mapping where the unexplained plots fall. */
     boolean isAlert() {
         return scansInARow > 0 || unexplained > LEAST_PLOTS / 2;
-    }
-
-    boolean hasSurged() {
-        return hasSurged;
     }
 
     /** Enough to protect the tracks that were there before. */

@@ -14,13 +14,14 @@ final class ClutterMap {
     private static final double SHORTEST_SCAN_MS = 2_000;
     private static final double GAIN = 0.3;
     private static final long MEMORY_MS = 30_000;
-    private static final long SURGE_SPREADS_MS = 5_000;
+    private static final long ALARM_SPREADS_MS = 8_000;
     private static final int MOST_CELLS = 4_096;
 
     private final Long2ObjectOpenHashMap<Cell> cells = new Long2ObjectOpenHashMap<>(0);
     private final LongArrayList near = new LongArrayList(0);
     private long suspectedMs = Long.MIN_VALUE;
-    private long surgedMs = Long.MIN_VALUE;
+    private long believedMs = Long.MIN_VALUE;
+    private boolean isInherited;
 
     /** The unexplained plots in one cell. */
     static final class Cell {
@@ -44,9 +45,13 @@ final class ClutterMap {
         double periodMs = plot.sensor.rhythm.periodMs();
         double scanMs = 0.95 * Math.max(periodMs, SHORTEST_SCAN_MS);
         ClutterAlarm alarm = plot.patch.clutterAlarm;
-        alarm.count(plot.timeMs, scanMs, isOfLiveTrack, plot.timeMs < surgedMs + SURGE_SPREADS_MS);
-        surgedMs = alarm.hasSurged() ? plot.timeMs : surgedMs;
+        if (isInherited) {
+            isInherited = false;
+            suspectedMs = believedMs = plot.timeMs;
+        }
+        alarm.count(plot.timeMs, scanMs, isOfLiveTrack, levelAt(plot.timeMs));
         suspectedMs = alarm.isSuspected() ? plot.timeMs : suspectedMs;
+        believedMs = alarm.isBelieved() ? plot.timeMs : believedMs;
         if (isOfLiveTrack || !alarm.isAlert() || cells.size() >= MOST_CELLS) {
             return;
         }
@@ -59,6 +64,22 @@ final class ClutterMap {
             cell.scanStartMs = plot.timeMs;
         }
         cell.inThisScan += Math.min(1, periodMs / SHORTEST_SCAN_MS);
+    }
+
+    boolean isBelievedAt(long timeMs) {
+        return isInherited || levelAt(timeMs) == ClutterAlarm.Level.BELIEVED;
+    }
+
+    /** Another tracker has had heavy clutter from this sensor, so the first surge here is believed. */
+    void inherit() {
+        isInherited = true;
+    }
+
+    private ClutterAlarm.Level levelAt(long timeMs) {
+        if (timeMs < believedMs + ALARM_SPREADS_MS) {
+            return ClutterAlarm.Level.BELIEVED;
+        }
+        return timeMs < suspectedMs + ALARM_SPREADS_MS ? ClutterAlarm.Level.SUSPECTED : ClutterAlarm.Level.NONE;
     }
 
     /** The densest cell near a place in which heavy clutter is suspected. */

@@ -26,6 +26,8 @@ final class Sensor {
     private static final double DELAY_MEMORY_MS = 60_000;
     private static final long PATCH_WRITTEN_MS = 90_000;
     private static final int MOST_PATCHES_WRITTEN = 500;
+    private static final int IS_RADAR = 1;
+    private static final int HAS_CLUTTER = 2;
 
     final String name;
     /** The same at every tracker, and never zero. */
@@ -162,6 +164,10 @@ final class Sensor {
         }
     }
 
+    boolean hasHeavyClutter() {
+        return clutterMap.isBelievedAt(progressMs);
+    }
+
     SensorEstimate estimate() {
         return new SensorEstimate(
                 name,
@@ -182,7 +188,7 @@ final class Sensor {
 
     /** Its progress is left out: it is as of now, and the reader will see for itself. */
     void write(ByteWriter out, long awakeMs) {
-        out.putVarint(residuals).putByte(radar == null ? 0 : 1);
+        out.putVarint(residuals).putByte((radar == null ? 0 : IS_RADAR) | (hasHeavyClutter() ? HAS_CLUTTER : 0));
         if (radar != null) {
             radar.write(out);
         }
@@ -203,7 +209,11 @@ final class Sensor {
         // The strays that are read were counted by another tracker, and most likely for long.
         watchedMs += 2 * Patch.CLUTTER_MEMORY_MS;
         residuals = in.getVarint();
-        radar = in.getByte() == 0 ? null : new Radar().read(in);
+        int flags = in.getByte();
+        radar = (flags & IS_RADAR) == 0 ? null : new Radar().read(in);
+        if ((flags & HAS_CLUTTER) != 0) {
+            clutterMap.inherit();
+        }
         rhythm.read(in);
         clockS.read(in);
         fixScatter.read(in);

@@ -59,6 +59,9 @@ final class Sensors {
         Sensor kept = theirs.residuals > BETTER_KNOWN * ours.residuals ? theirs : ours;
         (kept == ours ? theirs : ours)
                 .patches.forEach((tile, patch) -> kept.patches.putIfAbsent((long) tile, patch.passTo(kept)));
+        if (ours.hasHeavyClutter() || theirs.hasHeavyClutter()) {
+            kept.clutterMap.inherit();
+        }
         byName.put(kept.name, kept);
         byKey.put(kept.key, kept);
     }

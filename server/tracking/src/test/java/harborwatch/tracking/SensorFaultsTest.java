@@ -66,8 +66,8 @@ class SensorFaultsTest {
     }
 
     @ParameterizedTest(name = "{0} false plots a scan")
-    @CsvSource({"5000,1", "5000,4", "1500,2", "400,3"})
-    void heavyRainLeavesTheShipsAndFewPhantoms(int drops, long seed) {
+    @CsvSource({"5000,1,false", "5000,4,true", "1500,2,true", "400,3,false"})
+    void heavyRainLeavesTheShipsAndFewPhantoms(int drops, long seed, boolean failsOver) {
         launch(seed, 400, 4);
 
         for (int second = 0; second < 70; second += PERIOD_S) {
@@ -82,7 +82,10 @@ class SensorFaultsTest {
                     plot("radar", scan, random.nextDouble(-2_600, 2_600), northM, 10);
                 }
             });
-            if (second > 40) {
+            if (second == 30 && failsOver) {
+                desk.failOver(0);
+            }
+            if (second > 30) {
                 assertThat(desk.liveRows().size() - shownShips(second + 3)).isLessThanOrEqualTo(10);
             }
         }
