@@ -16,10 +16,6 @@ final class FixAssociator {
     private static final double POOR_FIX_M = 200;
 
     private static final double SHARP_FIX_SIGMAS = 6;
-    private static final double STRAY_SHARE = 0.3;
-    // A little above the longest time between a ship's reports.
-    private static final double AT_REST_INTERVAL_S = 200;
-    private static final double UNDER_WAY_INTERVAL_S = 35;
 
     private final Tracks tracks;
     private final Changes changes;
@@ -62,6 +58,7 @@ final class FixAssociator {
         for (Track holder = first; holder != null; holder = holder.nextWithIdentity) {
             if (Identities.isEcho(holder, fix) && holder.isLive() && edges.mayTake(holder, fix)) {
                 holder.fixSensors |= fix.sensor.bit();
+                fix.sensor.isPrompt |= fix.velocity.length() > Motion.ANCHORED_MPS;
                 return holder;
             }
             if (!fix.statesError && holder == first && holder.nextWithIdentity == null) {
@@ -135,25 +132,11 @@ final class FixAssociator {
         return best;
     }
 
-    /**
-     * A silence opens a wide gate. But a ship that has the same velocity at two fixes has hardly strayed far in between,
-     * and one that is at rest at both has hardly moved.
-     */
     private static boolean contradictsLastFix(Track track, Report fix) {
-        Course last = track.fixCourse;
-        if (last == null || !isSharp(fix) || track.identity != fix.identity) {
-            return false;
-        }
-        double seconds = Math.abs(fix.timeMs - last.timeMs()) * 1e-3;
-        double speedMps = Math.max(last.speedMps(), fix.velocity.length());
-        double changeMps =
-                Math.sqrt(square(fix.velocity.east - last.eastMps()) + square(fix.velocity.north - last.northMps()));
-        double strayMps = Identities.AT_REST_MPS + STRAY_SHARE * speedMps + changeMps;
-        return seconds < (speedMps < Identities.AT_REST_MPS ? AT_REST_INTERVAL_S : UNDER_WAY_INTERVAL_S)
-                && last.distanceTo(fix.timeMs, fix.position.latE7, fix.position.lonE7)
-                        > 2 * SHARP_FIX_SIGMAS * Math.sqrt(fix.error.ee)
-                                + Identities.MISTIMING_S * speedMps
-                                + strayMps * seconds;
+        return track.fixCourse != null
+                && track.identity == fix.identity
+                && isSharp(fix)
+                && Identities.contradict(track.fixCourse, Course.of(fix, track));
     }
 
     /** True if an object could have got from its track to a fix, by any manoeuvre. */

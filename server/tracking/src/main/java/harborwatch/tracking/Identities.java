@@ -1,5 +1,7 @@
 package harborwatch.tracking;
 
+import static harborwatch.tracking.Numbers.square;
+
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +31,7 @@ final class Identities {
     // reports every 3 minutes and one under way every 30 s at most, and either may lose a report.
     private static final double FIX_TOLERANCE_M = 30;
     private static final double OFF_COURSE_SHARE = 0.25;
-    static final double AT_REST_MPS = 0.5;
+    private static final double AT_REST_MPS = 0.5;
     private static final long FIX_AT_REST_HOLDS_MS = 400_000;
     private static final long FIX_UNDER_WAY_HOLDS_MS = 75_000;
 
@@ -44,6 +46,12 @@ final class Identities {
     private static final double UNSEEN_S = 32;
 
     private static final double UNSEEN_M = 30;
+
+    private static final double APART_SIGMAS = 12;
+    private static final double STRAY_SHARE = 0.3;
+    // A little above the longest time between a ship's reports.
+    private static final double AT_REST_INTERVAL_S = 200;
+    private static final double UNDER_WAY_INTERVAL_S = 35;
 
     /** Barometric and satellite heights of one aircraft differ by less than this. */
     private static final double SAME_HEIGHT_M = 200;
@@ -204,16 +212,49 @@ final class Identities {
         return FIX_TOLERANCE_M + OFF_COURSE_SHARE * fix.speedMps() * (timeMs - fix.timeMs()) * 1e-3;
     }
 
-    /**
-     * True if two tracks with one identity have each gone on getting fixes, in two places. Two sensors that merely
-     * disagree about one object would each feed a track too, so one receiver must hear both, or the fixes be sharp.
-     */
+    /** True if the fixes of two tracks with one identity cannot all have come from one transponder. */
     static boolean areTwoTransponders(Track track, Track namesake) {
-        return track.identity == namesake.identity
-                && hasReportedSince(track, namesake.namedMs)
-                && hasReportedSince(namesake, track.namedMs)
-                && (mayShareAReceiver(track, namesake) || (hasSharpFixes(track) && hasSharpFixes(namesake)))
-                && Course.of(track).distanceTo(namesake) > RESOLUTION_M + MISTIMING_S * track.speedMps();
+        if (track.identity != namesake.identity) {
+            return false;
+        }
+        boolean areSharp = hasSharpFixes(track) && hasSharpFixes(namesake);
+        // Two sensors that merely disagree about one object would each feed a track too.
+        return (areSharp && lastFixesContradict(track, namesake))
+                || ((areSharp || mayShareAReceiver(track, namesake))
+                        && hasReportedSince(track, namesake.namedMs)
+                        && hasReportedSince(namesake, track.namedMs)
+                        && Course.of(track).distanceTo(namesake) > RESOLUTION_M + MISTIMING_S * track.speedMps());
+    }
+
+    /** Once one of the two has fallen silent, its transponder's position may rather have jumped. */
+    private static boolean lastFixesContradict(Track track, Track namesake) {
+        return track.fixCourse != null
+                && namesake.fixCourse != null
+                && isDue(track, track.fixCourse, namesake.identityTimeMs)
+                && isDue(namesake, namesake.fixCourse, track.identityTimeMs)
+                && contradict(track.fixCourse, namesake.fixCourse);
+    }
+
+    private static boolean isDue(Track track, Course fix, long timeMs) {
+        return isFresh(track, timeMs) || (track.identityIntervalS == 0 && fix.speedMps() < AT_REST_MPS);
+    }
+
+    /**
+     * True for sharp fixes that one ship cannot have sent. If it has the same velocity at both, it has hardly strayed far
+     * in between, and if it is at rest at both, it has hardly moved.
+     */
+    static boolean contradict(Course fix, Course other) {
+        double seconds = Math.abs(other.timeMs() - fix.timeMs()) * 1e-3;
+        double speedMps = Math.max(fix.speedMps(), other.speedMps());
+        double changeMps =
+                Math.sqrt(square(other.eastMps() - fix.eastMps()) + square(other.northMps() - fix.northMps()));
+        double strayMps = AT_REST_MPS + STRAY_SHARE * speedMps + changeMps;
+        boolean eitherRests = Math.min(fix.speedMps(), other.speedMps()) < AT_REST_MPS;
+        return seconds < (eitherRests ? AT_REST_INTERVAL_S : UNDER_WAY_INTERVAL_S)
+                && fix.distanceTo(other.timeMs(), other.latE7(), other.lonE7())
+                        > APART_SIGMAS * Math.max(fix.errM(), other.errM())
+                                + MISTIMING_S * speedMps
+                                + strayMps * seconds;
     }
 
     private static boolean mayShareAReceiver(Track track, Track other) {
@@ -233,9 +274,10 @@ final class Identities {
         long behindMs = namesake.identityTimeMs - track.identityTimeMs;
         return namesake.isLive()
                 && track.timeMs > track.identityTimeMs
+                && !liesWhereItsFixLeads(track)
                 && (haveSwapped(track, namesake)
                         ? behindMs > 1_200 * track.identityIntervalS + ECHO_MS
-                        : behindMs > 0 && !isFresh(track, track.timeMs) && !liesWhereItsFixLeads(track));
+                        : behindMs > 0 && !isFresh(track, track.timeMs));
     }
 
     /** True if a namesake is more likely on this track's object than on one of its own. */
@@ -279,7 +321,12 @@ final class Identities {
                 && track.hits > 0
                 && (followsItsLastFix(holder, fix)
                         || awaitsFix(holder, fix.timeMs)
-                        || (silentSinceClaim && areNear(track, holder)));
+                        || (silentSinceClaim && areNear(track, holder) && !staysWithItsFix(holder, fix)));
+    }
+
+    /** True if a track lies where its own last fix leads, so that a fix elsewhere is a second transponder's. */
+    private static boolean staysWithItsFix(Track track, Report fix) {
+        return liesWhereItsFixLeads(track) && isBeingHeard(track, fix.timeMs);
     }
 
     /** Notes a track's first fix. */

@@ -34,6 +34,7 @@ final class Relays {
         return Identities.isBeingHeard(holder, fix.timeMs)
                 && (isFromAStranger(holder, fix) || fix.fingerprint != holder.lastFix)
                 && Identities.isUpToDate(holder, fix)
+                && !Identities.isEcho(holder, fix)
                 && wasTakenBy(holder, fix);
     }
 
@@ -41,7 +42,8 @@ final class Relays {
     boolean seemsOld(Track holder, Report fix) {
         return Identities.isBeingHeard(holder, fix.timeMs)
                 && Identities.isUpToDate(holder, fix)
-                && (followsARepeat(holder, fix) || (isFromAStranger(holder, fix) && liesInTheWakeOf(holder, fix)));
+                && (followsARepeat(holder, fix)
+                        || (!fix.sensor.isPrompt && isFromAStranger(holder, fix) && liesInTheWakeOf(holder, fix)));
     }
 
     private static boolean followsARepeat(Track track, Report fix) {

@@ -64,6 +64,9 @@ final class Sensor {
     /** The last jump of the bias in one of its patches, which the others have most likely made too. */
     BiasJump.@Nullable Known lastJump;
 
+    /** True once it has reported a moving transponder at the same time as another sensor, which no late relay does. */
+    boolean isPrompt;
+
     private final SiteFinder siteFinder = new SiteFinder();
     private final Position site = new Position();
     private long progressMs;

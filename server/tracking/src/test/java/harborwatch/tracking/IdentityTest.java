@@ -86,6 +86,28 @@ class IdentityTest {
         assertThat(desk.everLive).hasSize(ships);
     }
 
+    @Test
+    void aPasserWithTheSameIdentityDoesNotTakeAMooredShipsTrack() {
+        IntConsumer traffic = second -> {
+            plot(0, 0);
+            plot(4 * second - 200, 300);
+            if (second == 10) {
+                ship("ais", FIRST, 0, 0, 0, 0);
+            } else if (second > 20 && second % 10 == 5) {
+                ship("ais", FIRST, 4 * second - 200, 300, 4, 90);
+            }
+        };
+        desk.play(0, 20, traffic);
+        long moored = idOf(FIRST);
+
+        desk.play(20, 120, traffic);
+
+        assertThat(desk.liveRows())
+                .hasSize(2)
+                .allMatch(row -> desk.picture.rows().identity(row) != Identity.NONE);
+        assertThat(desk.missM(desk.picture.rowOf(moored), 0, 0)).isLessThan(15);
+    }
+
     @ParameterizedTest(name = "{0} s late by {1}, turning at {2} radians a second")
     @CsvSource({"120,relay,0", "120,relay,0.02", "120,ais,0.02", "30,relay,0", "1000,relay,0.002"})
     void aRelayThatRepeatsMessagesLateDrawsNoSecondShip(int delayS, String relay, double turn) {
