@@ -8,8 +8,15 @@ export class Refusal extends Error {
   }
 }
 
-export async function request(url: string, token: string, signal: AbortSignal): Promise<Response> {
-  const response = await fetch(url, { headers: { Authorization: `Bearer ${token}` }, signal, cache: 'no-store' });
+/** With something to post, it is a POST. */
+export async function request(url: string, token: string, signal: AbortSignal, posted?: object): Promise<Response> {
+  const post = posted && { method: 'POST', body: JSON.stringify(posted) };
+  const response = await fetch(url, {
+    ...post,
+    headers: { Authorization: `Bearer ${token}` },
+    signal,
+    cache: 'no-store',
+  });
   if (response.ok) return response;
   const body = (await response.json().catch(() => ({}))) as { error?: string };
   throw new Refusal(response.status, body.error ?? `The node answered with status ${response.status}.`);

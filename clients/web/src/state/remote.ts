@@ -7,6 +7,7 @@ import { page, selectedId } from './store';
 export const searchText = signal('');
 
 export const mapSetting = poll<MapSetting>(() => '/v1/map');
+export const caller = poll<{ role: string }>(() => '/v1/whoami');
 export const cluster = poll<Cluster>(() => '/v1/cluster', 2000);
 export const emergencies = poll<{ emergencies: Emergency[] }>(() => '/v1/emergencies', 2000);
 export const cells = poll<{ cells: Cell[] }>(() => page.value === 'health' && '/v1/cells', 3000);

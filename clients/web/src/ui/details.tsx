@@ -4,6 +4,7 @@ import type { TrackRecord } from '../server/shapes';
 import { trackOf } from '../server/updates';
 import { record } from '../state/remote';
 import { following, goTo, page, scene, select, selectedId, status } from '../state/store';
+import { Corrections } from './corrections';
 import { shipTypeText } from './ship-types';
 import { TrackIcon } from './symbol';
 import { Headings } from './table';
@@ -89,6 +90,7 @@ export function Details() {
               Follow
             </button>
           </p>
+          {live && !ended && <Corrections key={track.id} track={track} />}
         </>
       )}
       {stored && stored.sensors.length > 0 && <Contributors record={stored} nowMs={nowMs} />}

@@ -108,6 +108,19 @@ test('the keyboard alone measures, and finds a vessel by its callsign', async ()
   await soon(textOf('.details table')).toContain('receiver');
 });
 
+test('a supervisor clears an identity from the panel', async () => {
+  const report = { sensor: 'stray', seq: 1, time: Date.now(), lat: 41, lon: 20, identity: 'mmsi:240000009' };
+  await cluster.post('/v1/observations', JSON.stringify(report));
+  await press('/');
+  await page.keyboard.insertText('240000009');
+  await soon(textOf('[role=option]')).toContain('240000009');
+  await press('Enter');
+  await soon(fact('Identity')).toBe(report.identity);
+  page.once('dialog', (dialog) => void dialog.accept(''));
+  await page.getByRole('button', { name: 'Identify' }).click();
+  await soon(fact('Identity')).toBe('no transponder');
+});
+
 test('the health page shows nodes, shards, sensors and cells', async () => {
   await press('3');
   await soon(async () => (await textOf('[aria-label=Nodes]')()).match(/\bup\b/g)?.length).toBe(3);
