@@ -274,7 +274,7 @@ final class Identities {
         long behindMs = namesake.identityTimeMs - track.identityTimeMs;
         return namesake.isLive()
                 && track.timeMs > track.identityTimeMs
-                && !liesWhereItsFixLeads(track)
+                && !restsAtItsFix(track)
                 && (haveSwapped(track, namesake)
                         ? behindMs > 1_200 * track.identityIntervalS + ECHO_MS
                         : behindMs > 0 && !isFresh(track, track.timeMs));
@@ -321,12 +321,12 @@ final class Identities {
                 && track.hits > 0
                 && (followsItsLastFix(holder, fix)
                         || awaitsFix(holder, fix.timeMs)
-                        || (silentSinceClaim && areNear(track, holder) && !staysWithItsFix(holder, fix)));
+                        || (silentSinceClaim && areNear(track, holder) && !restsAtItsFix(holder)));
     }
 
-    /** True if a track lies where its own last fix leads, so that a fix elsewhere is a second transponder's. */
-    private static boolean staysWithItsFix(Track track, Report fix) {
-        return liesWhereItsFixLeads(track) && isBeingHeard(track, fix.timeMs);
+    /** A ship at rest is silent for minutes, so fixes elsewhere meanwhile are a second transponder's. */
+    private static boolean restsAtItsFix(Track track) {
+        return track.fixCourse != null && track.fixCourse.speedMps() < AT_REST_MPS && liesWhereItsFixLeads(track);
     }
 
     /** Notes a track's first fix. */
