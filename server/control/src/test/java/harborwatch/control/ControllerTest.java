@@ -7,6 +7,7 @@ import harborwatch.control.plan.Health;
 import harborwatch.control.plan.Placer;
 import harborwatch.control.plan.WorkerSpread.Handover;
 import harborwatch.control.registry.Registry;
+import harborwatch.control.state.Change;
 import harborwatch.control.state.Change.TableEdit;
 import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.StateCopy;
@@ -112,6 +113,19 @@ final class ControllerTest implements ReplicatedLog, Workers {
         nowMs += 10_000;
         run();
         assertThatThrownBy(change::join).cause().isInstanceOf(Refusal.class).hasMessageContaining("new cluster");
+    }
+
+    @Test
+    void aChangeOfTopologyIsLoggedAsAnEdit() {
+        var member = new Member(3, "east", "https://east:1", "east:2", "east:3");
+        for (Request request : List.of(new Request.Join(member, 2), new Request.SetBalancing(false))) {
+            var expected = (Change.NewTopology) request.decide(copy.get());
+            var _ = controller.submit(request);
+            controller.poll();
+            assertThat(appended.element().remaining()).isLessThan(60);
+            controller.onCommitted(0, 0, appended.remove());
+            assertThat(copy.get().topology()).isEqualTo(expected.topology());
+        }
     }
 
     @Test

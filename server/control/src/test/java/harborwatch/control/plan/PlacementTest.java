@@ -9,6 +9,7 @@ import harborwatch.control.Refusal;
 import harborwatch.control.Request;
 import harborwatch.control.state.Change;
 import harborwatch.control.state.ClusterState;
+import harborwatch.control.topology.Member;
 import harborwatch.control.topology.Placement;
 import harborwatch.control.topology.Standing;
 import harborwatch.control.topology.Topology;
@@ -30,6 +31,20 @@ final class PlacementTest {
         assertWellPlaced(cluster);
         assertThat(cluster.copiesMade).isZero();
         assertThat(cluster.handovers).isZero();
+    }
+
+    @Test
+    void anOperatorWhoChoosesThreeCopiesGetsThemInThreeZonesAndTheControllerKeepsFive() {
+        List<Member> founders = IntStream.rangeClosed(1, 9)
+                .mapToObj(id -> new Member(id, "zone " + id % 3, "", "", ""))
+                .toList();
+        Topology topology = Placer.found(founders, 9, new Placer.Policy(2, 3, 60_000));
+
+        assertThat(topology.placement(Topology.CONTROLLER).replicas()).hasSize(5);
+        assertThat(topology.groups().tailMap(0).values())
+                .hasSize(18)
+                .allSatisfy(shard -> assertThat(shard.replicas().stream().map(node -> node % 3))
+                        .containsExactlyInAnyOrder(0, 1, 2));
     }
 
     @Test

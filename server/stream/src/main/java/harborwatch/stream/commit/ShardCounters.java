@@ -3,10 +3,15 @@ package harborwatch.stream.commit;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import java.util.Arrays;
+import java.util.Objects;
+import java.util.stream.IntStream;
 
 /** A number for each shard that only ever rises, and starts at 0. Immutable. */
 public final class ShardCounters {
     public static final ShardCounters ZERO = new ShardCounters(new long[0]);
+
+    /** Added to the count of a sparse list. No cluster has as many shards. */
+    private static final int SPARSE = 8_192;
 
     private final long[] byShard;
 
@@ -38,16 +43,29 @@ public final class ShardCounters {
         return new ShardCounters(raised);
     }
 
+    /** Where most are 0 it leaves those out, so that its size follows a shard's dealings and not the cluster's size. */
     public void write(ByteWriter out) {
-        out.putVarint(byShard.length);
-        for (long value : byShard) {
-            out.putVarint(value);
+        int[] shards = IntStream.range(0, byShard.length)
+                .filter(shard -> byShard[shard] != 0)
+                .toArray();
+        if (2 * shards.length >= byShard.length) {
+            out.putVarint(byShard.length);
+            Arrays.stream(byShard).forEach(out::putVarint);
+        } else {
+            out.putVarint(SPARSE + shards.length);
+            Arrays.stream(shards).forEach(shard -> out.putVarint(shard).putVarint(byShard[shard]));
         }
     }
 
     public static ShardCounters read(ByteReader in) {
-        long[] byShard = new long[in.getCount()];
+        int count = in.getVarintAsInt();
+        long[] byShard = new long[count < SPARSE ? count : 0];
         Arrays.setAll(byShard, _ -> in.getVarint());
+        for (int left = count - SPARSE; left > 0; left--) {
+            int shard = Objects.checkIndex(in.getVarintAsInt(), SPARSE);
+            byShard = shard < byShard.length ? byShard : Arrays.copyOf(byShard, shard + 1);
+            byShard[shard] = in.getVarint();
+        }
         return new ShardCounters(byShard);
     }
 
