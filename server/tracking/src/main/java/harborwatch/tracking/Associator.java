@@ -152,6 +152,9 @@ final class Associator {
     private void addRows(int from, int to) {
         tracks.index.nearEach(plots, from, to, Gate.SEARCH_SIGMAS, candidates, firstCandidate);
         tracks.prefetch.forGating(candidates);
+        if (plots.get(from).isLate()) {
+            tracks.prefetch.forTrails(candidates);
+        }
         for (int row = from; row < to; row++) {
             addRow(plots.get(row), firstCandidate[row - from], firstCandidate[row - from + 1]);
         }
@@ -249,14 +252,19 @@ final class Associator {
                 }
             }
         }
-        for (int pass = 0; pass < LONGEST_CHAIN; pass++) {
+        boolean changed = true;
+        for (int pass = 0; pass < LONGEST_CHAIN && changed; pass++) {
+            changed = false;
             for (int i = 0; i < contested.size(); i++) {
                 int row = contested.getInt(i);
                 int chosen = assignment.chosenEdge(row);
                 int column = assignment.column(chosen);
                 for (int edge = assignment.firstEdge(row); edge < assignment.firstEdge(row + 1); edge++) {
                     double without = assignment.cost(edge) + worth[assignment.column(edge)] - assignment.cost(chosen);
-                    worth[column] = without < worth[column] ? without : worth[column];
+                    if (without < worth[column]) {
+                        worth[column] = without;
+                        changed = true;
+                    }
                 }
             }
         }
@@ -286,7 +294,7 @@ final class Associator {
             if (edge == chosen) {
                 continue;
             }
-            odds += Math.exp(assignment.fullCost(chosen) - assignment.fullCost(edge));
+            odds += Numbers.roughExp(assignment.fullCost(chosen) - assignment.fullCost(edge));
             if (!assignment.isTaken(assignment.column(edge))
                     && assignment.cost(edge) < assignment.cost(chosen) + COVER_MARGIN) {
                 tracks.looks.recordCover(columns.get(assignment.column(edge)), plot);

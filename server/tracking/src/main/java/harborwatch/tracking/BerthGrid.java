@@ -9,49 +9,49 @@ import java.util.List;
 final class BerthGrid {
     private static final double CELLS_PER_M = 1.0 / 64;
     private static final int SIDE = 128;
+    private static final int MOST_UNSORTED = 24;
 
     final List<Berth> all = new ArrayList<>();
 
-    private final int[] firstInCell = new int[SIDE * SIDE];
-    private int[] nextInCell = new int[16];
-    /** Copied here, so that a search need not visit the berths that it passes over. */
-    private float[] places = new float[32];
+    // Copied here in the order of the cells, so that a search reads one run for each row. Those added since come last.
+    private final int[] startOfCell = new int[SIDE * SIDE + 2];
+    private int[] indices = {};
+    private float[] places = {};
+    private int sorted;
 
     private final IntArrayList found = new IntArrayList();
     private final List<Berth> inCircle = new ArrayList<>();
 
-    BerthGrid() {
-        relist();
-    }
-
     void add(Berth berth) {
         all.add(berth);
-        list(all.size() - 1);
+        if (all.size() > sorted + MOST_UNSORTED || all.size() > indices.length) {
+            sort();
+        } else {
+            list(all.size() - 1, all.size() - 1);
+        }
     }
 
     /** Call it once berths have moved or been dropped. */
     void relist() {
         all.removeIf(berth -> berth.state == Berth.State.DROPPED);
-        Arrays.fill(firstInCell, Track.NONE);
-        for (int index = 0; index < all.size(); index++) {
-            list(index);
-        }
+        sort();
     }
 
     /** The indices of the berths in a box; valid until the next search. */
     IntArrayList near(double x, double y, double halfWidthM, double halfHeightM) {
         found.clear();
-        int firstColumn = cell(x - halfWidthM);
-        int lastColumn = cell(x + halfWidthM);
+        int firstColumn = cell(x - halfWidthM) & (SIDE - 1);
+        int columns = Math.min(cell(x + halfWidthM) - cell(x - halfWidthM) + 1, SIDE);
+        int unwrapped = Math.min(columns, SIDE - firstColumn);
         for (int row = cell(y - halfHeightM), lastRow = cell(y + halfHeightM); row <= lastRow; row++) {
-            for (int column = firstColumn; column <= lastColumn; column++) {
-                for (int at = firstInCell[index(column, row)]; at != Track.NONE; at = nextInCell[at]) {
-                    if (Math.abs(places[2 * at] - x) < halfWidthM && Math.abs(places[2 * at + 1] - y) < halfHeightM) {
-                        found.add(at);
-                    }
-                }
+            int first = index(firstColumn, row);
+            scan(startOfCell[first], startOfCell[first + unwrapped], x, y, halfWidthM, halfHeightM);
+            if (unwrapped < columns) {
+                first = index(0, row);
+                scan(startOfCell[first], startOfCell[first + columns - unwrapped], x, y, halfWidthM, halfHeightM);
             }
         }
+        scan(sorted, all.size(), x, y, halfWidthM, halfHeightM);
         return found;
     }
 
@@ -68,17 +68,39 @@ final class BerthGrid {
         return inCircle;
     }
 
-    private void list(int at) {
-        if (at == nextInCell.length) {
-            nextInCell = Arrays.copyOf(nextInCell, 2 * at);
-            places = Arrays.copyOf(places, 4 * at);
+    private void scan(int from, int to, double x, double y, double halfWidthM, double halfHeightM) {
+        for (int at = from; at < to; at++) {
+            if (Math.abs(places[2 * at] - x) < halfWidthM && Math.abs(places[2 * at + 1] - y) < halfHeightM) {
+                found.add(indices[at]);
+            }
         }
-        Berth berth = all.get(at);
-        int cell = index(cell(berth.x), cell(berth.y));
-        places[2 * at] = (float) berth.x;
-        places[2 * at + 1] = (float) berth.y;
-        nextInCell[at] = firstInCell[cell];
-        firstInCell[cell] = at;
+    }
+
+    /** A counting sort. */
+    private void sort() {
+        sorted = all.size();
+        if (indices.length < sorted + MOST_UNSORTED) {
+            indices = new int[2 * sorted + MOST_UNSORTED];
+            places = new float[2 * indices.length];
+        }
+        Arrays.fill(startOfCell, 0);
+        all.forEach(berth -> startOfCell[cellOf(berth) + 2]++);
+        for (int cell = 1; cell < startOfCell.length; cell++) {
+            startOfCell[cell] += startOfCell[cell - 1];
+        }
+        for (int index = 0; index < sorted; index++) {
+            list(startOfCell[cellOf(all.get(index)) + 1]++, index);
+        }
+    }
+
+    private void list(int at, int index) {
+        indices[at] = index;
+        places[2 * at] = (float) all.get(index).x;
+        places[2 * at + 1] = (float) all.get(index).y;
+    }
+
+    private static int cellOf(Berth berth) {
+        return index(cell(berth.x), cell(berth.y));
     }
 
     private static int cell(double metres) {

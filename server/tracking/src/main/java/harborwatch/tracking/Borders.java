@@ -45,7 +45,9 @@ final class Borders {
     int[] neighboursOf(Track track) {
         forgetIfRevised();
         long nowMs = clock.nowMs();
-        if (track.hits < SETTLED_HITS || track.surveyedMs <= Math.max(revisedMs, nowMs - FORESIGHT_MS)) {
+        boolean mayHaveSwerved = track.hits < SETTLED_HITS && track.hits != track.surveyedHits;
+        if (mayHaveSwerved || track.surveyedMs <= Math.max(revisedMs, nowMs - (track.isLive() ? FORESIGHT_MS : 0) - 1)) {
+            track.surveyedHits = track.hits;
             found.clear();
             addNeighbours(sweep.present(track, nowMs).widen(PLOT_SCATTER_M, track.isLive() ? FORESIGHT_MS : 0));
             if (track.wasEverLive && track.speedSquared() > 1) {

@@ -81,6 +81,7 @@ final class Calibration {
                 || plot.isCoarse()
                 || plot.isInHeavyClutter()
                 || plot.isLate()
+                || plot.sensor.watchedMs < ESTABLISHED_MS
                 || Earth.isPolar(plot.position.latE7)
                 || !model.jump().wants(fitsWell, plot.sensor.radar != null, known, clock.awakeMs())) {
             return;

@@ -1,9 +1,10 @@
 package harborwatch.tracking;
 
+import harborwatch.model.Kind;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /** Shows, hides and ends our own tracks: by their scores where looks are known to have come, and else by silence. */
@@ -61,7 +62,7 @@ final class Lifecycle {
     private final Swaps swaps;
     private final AwakeClock clock;
     private final Gaussian belief = new Gaussian();
-    private final List<Track> ready = new ArrayList<>();
+    private final SequencedSet<Track> ready = new LinkedHashSet<>();
 
     Lifecycle(Tracks tracks, Sensors sensors, Changes changes, Edges edges, DoubleOdds doubleOdds, AwakeClock clock) {
         this.tracks = tracks;
@@ -101,9 +102,10 @@ final class Lifecycle {
         }
     }
 
-    /** Shows the tracks that this step's reports have proven, unless they double one that is shown. */
-    void showProven() {
-        for (Track track : ready) {
+    /** Shows the tracks that this step's reports have proven, unless they double one that is shown. The rest wait. */
+    void showProven(Budget budget) {
+        while (!ready.isEmpty() && budget.spend(Budget.REVIEW)) {
+            Track track = ready.removeFirst();
             if (tracks.holds(track)
                     && !track.isGhost()
                     && !track.isLive()
@@ -120,7 +122,6 @@ final class Lifecycle {
                 setStatus(track, Status.LIVE);
             }
         }
-        ready.clear();
     }
 
     /** The upkeep of one of our own tracks, once a second. */
@@ -276,13 +277,23 @@ final class Lifecycle {
                 || (track.isLoneFix() && !isProven(track))) {
             track.score = (float) Math.min(track.score, Score.TO_SHOW / 2);
             setStatus(track, Status.TENTATIVE);
-        } else if (!isAboveSuspicion(track) || (track.reviews + track.slot) % ROUTINE_REVIEWS == 0) {
+        } else if (!isBeyondRivals(track) && (!isAboveSuspicion(track) || (track.reviews + track.slot) % ROUTINE_REVIEWS == 0)) {
             boolean mayStay = duplicates.review(track);
             // A merge may have ended it, or sent it away.
             if (tracks.holds(track) && !track.isGhost() && track.isLive() && (!mayStay || suspicion.hides(track))) {
                 setStatus(track, Status.TENTATIVE);
             }
         }
+    }
+
+    /** Where only transponders report, a ship with an identity of its own can have no second track. */
+    boolean isBeyondRivals(Track track) {
+        return track.kind == Kind.VESSEL
+                && track.isLive()
+                && !track.isUnconfirmed
+                && !tracks.radarCover.exists()
+                && Identities.hadAFixLast(track)
+                && tracks.holders.namesake(track) == null;
     }
 
     private boolean isAboveSuspicion(Track track) {

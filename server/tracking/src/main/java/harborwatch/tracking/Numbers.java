@@ -28,6 +28,14 @@ final class Numbers {
         return ((bits >> 52) - 1023 + fraction + 0.346 * fraction * (1 - fraction)) * 0.6931471805599453;
     }
 
+    /** The exponential, to within 0.4%. */
+    static double roughExp(double value) {
+        double power = clamp(value, -700, 700) * 1.4426950408889634 + 1023;
+        long whole = (long) power;
+        double fraction = power - (double) whole;
+        return Double.longBitsToDouble(whole << 52) * (1 + fraction - 0.34 * fraction * (1 - fraction));
+    }
+
     static double sineOfDegrees(double degrees) {
         double steps = degrees * (SINE_STEPS / 360.0);
         double whole = Math.floor(steps);

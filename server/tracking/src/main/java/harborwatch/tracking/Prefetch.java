@@ -30,6 +30,15 @@ final class Prefetch {
         checksum += sum;
     }
 
+    void forTrails(IntArrayList slots) {
+        int sum = 0;
+        for (int i = 0; i < slots.size(); i++) {
+            Track track = tracks.at(slots.getInt(i));
+            sum += track == null || track.trail == null ? 0 : track.trail.fetch();
+        }
+        checksum += sum;
+    }
+
     void forUpdate(List<Track> winners) {
         int sum = 0;
         for (int i = 0; i < winners.size(); i++) {
@@ -52,6 +61,9 @@ final class Prefetch {
         for (int slot = fromSlot; slot < toSlot; slot++) {
             Track track = tracks.at(slot);
             sum += track == null ? 0 : track.fetch() + tracks.index.fetchListings(slot) + tracks.looks.fetch(slot);
+            if (track != null && track.trail != null && track.reviews % TrackIndex.TRAIL_REVIEWS == 0) {
+                sum += track.trail.fetch();
+            }
         }
         checksum += sum;
     }

@@ -82,7 +82,7 @@ final class ScanFit {
                 covered.add(berth);
             }
             if (squared < GATE_SQUARED) {
-                addEdge(berth, scale * Math.exp(-squared / 2) / Math.sqrt(residual.determinant()));
+                addEdge(berth, scale * Numbers.roughExp(-squared / 2) / Math.sqrt(residual.determinant()));
             }
         }
         firstEdge[row + 1] = edges;

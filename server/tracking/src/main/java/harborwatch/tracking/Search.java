@@ -10,6 +10,7 @@ import static harborwatch.tracking.SweepGrid.SLOT;
 import static harborwatch.tracking.SweepGrid.TIME;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 
 /**
  * One search for the sweeps that meet an error ellipse. It has three stages, so that many searches can wait for memory
@@ -19,10 +20,11 @@ final class Search {
     static final int MOST_FOUND = 64;
 
     static final double WIDEST_M = 2_500;
-    private static final int MOST_READ = 1_500;
+    private static final int MOST_READ = 1_000;
 
     private final SweepGrid present;
     private final SweepGrid past;
+    private final Scratch scratch;
     private final int[] hits;
     private final Offset offset = new Offset();
     private final Box box = new Box();
@@ -35,11 +37,28 @@ final class Search {
     private float en;
     private float nn;
 
-    /** {@code scratch} has room for one more than a bucket's entries. */
-    Search(SweepGrid present, SweepGrid past, int[] scratch) {
+    /** Shared by searches that do not run at once. */
+    static final class Scratch {
+        private final int[] hits = new int[SweepGrid.MOST_PER_BUCKET + 2];
+        /** A bit for each slot, set while the search that is running has found it. */
+        private long[] isFound = {};
+
+        /** Returns false if the slot was found before. */
+        private boolean find(int slot) {
+            if (slot >> 6 >= isFound.length) {
+                isFound = Arrays.copyOf(isFound, 2 * (slot >> 6) + 1);
+            }
+            long before = isFound[slot >> 6];
+            isFound[slot >> 6] = before | 1L << slot;
+            return (before & 1L << slot) == 0;
+        }
+    }
+
+    Search(SweepGrid present, SweepGrid past, Scratch scratch) {
         this.present = present;
         this.past = past;
-        hits = scratch;
+        this.scratch = scratch;
+        hits = scratch.hits;
     }
 
     /** The grids must not change from here until {@link #run}. */
@@ -86,8 +105,13 @@ final class Search {
             int count = flat ? scanFlat(bucket, eastScale, northScale) : scanCurved(bucket);
             read += 1 + bucket[0] / ENTRY;
             for (int hit = 0; hit < count && found.size() - first < MOST_FOUND; hit++) {
-                addOnce(hits[hit], found, first);
+                if (scratch.find(hits[hit])) {
+                    found.add(hits[hit]);
+                }
             }
+        }
+        for (int i = first; i < found.size(); i++) {
+            scratch.isFound[found.getInt(i) >> 6] = 0;
         }
         return read;
     }
@@ -130,13 +154,4 @@ final class Search {
         return Float.floatToRawIntBits(outside) >>> 31;
     }
 
-    private static void addOnce(int slot, IntArrayList found, int first) {
-        int[] slots = found.elements();
-        for (int i = first; i < found.size(); i++) {
-            if (slots[i] == slot) {
-                return;
-            }
-        }
-        found.add(slot);
-    }
 }

@@ -37,6 +37,7 @@ final class Track {
     int[] neighbours = Borders.NOBODY;
 
     long surveyedMs = Long.MIN_VALUE;
+    int surveyedHits;
     int reviews;
     /** For how many reviews in a row a neighbour has shown a junior double of it. */
     int reviewsDoubled;

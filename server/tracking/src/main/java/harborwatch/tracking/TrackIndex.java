@@ -10,6 +10,8 @@ import java.util.List;
  */
 final class TrackIndex {
     static final int SEARCHES_AT_ONCE = 64;
+    /** A trail is listed once in this many reviews, since late reports find its newest part by the present course. */
+    static final int TRAIL_REVIEWS = 4;
 
     private static final int LATE_MS = 4_000;
     private static final int WORK_PER_TRACK = 10;
@@ -32,7 +34,7 @@ final class TrackIndex {
     TrackIndex(Trails trails, AwakeClock clock) {
         this.trails = trails;
         this.clock = clock;
-        int[] scratch = new int[SweepGrid.MOST_PER_BUCKET + 2];
+        var scratch = new Search.Scratch();
         Arrays.setAll(searches, _ -> new Search(present, past, scratch));
     }
 

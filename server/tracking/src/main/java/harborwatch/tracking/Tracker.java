@@ -18,6 +18,9 @@ public final class Tracker implements Tracking {
     private static final long DORMANT_MS = 20_000;
 
     private static final int DORMANT_REVIEWS = 8;
+    /** Each step may also spend this much time's budget on showing new tracks. */
+    private static final long SHOWING_MS = 200;
+
     private static final long LESSONS_MS = 5_000;
 
     private final AwakeClock clock = new AwakeClock();
@@ -109,7 +112,8 @@ public final class Tracker implements Tracking {
         inbox.drain(this::take);
         lateReports.refilter();
         tracks.census.work();
-        lifecycle.showProven();
+        budget.open(SHOWING_MS);
+        lifecycle.showProven(budget);
         changes.seal();
         return new Step(
                 changes.rows,
@@ -156,16 +160,16 @@ public final class Tracker implements Tracking {
     }
 
     private void review(Track track) {
+        long quietMs = clock.awakeMs() - track.heardAwakeMs;
+        boolean rests = track.speedSquared() < 1 && quietMs > DORMANT_MS;
         boolean dormant = TrackIndex.isLost(track, clock.nowMs() - REVIEW_MS)
-                || (clock.awakeMs() - track.heardAwakeMs > DORMANT_MS
-                        && track.speedSquared() < 1
-                        && track.neighbours.length == 0);
+                || (track.neighbours.length == 0 && (rests || (quietMs > REVIEW_MS && lifecycle.isBeyondRivals(track))));
         if (track.reviews++ % DORMANT_REVIEWS != 0 && dormant && !track.isGhost()) {
             return;
         }
         tracks.index.follow(track);
         tracks.census.review(track);
-        if (track.reviews % 2 == 1) {
+        if (track.reviews % TrackIndex.TRAIL_REVIEWS == 1) {
             tracks.index.followTrail(track);
         }
         if (track.isGhost()) {

@@ -40,6 +40,11 @@ final class Trail {
         return size;
     }
 
+    /** See {@link Prefetch}. */
+    int fetch() {
+        return estimates[0] + estimates[Prefetch.LINE] + estimates[2 * Prefetch.LINE];
+    }
+
     /** The low bits of the time. */
     int timeMs(int point) {
         return estimates[point * ESTIMATE + TIME];
