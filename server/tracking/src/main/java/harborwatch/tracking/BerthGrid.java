@@ -18,6 +18,8 @@ final class BerthGrid {
     private int[] indices = {};
     private float[] places = {};
     private int sorted;
+    private int[] inside = {};
+    private int count;
 
     private final IntArrayList found = new IntArrayList();
     private final List<Berth> inCircle = new ArrayList<>();
@@ -39,11 +41,11 @@ final class BerthGrid {
 
     /** The indices of the berths in a box; valid until the next search. */
     IntArrayList near(double x, double y, double halfWidthM, double halfHeightM) {
-        found.clear();
+        count = 0;
         int firstColumn = cell(x - halfWidthM) & (SIDE - 1);
         int columns = Math.min(cell(x + halfWidthM) - cell(x - halfWidthM) + 1, SIDE);
         int unwrapped = Math.min(columns, SIDE - firstColumn);
-        for (int row = cell(y - halfHeightM), lastRow = cell(y + halfHeightM); row <= lastRow; row++) {
+        for (int row = cell(y - halfHeightM), lastRow = Math.min(cell(y + halfHeightM), row + SIDE - 1); row <= lastRow; row++) {
             int first = index(firstColumn, row);
             scan(startOfCell[first], startOfCell[first + unwrapped], x, y, halfWidthM, halfHeightM);
             if (unwrapped < columns) {
@@ -52,6 +54,8 @@ final class BerthGrid {
             }
         }
         scan(sorted, all.size(), x, y, halfWidthM, halfHeightM);
+        found.clear();
+        found.addElements(0, inside, 0, count);
         return found;
     }
 
@@ -69,11 +73,15 @@ final class BerthGrid {
     }
 
     private void scan(int from, int to, double x, double y, double halfWidthM, double halfHeightM) {
+        int size = count;
         for (int at = from; at < to; at++) {
-            if (Math.abs(places[2 * at] - x) < halfWidthM && Math.abs(places[2 * at + 1] - y) < halfHeightM) {
-                found.add(indices[at]);
-            }
+            // No branch, since which berths are inside cannot be foreseen.
+            inside[size] = indices[at];
+            size += (int) ((Double.doubleToRawLongBits(Math.abs(places[2 * at] - x) - halfWidthM)
+                            & Double.doubleToRawLongBits(Math.abs(places[2 * at + 1] - y) - halfHeightM))
+                    >>> 63);
         }
+        count = size;
     }
 
     /** A counting sort. */
@@ -82,6 +90,7 @@ final class BerthGrid {
         if (indices.length < sorted + MOST_UNSORTED) {
             indices = new int[2 * sorted + MOST_UNSORTED];
             places = new float[2 * indices.length];
+            inside = new int[indices.length + 1];
         }
         Arrays.fill(startOfCell, 0);
         all.forEach(berth -> startOfCell[cellOf(berth) + 2]++);

@@ -6,6 +6,7 @@ package harborwatch.tracking;
  */
 final class Budget {
     static final int REVIEW = 200;
+    static final int REFILTER = 2_000;
 
     private static final long WORK_PER_MS = 100_000;
     private static final long LONGEST_MS = 1_000;

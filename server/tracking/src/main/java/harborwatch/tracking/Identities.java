@@ -127,7 +127,9 @@ final class Identities {
         return flies(track.kind, track.identity)
                 && flies(kind, identity)
                 && !(Math.abs(track.altM - altM) > SAME_HEIGHT_M)
-                && !scheme(track.identity, track.identityText).equals(scheme(identity, text));
+                && ((track.identityText == null && text == null)
+                        ? track.identity >> Integer.SIZE != identity >> Integer.SIZE
+                        : !scheme(track.identity, track.identityText).equals(scheme(identity, text)));
     }
 
     private static boolean flies(Kind kind, long identity) {

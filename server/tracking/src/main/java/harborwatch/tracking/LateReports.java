@@ -116,9 +116,9 @@ final class LateReports {
         }
     }
 
-    /** Refilters the trails that are due. Call it once a step, after the reports. */
-    void refilter() {
-        for (int i = 0; i < due.size(); i++) {
+    /** Call it once a step, after the reports. A trail that the budget does not reach is due again at its review. */
+    void refilter(Budget budget) {
+        for (int i = 0; i < due.size() && budget.spend(Budget.REFILTER); i++) {
             Track track = due.get(i);
             if (tracks.holds(track) && !track.isGhost() && track.trailGain > 0) {
                 track.trailGain = 0;

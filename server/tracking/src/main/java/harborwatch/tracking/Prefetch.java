@@ -56,11 +56,12 @@ final class Prefetch {
         checksum += sum;
     }
 
-    void forReview(int fromSlot, int toSlot) {
+    void forReview(IntArrayList slots, int from, int to) {
         int sum = 0;
-        for (int slot = fromSlot; slot < toSlot; slot++) {
+        for (int i = from; i < to; i++) {
+            int slot = slots.getInt(i);
             Track track = tracks.at(slot);
-            sum += track == null ? 0 : track.fetch() + tracks.index.fetchListings(slot) + tracks.looks.fetch(slot);
+            sum += track == null ? 0 : track.fetch() + tracks.index.fetchListings(slot) + tracks.looks.fetch(slot) + tracks.filters.fetchMixture(slot);
             if (track != null && track.trail != null && track.reviews % TrackIndex.TRAIL_REVIEWS == 0) {
                 sum += track.trail.fetch();
             }

@@ -18,8 +18,8 @@ public final class Tracker implements Tracking {
     private static final long DORMANT_MS = 20_000;
 
     private static final int DORMANT_REVIEWS = 8;
-    /** Each step may also spend this much time's budget on showing new tracks. */
-    private static final long SHOWING_MS = 200;
+    /** A step may also spend this much time's budget on refiltering trails, and again on showing tracks. */
+    private static final long FOLLOW_UP_MS = 150;
 
     private static final long LESSONS_MS = 5_000;
 
@@ -27,6 +27,7 @@ public final class Tracker implements Tracking {
     private final Tracks tracks = new Tracks(clock);
     private final Sensors sensors = new Sensors(clock);
     private final Inbox inbox = new Inbox(sensors, clock);
+    private final ReviewOrder reviewOrder = new ReviewOrder(tracks);
     private final Changes changes;
     private final Edges edges;
     private final Lifecycle lifecycle;
@@ -110,9 +111,10 @@ public final class Tracker implements Tracking {
         enter(nowMs);
         reviewWhatIsDue();
         inbox.drain(this::take);
-        lateReports.refilter();
+        budget.open(FOLLOW_UP_MS);
+        lateReports.refilter(budget);
         tracks.census.work();
-        budget.open(SHOWING_MS);
+        budget.open(FOLLOW_UP_MS);
         lifecycle.showProven(budget);
         changes.seal();
         return new Step(
@@ -153,7 +155,7 @@ public final class Tracker implements Tracking {
         }
         reviewedUntilMs = clock.awakeMs();
         budget.open(dueMs);
-        tracks.forNextShare((double) dueMs / REVIEW_MS, track -> {
+        reviewOrder.forNextShare((double) dueMs / REVIEW_MS, track -> {
             review(track);
             return budget.spend(Budget.REVIEW);
         });

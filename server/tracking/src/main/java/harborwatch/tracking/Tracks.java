@@ -4,13 +4,10 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** All tracks and ghosts, by slot and by id, with the flat arrays that hold the rest of their state. */
 final class Tracks {
-    private static final int VISITS_AT_ONCE = 32;
-
     final Filters filters = new Filters();
     final Looks looks = new Looks();
     final Trails trails = new Trails(filters);
@@ -26,8 +23,6 @@ final class Tracks {
     private final IntArrayList freeSlots = new IntArrayList();
     private @Nullable Track[] bySlot = new Track[16];
     private int slots;
-    private int nextVisit;
-    private double visitsDue;
 
     Tracks(AwakeClock clock) {
         index = new TrackIndex(trails, clock);
@@ -80,6 +75,11 @@ final class Tracks {
         return byId.get(id);
     }
 
+    /** How many slots have ever been in use. */
+    int slots() {
+        return slots;
+    }
+
     int size() {
         return slots - freeSlots.size();
     }
@@ -91,22 +91,6 @@ final class Tracks {
             if (track != null) {
                 action.accept(track);
             }
-        }
-    }
-
-    /**
-     * Visits a share of the slots, carrying on from where the last call stopped. The action may remove tracks. Once it
-     * returns false, the rest of the share is left for the next call.
-     */
-    void forNextShare(double share, Predicate<Track> action) {
-        boolean goOn = true;
-        for (visitsDue = Math.min(visitsDue + share * slots, slots); visitsDue >= 1 && goOn; visitsDue--) {
-            nextVisit = nextVisit + 1 < slots ? nextVisit + 1 : 0;
-            if (nextVisit % VISITS_AT_ONCE == 0) {
-                prefetch.forReview(nextVisit, Math.min(nextVisit + VISITS_AT_ONCE, slots));
-            }
-            Track track = bySlot[nextVisit];
-            goOn = track == null || action.test(track);
         }
     }
 
