@@ -45,7 +45,9 @@ final class BerthGrid {
         int firstColumn = cell(x - halfWidthM) & (SIDE - 1);
         int columns = Math.min(cell(x + halfWidthM) - cell(x - halfWidthM) + 1, SIDE);
         int unwrapped = Math.min(columns, SIDE - firstColumn);
-        for (int row = cell(y - halfHeightM), lastRow = Math.min(cell(y + halfHeightM), row + SIDE - 1); row <= lastRow; row++) {
+        for (int row = cell(y - halfHeightM), lastRow = Math.min(cell(y + halfHeightM), row + SIDE - 1);
+                row <= lastRow;
+                row++) {
             int first = index(firstColumn, row);
             scan(startOfCell[first], startOfCell[first + unwrapped], x, y, halfWidthM, halfHeightM);
             if (unwrapped < columns) {

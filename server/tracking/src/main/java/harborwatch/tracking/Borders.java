@@ -46,7 +46,8 @@ final class Borders {
         forgetIfRevised();
         long nowMs = clock.nowMs();
         boolean mayHaveSwerved = track.hits < SETTLED_HITS && track.hits != track.surveyedHits;
-        if (mayHaveSwerved || track.surveyedMs <= Math.max(revisedMs, nowMs - (track.isLive() ? FORESIGHT_MS : 0) - 1)) {
+        if (mayHaveSwerved
+                || track.surveyedMs <= Math.max(revisedMs, nowMs - (track.isLive() ? FORESIGHT_MS : 0) - 1)) {
             track.surveyedHits = track.hits;
             found.clear();
             addNeighbours(sweep.present(track, nowMs).widen(PLOT_SCATTER_M, track.isLive() ? FORESIGHT_MS : 0));

@@ -6,6 +6,9 @@ package harborwatch.tracking;
  */
 final class Budget {
     static final int REVIEW = 200;
+    /** With what it costs the neighbour. */
+    static final int GHOST = 600;
+
     static final int REFILTER = 2_000;
 
     private static final long WORK_PER_MS = 100_000;

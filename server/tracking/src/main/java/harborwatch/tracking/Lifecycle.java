@@ -277,7 +277,8 @@ final class Lifecycle {
                 || (track.isLoneFix() && !isProven(track))) {
             track.score = (float) Math.min(track.score, Score.TO_SHOW / 2);
             setStatus(track, Status.TENTATIVE);
-        } else if (!isBeyondRivals(track) && (!isAboveSuspicion(track) || (track.reviews + track.slot) % ROUTINE_REVIEWS == 0)) {
+        } else if (!isBeyondRivals(track)
+                && (!isAboveSuspicion(track) || (track.reviews + track.slot) % ROUTINE_REVIEWS == 0)) {
             boolean mayStay = duplicates.review(track);
             // A merge may have ended it, or sent it away.
             if (tracks.holds(track) && !track.isGhost() && track.isLive() && (!mayStay || suspicion.hides(track))) {

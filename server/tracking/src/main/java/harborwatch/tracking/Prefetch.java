@@ -61,7 +61,12 @@ final class Prefetch {
         for (int i = from; i < to; i++) {
             int slot = slots.getInt(i);
             Track track = tracks.at(slot);
-            sum += track == null ? 0 : track.fetch() + tracks.index.fetchListings(slot) + tracks.looks.fetch(slot) + tracks.filters.fetchMixture(slot);
+            sum += track == null
+                    ? 0
+                    : track.fetch()
+                            + tracks.index.fetchListings(slot)
+                            + tracks.looks.fetch(slot)
+                            + tracks.filters.fetchMixture(slot);
             if (track != null && track.trail != null && track.reviews % TrackIndex.TRAIL_REVIEWS == 0) {
                 sum += track.trail.fetch();
             }

@@ -33,7 +33,9 @@ final class ReviewOrder {
             slots.add(slots.size());
         }
         boolean goOn = true;
-        for (visitsDue = Math.min(visitsDue + share * slots.size(), slots.size()); visitsDue >= 1 && goOn; visitsDue--) {
+        for (visitsDue = Math.min(visitsDue + share * slots.size(), slots.size());
+                visitsDue >= 1 && goOn;
+                visitsDue--) {
             if (next == slots.size()) {
                 beginRound();
             }

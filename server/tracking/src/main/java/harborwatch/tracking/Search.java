@@ -153,5 +153,4 @@ final class Search {
         float outside = east * (east * high - 2 * north * en) + north * north * wide - (wide * high - en * en);
         return Float.floatToRawIntBits(outside) >>> 31;
     }
-
 }

@@ -157,7 +157,7 @@ public final class Tracker implements Tracking {
         budget.open(dueMs);
         reviewOrder.forNextShare((double) dueMs / REVIEW_MS, track -> {
             review(track);
-            return budget.spend(Budget.REVIEW);
+            return budget.spend(Budget.REVIEW + Budget.GHOST * track.neighbours.length);
         });
     }
 
@@ -165,7 +165,8 @@ public final class Tracker implements Tracking {
         long quietMs = clock.awakeMs() - track.heardAwakeMs;
         boolean rests = track.speedSquared() < 1 && quietMs > DORMANT_MS;
         boolean dormant = TrackIndex.isLost(track, clock.nowMs() - REVIEW_MS)
-                || (track.neighbours.length == 0 && (rests || (quietMs > REVIEW_MS && lifecycle.isBeyondRivals(track))));
+                || (track.neighbours.length == 0
+                        && (rests || (quietMs > REVIEW_MS && lifecycle.isBeyondRivals(track))));
         if (track.reviews++ % DORMANT_REVIEWS != 0 && dormant && !track.isGhost()) {
             return;
         }

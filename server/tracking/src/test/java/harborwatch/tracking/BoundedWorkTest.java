@@ -20,7 +20,8 @@ class BoundedWorkTest {
 
     @Test
     void tracksThatAllEndAtOnceAreSpreadOverSteps() {
-        IntStream.range(0, 50_000).forEach(plot -> desk.report("radar", plot % 250 * 1_000, 1_000.0 * Math.floorDiv(plot, 250)));
+        IntStream.range(0, 50_000)
+                .forEach(plot -> desk.report("radar", plot % 250 * 1_000, 1_000.0 * Math.floorDiv(plot, 250)));
         desk.step();
         desk.failOver(0);
         var rows = new IntArrayList();
@@ -54,7 +55,9 @@ class BoundedWorkTest {
             long before = tracks.index.work();
             var error = new Measurement().spread(variance, 0, variance);
 
-            assertThat(tracks.index.near(new Position().set(1_000_000, 1_000_000), Desk.START_MS, error, 4).toIntArray())
+            assertThat(tracks.index
+                            .near(new Position().set(1_000_000, 1_000_000), Desk.START_MS, error, 4)
+                            .toIntArray())
                     .isNotEmpty()
                     .doesNotHaveDuplicates();
             assertThat(tracks.index.work() - before).isLessThan(5_000);

@@ -7,6 +7,7 @@ import harborwatch.model.Observations;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.DoubleSummaryStatistics;
+import java.util.HashSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
@@ -173,18 +174,26 @@ class CensusTest {
         List<Ship> boats = List.of(new Ship(-200, 0), new Ship(-260, 0), new Ship(-320, 0));
         ships.addAll(boats);
         var farthestM = new DoubleSummaryStatistics();
+        var onScreenS = new HashSet<Integer>();
 
         watch(0, 150, second -> {
             boats.forEach(boat -> boat.east += 3);
             if (second % 60 == 0 || second == 40) {
                 fixAtAnchor("mmsi:240000001", named.east, named.north);
             }
-            desk.liveRows().stream()
-                    .filter(row -> desk.picture.rows().identity(row) != Identity.NONE)
-                    .forEach(row -> farthestM.accept(desk.missM(row, named.east, named.north)));
+            var rows = desk.picture.rows();
+            for (int row = 0; row < rows.size(); row++) {
+                if (rows.isOnScreen(row) && rows.identity(row) != Identity.NONE) {
+                    onScreenS.add(second);
+                    if (!rows.isUnconfirmed(row)) {
+                        farthestM.accept(desk.missM(row, named.east, named.north));
+                    }
+                }
+            }
         });
 
-        assertThat(farthestM.getCount()).isGreaterThan(100);
+        assertThat(onScreenS).hasSizeGreaterThan(135);
+        assertThat(farthestM.getCount()).as("seconds live").isGreaterThan(75);
         assertThat(farthestM.getMax()).isLessThan(70);
     }
 

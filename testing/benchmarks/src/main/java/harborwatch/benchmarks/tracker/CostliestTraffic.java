@@ -4,6 +4,8 @@ import harborwatch.checker.offline.Partitioning;
 import harborwatch.checker.offline.TrackerGroup;
 import harborwatch.model.Observations;
 import harborwatch.tracking.DoubleOdds;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -22,6 +24,7 @@ public final class CostliestTraffic {
     private static final long MOST_NANOS = 8_000_000_000L;
 
     private static final int KEPT = 5;
+    private static final ThreadMXBean CPU = ManagementFactory.getThreadMXBean();
 
     private record Trial(AwkwardTraffic traffic, double microsPerReport, long longestStepMs) {
         @Override
@@ -56,15 +59,18 @@ public final class CostliestTraffic {
         var random = new SplittableRandom(1);
         var batch = new Observations();
         long reports = 0;
+        long nanos = 0;
         long longestNanos = 0;
-        for (long elapsedMs = 0; elapsedMs < PLAYED_MS && trackers.trackerNanos() < MOST_NANOS; elapsedMs += STEP_MS) {
+        for (long elapsedMs = 0; elapsedMs < PLAYED_MS && nanos < MOST_NANOS; elapsedMs += STEP_MS) {
             traffic.report(elapsedMs, STEP_MS, START_MS + elapsedMs, random, batch);
             IntStream.range(0, batch.size()).forEach(row -> trackers.route(batch, row));
             reports += batch.size();
-            long before = trackers.trackerNanos();
+            long before = CPU.getCurrentThreadCpuTime();
             trackers.step(START_MS + elapsedMs, _ -> {});
-            longestNanos = Math.max(longestNanos, trackers.trackerNanos() - before);
+            long stepNanos = CPU.getCurrentThreadCpuTime() - before;
+            nanos += stepNanos;
+            longestNanos = Math.max(longestNanos, stepNanos);
         }
-        return new Trial(traffic, trackers.trackerNanos() * 1e-3 / reports, longestNanos / 1_000_000);
+        return new Trial(traffic, nanos * 1e-3 / reports, longestNanos / 1_000_000);
     }
 }
