@@ -152,8 +152,8 @@ public final class Node implements Closeable {
         mayServe.join();
         http.open();
         log.info("serving node={} url={} version={}", config.id(), config.self().url(), Release.VERSION);
-        var drill = new Drill(this::commitOnEachShardHere, Timers::monotonicMs);
-        Thread.ofPlatform().name("warm-up").daemon().start(() -> warmUp.run(rehearsal, drill));
+        var probe = new CommitProbe(this::commitOnEachShardHere, Timers::monotonicMs);
+        Thread.ofPlatform().name("warm-up").daemon().start(() -> warmUp.run(rehearsal, probe));
         removed.join();
         log.warn("removed node={}", config.id());
     }

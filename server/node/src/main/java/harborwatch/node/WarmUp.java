@@ -15,7 +15,7 @@ final class WarmUp {
     private static final Logger log = LoggerFactory.getLogger(WarmUp.class);
     private static final int LOAD_FOR_A_COLD_WORKER = 10_000;
     // A node that never gets prompt is still better than none.
-    private static final long LONGEST_DRILL_MS = 30_000;
+    private static final long LONGEST_PROBE_MS = 30_000;
 
     private final Supplier<Health> health;
     private final LongSupplier monotonicMs;
@@ -31,17 +31,17 @@ final class WarmUp {
 
     /**
      * In a busy cluster the whole rehearsal is run, while the others carry the load. In an idle one it has a time limit,
-     * and runs beside a drill that goes on until it is passed. Both end when real work comes.
+     * and runs beside a probe that goes on until it is passed. Both end when real work comes.
      *
      * @param rehearsal runs until it ends or its argument turns true
      */
-    void run(Consumer<BooleanSupplier> rehearsal, Drill drill) {
+    void run(Consumer<BooleanSupplier> rehearsal, CommitProbe probe) {
         long startedMs = monotonicMs.getAsLong();
         busy = highestLoad() > LOAD_FOR_A_COLD_WORKER;
         if (busy) {
             rehearsal.accept(() -> false);
         } else if (highestLoad() == 0) {
-            runWhileIdle(rehearsal, drill);
+            runWhileIdle(rehearsal, probe);
         }
         log.info("warmed-up took_ms={}", monotonicMs.getAsLong() - startedMs);
         done = true;
@@ -56,14 +56,14 @@ final class WarmUp {
         return done || busy ? Optional.empty() : Optional.of("this node is warming up");
     }
 
-    private void runWhileIdle(Consumer<BooleanSupplier> rehearsal, Drill drill) {
+    private void runWhileIdle(Consumer<BooleanSupplier> rehearsal, CommitProbe probe) {
         long rehearsedAtMs = monotonicMs.getAsLong() + compilation.longestIdleRehearsalMs;
         rehearsal.accept(() -> {
-            drill.keepUp();
+            probe.keepUp();
             return !isIdleBefore(rehearsedAtMs);
         });
-        while (!drill.isPassed() && isIdleBefore(rehearsedAtMs + LONGEST_DRILL_MS)) {
-            drill.finishRound();
+        while (!probe.isPassed() && isIdleBefore(rehearsedAtMs + LONGEST_PROBE_MS)) {
+            probe.finishRound();
         }
     }
 

@@ -61,8 +61,8 @@ final class WarmUpTest {
         }
     }
 
-    private Drill drillThatIsSlowUntil(long promptFromMs) {
-        return new Drill(
+    private CommitProbe drillThatIsSlowUntil(long promptFromMs) {
+        return new CommitProbe(
                 () -> {
                     nowMs += nowMs < promptFromMs ? 400 : 1;
                     return CompletableFuture.allOf();

@@ -41,8 +41,8 @@ final class DirectFile {
         FileChannel channel = null;
         try {
             channel = FileChannel.open(file, options);
-            // Some file systems agree at first, and then want larger blocks.
-            channel.read(ByteBuffer.allocate(BLOCK), BLOCK);
+            // Some file systems agree at first, and then want larger blocks. Past the end, asking costs no disk read.
+            channel.read(ByteBuffer.allocate(BLOCK), (1L << 30) + BLOCK);
             return channel;
         } catch (IOException | UnsupportedOperationException e) {
             if (channel != null) {

@@ -8,7 +8,7 @@ import java.util.function.Supplier;
  * Has the real logs commit empty records, round after round. That gets their code compiled, and shows whether the
  * nodes have the CPU to publish in time. For one thread.
  */
-final class Drill {
+final class CommitProbe {
     private static final long PROMPT_MS = 300;
     private static final int PROMPT_ROUNDS_TO_PASS = 20;
 
@@ -17,7 +17,7 @@ final class Drill {
     private CompletableFuture<Boolean> roundWasPrompt = CompletableFuture.completedFuture(false);
     private int promptRounds;
 
-    Drill(Supplier<CompletableFuture<?>> commitOnEachShard, LongSupplier monotonicMs) {
+    CommitProbe(Supplier<CompletableFuture<?>> commitOnEachShard, LongSupplier monotonicMs) {
         this.commitOnEachShard = commitOnEachShard;
         this.monotonicMs = monotonicMs;
     }
