@@ -24,6 +24,7 @@ import harborwatch.storage.LogServer;
 import harborwatch.storage.Retention;
 import harborwatch.stream.cluster.Directory;
 import harborwatch.stream.gateway.Router;
+import harborwatch.stream.shard.ShardReport;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.Closeable;
 import java.io.IOException;
@@ -224,7 +225,11 @@ public final class Node implements Closeable {
         timers.every(
                 REFRESH_REPORTS_EVERY_MS,
                 "reports",
-                () -> data.shards().refresh(report -> workers.offer(report, Timers.monotonicMs())));
+                () -> data.shards().refresh(report -> {
+                    workers.offer(report, Timers.monotonicMs());
+                    ShardReport.Load load = report.load();
+                    gossip.pace().onWorkerBusy(load == null ? 0 : load.busyFraction());
+                }));
         timers.every(NOTICE_SILENCE_EVERY_MS, NOTICE_SILENCE_EVERY_MS, "notices", membership::noticeSilence);
         timers.every(RECONCILE_EVERY_MS, "reconcile-due", reconcileSoon);
         copy.listen((_, _) -> reconcileSoon.run());

@@ -19,6 +19,8 @@ public final class FollowerPace {
     private static final double SLOWER_BY_MS = 10;
     /** If the others take longer than this, they could not do better with more work. */
     private static final double PROMPT_MS = 25;
+    /** Nor could this node, while a worker here is busy for more of its time than this. */
+    private static final double BUSY_FRACTION = 0.5;
     /** A resting shard commits less often than once a window. */
     private static final long FORGET_AFTER_MS = 5_000;
 
@@ -39,12 +41,18 @@ public final class FollowerPace {
 
     private final Map<Integer, Follower> followers = new HashMap<>();
     private Verdicts verdicts = new Verdicts(List.of(), List.of());
+    private double busiest;
     private long windowEndMs = Long.MIN_VALUE;
 
     public synchronized void onAppended(int node, double tookMs) {
         Follower follower = followers.computeIfAbsent(node, _ -> new Follower());
         follower.totalMs += tookMs;
         follower.appends++;
+    }
+
+    /** Takes the share of its time that a worker on this node was busy. */
+    public synchronized void onWorkerBusy(double fraction) {
+        busiest = Math.max(busiest, fraction);
     }
 
     synchronized Verdicts review(long nowMs) {
@@ -59,7 +67,8 @@ public final class FollowerPace {
         double usualMs = means.length < 2 ? Double.MAX_VALUE : means[(means.length - 1) / 2];
         for (Follower follower : timed) {
             if (usualMs <= PROMPT_MS) {
-                judge(follower, follower.meanMs() > Math.max(SLOWER_BY_FACTOR * usualMs, usualMs + SLOWER_BY_MS));
+                boolean lags = follower.meanMs() > Math.max(SLOWER_BY_FACTOR * usualMs, usualMs + SLOWER_BY_MS);
+                judge(follower, lags && (follower.slow || busiest < BUSY_FRACTION));
                 follower.judgedAtMs = nowMs;
             }
             follower.totalMs = 0;
@@ -68,6 +77,7 @@ public final class FollowerPace {
         followers
                 .values()
                 .removeIf(follower -> follower.judgedAtMs == 0 || nowMs - follower.judgedAtMs > FORGET_AFTER_MS);
+        busiest = 0;
         Set<Integer> slow = new TreeSet<>();
         Set<Integer> prompt = new TreeSet<>();
         followers.forEach((node, follower) -> (follower.slow ? slow : prompt).add(node));

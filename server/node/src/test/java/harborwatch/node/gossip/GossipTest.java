@@ -99,6 +99,16 @@ final class GossipTest {
         assertThat(NODES).noneMatch(node -> node(node).isSlow());
     }
 
+    @Test
+    void nodesThatHaveNoTimeForMoreWorkAccuseNobody() {
+        NODES.forEach(this::start);
+        for (int second = 0; second < 20; second++) {
+            NODES.forEach(node -> node(node).pace().onWorkerBusy(0.8));
+            replicate(1, 2, 2, 50);
+        }
+        assertThat(node(3).isSlow()).isFalse();
+    }
+
     /** Each node leads a log, and an append takes as long as the slower of its two ends. */
     private void replicate(int seconds, double... msByNode) {
         for (long passed = 0; passed < seconds * 1000L; passed += Gossip.BEAT_EVERY_MS) {
