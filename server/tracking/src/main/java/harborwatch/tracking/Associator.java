@@ -308,7 +308,7 @@ final class Associator {
         if (edges.wasForwarded(plot)) {
             contest.allowForForwarding();
         }
-        if (mayTakeAnother(track, plot) && tracks.looks.isTaken(track, plot)) {
+        if (!track.isGhost() && mayTakeAnother(track, plot) && tracks.looks.isTaken(track, plot)) {
             updater.applyAnother(track, plot, contest);
         } else {
             updater.apply(track, plot, contest);
@@ -317,6 +317,6 @@ final class Associator {
 
     /** In rain, a track may have had a false plot from one piece of a scan before its own comes with the next. */
     private static boolean mayTakeAnother(Track track, Report plot) {
-        return plot.isInDenseClutter() && track.isLive() && !track.isGhost() && !plot.isLate();
+        return plot.isInDenseClutter() && track.isLive() && !plot.isLate();
     }
 }

@@ -213,7 +213,7 @@ final class Changes {
         mergeInto(merged, survivor, isBetterInformed(merged, survivor));
     }
 
-    /** @param takesOver the survivor is to have the other's state */
+    /** With {@code takesOver}, the survivor gets the other's state. */
     void mergeInto(Track merged, Track survivor, boolean takesOver) {
         tracks.trails.absorb(survivor, merged, takesOver ? merged.timeMs : survivor.timeMs);
         if (takesOver) {
