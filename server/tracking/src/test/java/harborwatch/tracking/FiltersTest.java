@@ -80,12 +80,18 @@ class FiltersTest {
         var errors = new DoubleSummaryStatistics();
         for (int run = 0; run < 400; run++) {
             start();
-            double[] truth = {15 * random.nextGaussian(), 15 * random.nextGaussian(), START_MPS + random.nextGaussian(), random.nextGaussian()};
+            double[] truth = {
+                15 * random.nextGaussian(),
+                15 * random.nextGaussian(),
+                START_MPS + random.nextGaussian(),
+                random.nextGaussian()
+            };
             int model = random.nextDouble() < AGILE_SHARE ? 1 : 0;
             for (int scan = 0; scan < 10; scan++) {
                 model = random.nextDouble() < SWITCHING[model][1] ? 1 : 0;
                 double speedSquared = Numbers.square(truth[2]) + Numbers.square(truth[3]);
-                double noise = model == 0 ? Motion.steadyNoise(speedSquared) : Motion.agileNoise(Kind.UNKNOWN, speedSquared);
+                double noise =
+                        model == 0 ? Motion.steadyNoise(speedSquared) : Motion.agileNoise(Kind.UNKNOWN, speedSquared);
                 for (int axis = 0; axis < 2; axis++) {
                     double kick = Math.sqrt(noise * PERIOD_S) * random.nextGaussian();
                     double rest = Math.sqrt(noise * PERIOD_S / 12) * random.nextGaussian();
@@ -113,7 +119,8 @@ class FiltersTest {
     /** Takes and returns places as measured from where the track began. */
     private Offset feed(double eastM, double northM) {
         Offset before = new Offset().between(0, 0, track.latE7, track.lonE7);
-        var plot = new Measurement().at(eastM - before.east, northM - before.north).spread(VARIANCE_M2, 0, VARIANCE_M2);
+        var plot =
+                new Measurement().at(eastM - before.east, northM - before.north).spread(VARIANCE_M2, 0, VARIANCE_M2);
         filters.update(track, track.timeMs + (long) (1000 * PERIOD_S), plot, new Measurement(), 0);
         return new Offset().between(0, 0, track.latE7, track.lonE7);
     }

@@ -1,0 +1,16 @@
+# Corrections
+
+**The problem.** A supervisor's correction must go through the log, happen once, say who made it, and last.
+
+| option | for | against |
+| --- | --- | --- |
+| A new message, ledger entry and cargo | Plain types | Its own routing, retries, removal of repeats, storage and backup |
+| An observation from a reserved sensor name | All of that exists, and is tested under faults | The order is text in the `identity` field |
+
+We took the second, without building the first. For a merge across shards, the track is handed to the survivor's shard, with the correction forwarded in the same parcel.
+
+Ending a track does not end its reports, which would start it again in 5 s. So it goes on under a new id, unseen, for at most 10 minutes, in case the supervisor was wrong.
+A corrected identity is only a label on the published row. Binding it in the tracker would have shut the ship's own fixes out of its track, and made a double.
+
+My first design of a merge always hid the reports of the track that was merged. For the commonest case, a ship that came back under a new id, that would have hidden the ship.
+A survivor that has fallen silent now carries on as the other.
