@@ -87,9 +87,9 @@ public final class ReadObservations implements Callable<Integer> {
                 return Map.of(
                         "identity", Objects.requireNonNull(Identity.text(rows.identity[0], rows.identityText[0])));
             });
-            time("a minute of the harbor mouth", client, () -> {
+            time("five seconds of the harbor mouth", client, () -> {
                 long from = start + random.nextLong(HOUR_MS / 2);
-                return Map.of("bbox", "23.18,39.08,23.22,39.12", "from", "" + from, "to", "" + (from + 60_000));
+                return Map.of("bbox", "23.18,39.08,23.22,39.12", "from", "" + from, "to", "" + (from + 5_000));
             });
         }
         return 0;
