@@ -83,6 +83,7 @@ public final class ShardHistory implements CommitListener {
                 RestoredPart.apply(part.restored(), commit, this);
             }
         }
+        observations.carryOnWriting();
         View recorded;
         synchronized (lock) {
             timeline.advanceTo(commit.logTime());

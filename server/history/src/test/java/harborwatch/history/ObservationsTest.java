@@ -51,12 +51,15 @@ class ObservationsTest {
         OneNode.Shard shard = node.shards.getFirst();
         traffic(400);
         shard.encoder = new SegmentEncoder();
-        traffic(100);
+        traffic(5);
+        assertThat(read(query(0, now + HOUR, 50_000)))
+                .as("while a segment is being stored")
+                .isEqualTo(lines(_ -> true));
         byte[] checkpoint = shard.machine.checkpoint();
         traffic(400);
         shard.restartFrom(checkpoint);
         shard.replay();
-        traffic(10);
+        traffic(30);
 
         for (int limit : new int[] {50_000, 997}) {
             assertThat(read(query(0, now + HOUR, limit))).isEqualTo(lines(_ -> true));

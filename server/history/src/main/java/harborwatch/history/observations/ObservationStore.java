@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class ObservationStore {
     private static final int VERSION = 1;
     private static final int HEADER = -1;
+    /** A finished segment is stored a little at each commit, so that the replica's thread is never held long. */
+    private static final int LANES_PER_COMMIT = 4;
+
     private static final Segment NONE = new Segment(0, 0, 0, Span.EMPTY, 0);
 
     private final KeyValueStore store;
@@ -33,8 +36,19 @@ public final class ObservationStore {
     private Segment open = NONE;
     private ByteWriter[] openLanes = Lanes.empty();
 
+    private @Nullable Unwritten unwritten;
+    private int nextLane;
+
+    /** A finished segment that is not yet whole in the store. */
+    record Unwritten(long number, ByteBuffer[] lanes) {}
+
     /** What is kept at one moment. */
-    record View(KeyValueStore store, List<Segment> stored, Segment open, ByteBuffer[] openLanes) {
+    record View(
+            KeyValueStore store,
+            List<Segment> stored,
+            Segment open,
+            ByteBuffer[] openLanes,
+            @Nullable Unwritten unwritten) {
         List<Segment> segments() {
             return Stream.concat(stored.stream(), Stream.of(open)).toList();
         }
@@ -44,6 +58,9 @@ public final class ObservationStore {
         ByteBuffer lane(Segment segment, int lane) {
             if (segment.number() == open.number()) {
                 return openLanes[lane];
+            }
+            if (unwritten != null && segment.number() == unwritten.number()) {
+                return unwritten.lanes()[lane];
             }
             @Nullable ByteBuffer[] found = {null};
             store.scan(key(segment.number(), lane), key(segment.number(), lane + 1), (_, value) -> {
@@ -98,6 +115,11 @@ public final class ObservationStore {
         }
     }
 
+    /** To be called at every commit. */
+    public void carryOnWriting() {
+        writeLanes(LANES_PER_COMMIT);
+    }
+
     /** No observation from this time on has expired. */
     public synchronized long completeFrom() {
         return (stored.isEmpty() ? open : stored.getFirst()).completeFrom();
@@ -138,6 +160,7 @@ public final class ObservationStore {
     }
 
     public synchronized void write(ByteWriter out) {
+        writeLanes(Lanes.COUNT);
         open.write(out.putVarint((stored.isEmpty() ? open : stored.getFirst()).number()));
         for (ByteWriter lane : openLanes) {
             out.putVarint(lane.size()).putBytes(lane.view());
@@ -146,6 +169,7 @@ public final class ObservationStore {
 
     /** A checkpoint from before observations were kept has ended by now. A replay writes any later segments again. */
     public synchronized void restore(ByteReader in) {
+        unwritten = null;
         boolean present = in.remaining() > 0;
         long first = present ? in.getVarint() : 0;
         open = present ? Segment.read(in) : NONE;
@@ -161,17 +185,34 @@ public final class ObservationStore {
                 store,
                 stored,
                 open,
-                Arrays.stream(openLanes).map(ByteWriter::view).toArray(ByteBuffer[]::new));
+                Arrays.stream(openLanes).map(ByteWriter::view).toArray(ByteBuffer[]::new),
+                unwritten);
     }
 
     private void store(Segment segment, ByteBuffer[] lanes) {
+        writeLanes(Lanes.COUNT);
         var header = new ByteWriter().putByte(VERSION);
         segment.write(header);
         store.put(key(segment.number(), HEADER), header.toBytes());
-        for (int lane = 0; lane < Lanes.COUNT; lane++) {
-            byte[] bytes = new byte[lanes[lane].remaining()];
-            lanes[lane].get(lanes[lane].position(), bytes);
-            store.put(key(segment.number(), lane), bytes);
+        nextLane = 0;
+        synchronized (this) {
+            unwritten = new Unwritten(segment.number(), lanes);
+        }
+    }
+
+    private void writeLanes(int most) {
+        Unwritten segment = unwritten;
+        if (segment == null) {
+            return;
+        }
+        for (int end = Math.min(Lanes.COUNT, nextLane + most); nextLane < end; nextLane++) {
+            ByteBuffer lane = segment.lanes()[nextLane];
+            byte[] bytes = new byte[lane.remaining()];
+            lane.get(lane.position(), bytes);
+            store.put(key(segment.number(), nextLane), bytes);
+        }
+        synchronized (this) {
+            unwritten = nextLane == Lanes.COUNT ? null : segment;
         }
     }
 
