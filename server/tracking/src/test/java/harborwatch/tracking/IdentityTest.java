@@ -169,6 +169,23 @@ class IdentityTest {
     }
 
     @Test
+    void aircraftThatShareAnAddressKeepTheirTracksAsTheyMeet() {
+        desk.play(0, 60, second -> {
+            for (int way = -1; way < 2; way += 2) {
+                Observations rows = desk.report("adsb", way * 100 * (second - 30), 150 * way);
+                int row = rows.size() - 1;
+                rows.setIdentity(row, "icao:4600aa");
+                rows.speedMps[row] = 100;
+                rows.courseDeg[row] = 180 - 90 * way;
+                rows.errM[row] = 10;
+            }
+        });
+
+        assertThat(desk.everLive).hasSize(2);
+        assertThat(desk.liveRows()).hasSize(2);
+    }
+
+    @Test
     void aircraftInFormationKeepATrackEach() {
         desk.play(0, 60, second -> {
             aircraft("adsb", "icao:4600aa", 90 * second, 0, 90);
