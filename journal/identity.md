@@ -64,3 +64,19 @@ that track (`Swaps`). None of the 240 fails.
 
 Using the source's track number as an identity would be exact, but would publish it as a name, and hide the `icao:` of the same aircraft. So the tracker follows jumps in place
 (`Jumps`). Flights that split went from 41 of 178 to 13, and tracks that held two flights from 3 to 4. Allowing any velocity gave 12 and 6.
+
+## What a large batch found
+
+Four full storms had no passed track, and I took the target as met. Then 8 of 84 had one. Those traced were between objects that share an identity, which
+`false-identities` makes fifty times commoner: 8 runs of 6,000 objects had 32 passes.
+
+| cause | passes left of the 32 |
+| --- | --- |
+| A passer's fixes took the id of a namesake at anchor, merges ignored fixes that contradict each other, and a prompt receiver was taken for a relay | 8 |
+| A second reception on a hidden track marked it as relayed, and it then swallowed its namesake's fixes | 0 |
+
+Of the eight storms, three still had a pass. One was two aircraft with one address that met, which is mended in `IdentityTest` but was not run again at full size.
+In the other two a ship vanished, and another appeared with the same MMSI. In the one that I traced, it came a minute later on the first one's course, so no tracker could tell them apart.
+
+On a three-node cluster with 2,000 objects, two nodes were killed and started again 44 s later. Of 754 named tracks, 735 kept id and name, 11 names had a new id, and 8 were gone.
+None changed or lost its name.

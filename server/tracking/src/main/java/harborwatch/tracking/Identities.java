@@ -225,7 +225,8 @@ final class Identities {
                 || ((areSharp || mayShareAReceiver(track, namesake))
                         && hasReportedSince(track, namesake.namedMs)
                         && hasReportedSince(namesake, track.namedMs)
-                        && (Course.of(track).distanceTo(namesake) > RESOLUTION_M + MISTIMING_S * track.speedMps() || !movesAt(track, namesake.eastMps, namesake.northMps)));
+                        && (Course.of(track).distanceTo(namesake) > RESOLUTION_M + MISTIMING_S * track.speedMps()
+                                || !movesAt(track, namesake.eastMps, namesake.northMps)));
     }
 
     /** Once one of the two has fallen silent, its transponder's position may rather have jumped. */
