@@ -6,7 +6,6 @@ import harborwatch.picture.port.PictureContext;
 import harborwatch.picture.port.Subscriber;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongSupplier;
 
 /** A node's copy of the picture, and all the views and reads that it serves. */
 public final class Views {
@@ -59,15 +58,19 @@ public final class Views {
     }
 
     private void sendFrame(long nowMs) {
-        LongSupplier nanoTime = feeds.loop().context().nanoTime();
-        long fromNanos = nanoTime.getAsLong();
+        PictureContext context = feeds.loop().context();
+        long fromNanos = context.nanoTime().getAsLong();
+        long waitedBefore = context.waitedNanos().getAsLong();
         boolean isForLargeBinary = pace.takeForLargeBinary(nowMs);
         boolean isForLargeJson = pace.takeForLargeJson(nowMs);
         started.removeIf(viewer -> !viewer.poll(nowMs));
         Frame frame = cut();
         started.forEach(viewer -> viewer.onFrame(frame, isForLargeBinary, isForLargeJson));
         starting.forEach(viewer -> viewer.onFrame(frame, isForLargeBinary, isForLargeJson));
-        pace.onFrame(nowMs, (nanoTime.getAsLong() - fromNanos) / 1e6);
+        pace.onFrame(
+                nowMs,
+                (context.nanoTime().getAsLong() - fromNanos) / 1e6,
+                (context.waitedNanos().getAsLong() - waitedBefore) / 1e6);
     }
 
     private void startViewers(long nowMs) {
