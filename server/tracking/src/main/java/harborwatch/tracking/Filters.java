@@ -7,7 +7,8 @@ import java.util.Arrays;
 /**
  * Every track's interacting multiple model filter, in one flat array: an object lies still, holds its course, or
  * manoeuvres. Positions are metres from the track's own position, which follows the mixture's mean, so no map
- * projection is needed.
+ * projection is needed. The equations are those of Blom and Bar-Shalom, IEEE Transactions on Automatic Control 33(8),
+ * 1988, with a chance of changing model that grows with the time between reports.
  */
 final class Filters {
     private static final int MIXTURE = 0;

@@ -2,7 +2,9 @@ package harborwatch.tracking;
 
 /**
  * A Kalman filter's belief about position (x east, y north) and velocity (u east, v north), under constant
- * velocity with white-noise acceleration. Two-letter fields are covariances. Reused, to save garbage.
+ * velocity with white-noise acceleration. Two-letter fields are covariances. The equations are in Bar-Shalom, Li and
+ * Kirubarajan, Estimation with Applications to Tracking and Navigation, 2001, sections 5.2 and 6.2.2. Reused, to save
+ * garbage.
  */
 final class Gaussian {
     static final int FLOATS = 14;
