@@ -75,14 +75,6 @@ final class CellMover {
         return cells;
     }
 
-    /** Over all shards' newest reports. */
-    double meanBusyFraction() {
-        return newest.values().stream()
-                .mapToDouble(report -> report.load() == null ? 0 : report.load().busyFraction())
-                .average()
-                .orElse(0);
-    }
-
     /** One that was overtaken may claim cells that its shard has since given away. */
     private void take(ShardReport report) {
         ShardReport last = newest.get(report.shard());

@@ -3,7 +3,6 @@ package harborwatch.control;
 import harborwatch.control.plan.Health;
 import harborwatch.control.plan.Placer;
 import harborwatch.control.plan.Probation;
-import harborwatch.control.plan.ShardGrowth;
 import harborwatch.control.plan.WorkerSpread;
 import harborwatch.control.state.Change;
 import harborwatch.control.state.ClusterState;
@@ -49,7 +48,6 @@ public final class Controller implements LogMachine {
     public record Context(
             Topology founding,
             Placer.Policy policy,
-            int cores,
             StateCopy copy,
             Supplier<Health> health,
             Workers workers,
@@ -135,7 +133,6 @@ public final class Controller implements LogMachine {
         private final Probation probation = new Probation();
         private final CellMover cellMover;
         private @Nullable Appended appended;
-        private final ShardGrowth growth;
         private long placedAtMs;
         private long spreadAtMs;
         private long behindSinceMs = Long.MAX_VALUE;
@@ -144,7 +141,6 @@ public final class Controller implements LogMachine {
         Term(long term) {
             this.term = term;
             placedAtMs = spreadAtMs = context.monotonicMs().getAsLong();
-            growth = new ShardGrowth(context.cores(), placedAtMs);
             cellMover = new CellMover(
                     context.workers(), context.health(), state.topology().cells(), placedAtMs);
         }
@@ -212,8 +208,7 @@ public final class Controller implements LogMachine {
             }
             if (nowMs - placedAtMs >= PLACE_EVERY_MS) {
                 placedAtMs = nowMs;
-                double busy = next.balancing() ? cellMover.meanBusyFraction() : 0;
-                next = Placer.next(next, context.health().get(), context.policy(), growth.wanted(next, busy, nowMs));
+                next = Placer.next(next, context.health().get(), context.policy());
             }
             if (nowMs - spreadAtMs >= SPREAD_EVERY_MS) {
                 spreadAtMs = nowMs;

@@ -51,7 +51,6 @@ final class ControllerTest implements ReplicatedLog, Workers {
             new Controller.Context(
                     founding,
                     new Placer.Policy(2, 5, 60_000),
-                    2,
                     copy,
                     () -> new Health(Map.of(), Map.of(), Map.of()),
                     this,

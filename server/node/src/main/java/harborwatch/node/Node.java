@@ -117,13 +117,7 @@ public final class Node implements Closeable {
         var machines = new NodeMachines(
                 logs,
                 new Controller.Context(
-                        founding,
-                        config.tuning().policy(),
-                        Runtime.getRuntime().availableProcessors(),
-                        copy,
-                        gossip::health,
-                        workers,
-                        Timers::monotonicMs),
+                        founding, config.tuning().policy(), copy, gossip::health, workers, Timers::monotonicMs),
                 new NodeMachines.ShardParts(
                         shards,
                         gossip,

@@ -67,17 +67,12 @@ public final class Placer {
 
     /** The next step toward a good placement: an equal topology if there is nothing to do. */
     public static Topology next(Topology topology, Health health, Policy policy) {
-        return next(topology, health, policy, 0);
-    }
-
-    /** The same, with at least so many shards. */
-    public static Topology next(Topology topology, Health health, Policy policy, int leastShards) {
         var placer = new Placer(topology, health, policy);
         topology.groups().keySet().forEach(placer::settle);
         topology.groups().keySet().forEach(placer::repair);
         // Nodes are often added together, and placing for the first of them alone would be work to undo.
         if (health.upForMs().keySet().stream().allMatch(health::isWarm)) {
-            placer.addGroups(leastShards);
+            placer.addGroups();
             topology.groups().keySet().forEach(placer::improve);
         }
         placer.removeEmptyLeavers();
@@ -100,14 +95,12 @@ public final class Placer {
     }
 
     /** A new group's first replica is its first leader, so the newest nodes lead the newest shards. */
-    private void addGroups(int leastShards) {
+    private void addGroups() {
         List<Integer> active = topology.nodesThatAre(Standing.ACTIVE);
         var firsts = new TreeMap<Integer, Integer>();
         int end = policy.shardsPerNode() * active.size();
-        for (int group = Topology.CONTROLLER + topology.groups().size(); group < Math.max(end, leastShards); group++) {
-            firsts.put(
-                    group,
-                    active.get(group < end ? Math.max(group, 0) / policy.shardsPerNode() : group % active.size()));
+        for (int group = Topology.CONTROLLER + topology.groups().size(); group < end; group++) {
+            firsts.put(group, active.get(Math.max(group, 0) / policy.shardsPerNode()));
         }
         if (!firsts.values().stream().allMatch(health::isUp)
                 || active.stream().filter(health::isUp).count() < wanted(Topology.CONTROLLER)) {
