@@ -22,6 +22,11 @@ final class Lane {
     private static final int PACING = 16;
 
     private static final long LONGEST_WAIT_MS = 1_000;
+    // While the cluster refuses rows, one that waited here would only take a fresher one's place, and be published
+    // late.
+    private static final long OVERLOAD_MEMORY_MS = 500;
+    private static final long LONGEST_WAIT_IN_OVERLOAD_MS = 250;
+    private static final long OLDEST_RESEND_IN_OVERLOAD_MS = 2_000;
 
     /** An answer came at {@code time}, when {@code added} fresh parts had joined. */
     private record Mark(long added, long time) {}
@@ -35,6 +40,7 @@ final class Lane {
     private long waitingRows;
     private int requests;
     private long lastRequestAt;
+    private long overloadAt = Long.MIN_VALUE / 2;
 
     synchronized void add(Part part) {
         waitingRows += part.rows().size();
@@ -75,10 +81,24 @@ final class Lane {
         }
     }
 
-    /** The parts that have waited too long. No attempt can have saved them. */
+    synchronized void onOverload(long now) {
+        overloadAt = now;
+    }
+
+    /** The parts that have waited too long. */
     synchronized List<Part> takeOverdue(long now) {
         var parts = new ArrayList<Part>();
-        while (!marks.isEmpty() && now - marks.element().time > LONGEST_WAIT_MS) {
+        boolean overloaded = Math.abs(now - overloadAt) < OVERLOAD_MEMORY_MS;
+        for (int left = overloaded ? resends.size() : 0; left > 0; left--) {
+            Part part = take(resends);
+            if (now - part.packet().sentAt > OLDEST_RESEND_IN_OVERLOAD_MS) {
+                parts.add(part.forTheLastTime());
+            } else {
+                add(part);
+            }
+        }
+        long longestWaitMs = overloaded ? LONGEST_WAIT_IN_OVERLOAD_MS : LONGEST_WAIT_MS;
+        while (!marks.isEmpty() && now - marks.element().time > longestWaitMs) {
             long overdue = marks.remove().added;
             while (added - fresh.size() < overdue) {
                 parts.add(take(fresh));

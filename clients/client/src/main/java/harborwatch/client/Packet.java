@@ -22,6 +22,10 @@ final class Packet {
      * @param refusedAttempts how many attempts since then were refused
      */
     record Part(Packet packet, IntList rows, int failedAttempts, int refusedAttempts) {
+        Part forTheLastTime() {
+            return new Part(packet, rows, failedAttempts, Integer.MAX_VALUE);
+        }
+
         Part withRows(IntList others) {
             return new Part(packet, others, failedAttempts, refusedAttempts);
         }
@@ -30,7 +34,7 @@ final class Packet {
     final Observations observations;
     final CompletableFuture<Receipt> result = new CompletableFuture<>();
 
-    private final long sentAt;
+    final long sentAt;
     private final Receipt receipt;
     private final AtomicInteger unsettled;
 

@@ -132,7 +132,12 @@ public final class Sender implements AutoCloseable {
                 })
                 .thenApply(reply -> onReply(shipment, node, reply))
                 .exceptionally(failure -> onFailure(shipment, node, String.valueOf(failure.getCause())))
-                .thenAccept(again -> resend(again, shipment.failedAttempts()));
+                .thenAccept(again -> {
+                    if (shipment.metOverload()) {
+                        lane.onOverload(clock.millis());
+                    }
+                    resend(again, shipment.failedAttempts());
+                });
     }
 
     private List<Part> onReply(Shipment shipment, URI node, HttpResponse<byte[]> reply) {

@@ -26,6 +26,7 @@ final class Shipment {
 
     private final List<Part> parts;
     private final int size;
+    private boolean metOverload;
 
     Shipment(List<Part> parts) {
         this.parts = parts;
@@ -34,6 +35,10 @@ final class Shipment {
 
     int failedAttempts() {
         return parts.stream().mapToInt(Part::failedAttempts).max().orElse(0);
+    }
+
+    boolean metOverload() {
+        return metOverload;
     }
 
     HttpRequest toRequest(HttpRequest.Builder request, Format format) {
@@ -98,6 +103,7 @@ final class Shipment {
             var open = new IntArrayList();
             for (int i = 0; i < part.rows().size(); i++, line++) {
                 int row = part.rows().getInt(i);
+                metOverload |= verdicts[line] == Verdict.OVERLOAD;
                 boolean mayYetBeSaved = inDoubt && packet.mayYetBeSaved(row, verdicts[line], now);
                 if (mayYetBeSaved && part.refusedAttempts() < MAX_REFUSED_ATTEMPTS) {
                     open.add(row);

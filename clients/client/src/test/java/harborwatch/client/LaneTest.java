@@ -36,6 +36,19 @@ class LaneTest {
     }
 
     @Test
+    void inOverloadGivesUpOldResendsAndWaitsLess() {
+        fillAndShip(40);
+        lane.add(part(1));
+        lane.onRequestEnded(true, 2_500);
+        assertThat(lane.takeOverdue(2_800)).isEmpty();
+
+        lane.onOverload(2_800);
+        var overdue = lane.takeOverdue(2_800);
+        assertThat(overdue).hasSize(9);
+        assertThat(overdue.getFirst().refusedAttempts()).isEqualTo(Integer.MAX_VALUE);
+    }
+
+    @Test
     void keepsSendingThroughASlowSpell() {
         long longestGap = 0;
         long lastSent = 0;

@@ -10,17 +10,28 @@ import java.util.Map;
  */
 final class Credits {
     private static final long VALID_MS = 1_000;
+    private static final double MOSTLY = 0.7;
 
     private static final class Account {
         long unanswered;
         int credit = Answered.USUAL_CREDIT;
+        double recentRows;
         long usedAtMs;
         long creditedAtMs;
+
+        Account(long nowMs) {
+            usedAtMs = nowMs;
+            creditedAtMs = nowMs;
+        }
 
         boolean hasRoom(long nowMs) {
             return unanswered == 0
                     || unanswered
                             < (nowMs - creditedAtMs > VALID_MS ? Math.max(credit, Answered.USUAL_CREDIT) : credit);
+        }
+
+        double recentRows(long nowMs) {
+            return recentRows * StrictMath.exp((double) (usedAtMs - nowMs) / VALID_MS);
         }
 
         boolean isUnused(long nowMs) {
@@ -31,26 +42,26 @@ final class Credits {
     private final Map<Integer, Map<Integer, Account>> bySenderAndShard = new HashMap<>();
     private long sweptAtMs;
 
-    /** False if the sender has used up its credit at every shard that it is sending to. */
+    /** False if the sender has lately sent mostly to shards where its credit is used up. */
     synchronized boolean hasRoom(int sender, long nowMs) {
-        boolean exhausted = false;
+        double all = 0;
+        double exhausted = 0;
         for (Account account : bySenderAndShard.getOrDefault(sender, Map.of()).values()) {
-            if (!account.isUnused(nowMs)) {
-                if (account.hasRoom(nowMs)) {
-                    return true;
-                }
-                exhausted = true;
-            }
+            double rows = account.recentRows(nowMs);
+            all += rows;
+            exhausted += account.hasRoom(nowMs) ? 0 : rows;
         }
-        return !exhausted;
+        return exhausted <= MOSTLY * all;
     }
 
     /** Takes a negative number for rows that are no longer with the worker. */
     synchronized void addUnanswered(Part part, int rows, long nowMs) {
-        account(part, nowMs).unanswered += rows;
+        Account account = account(part, nowMs);
+        account.unanswered += rows;
+        account.recentRows += Math.max(rows, 0);
         if (Math.abs(nowMs - sweptAtMs) > VALID_MS) {
             sweptAtMs = nowMs;
-            bySenderAndShard.values().forEach(shards -> shards.values().removeIf(account -> account.isUnused(nowMs)));
+            bySenderAndShard.values().forEach(shards -> shards.values().removeIf(other -> other.isUnused(nowMs)));
             bySenderAndShard.values().removeIf(Map::isEmpty);
         }
     }
@@ -64,7 +75,8 @@ final class Credits {
     private Account account(Part part, long nowMs) {
         Account account = bySenderAndShard
                 .computeIfAbsent(part.request().sender, _ -> new HashMap<>())
-                .computeIfAbsent(part.shard(), _ -> new Account());
+                .computeIfAbsent(part.shard(), _ -> new Account(nowMs));
+        account.recentRows = account.recentRows(nowMs);
         account.usedAtMs = nowMs;
         return account;
     }

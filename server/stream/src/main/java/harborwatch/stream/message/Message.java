@@ -43,8 +43,8 @@ public sealed interface Message {
      */
     record Answered(long requestId, long sequence, long logTime, int credit, int[] rows, int[] answers)
             implements ToRouter {
-        /** While a worker says nothing else. It takes any burst, and bounds what piles up for a worker that is away. */
-        public static final int USUAL_CREDIT = 100_000;
+        /** While a worker says nothing else. It takes a burst, and bounds what piles up for a worker that is away. */
+        public static final int USUAL_CREDIT = 30_000;
 
         public static int redirectTo(int shard) {
             return ~shard;

@@ -21,6 +21,9 @@ final class FairQueue {
     /** A longer gap between two events was a pause of the process, which is no sign of overload. */
     private static final long LONGEST_GAP_MS = 400;
 
+    /** A new worker runs code that is not compiled yet, which doing the work cures. */
+    private static final long COLD_FOR_MS = 10_000;
+
     private static final long FORGET_SENDER_AFTER_MS = 10_000;
 
     private final Map<Integer, SenderQueue> senders = new TreeMap<>();
@@ -31,6 +34,7 @@ final class FairQueue {
     private double predictedMs;
     private long lastEventMs;
     private long awakeMs;
+    private long warmAtMs = Long.MAX_VALUE;
     private long stepEndedAtMs;
 
     FairQueue(long nowMs) {
@@ -40,6 +44,10 @@ final class FairQueue {
     void add(Submit submit, long logTime, long nowMs) {
         advanceTo(nowMs);
         SenderQueue queue = senders.computeIfAbsent(submit.sender(), _ -> new SenderQueue());
+        warmAtMs = submit.observations().size() > 0 ? Math.min(warmAtMs, awakeMs + COLD_FOR_MS) : warmAtMs;
+        if (awakeMs < warmAtMs) {
+            queue.allowBurst();
+        }
         queue.add(new Batch(submit, nowMs), logTime, virtualMs, awakeMs);
     }
 
@@ -106,7 +114,7 @@ final class FairQueue {
 
     private void advanceTo(long nowMs) {
         if (nowMs - lastEventMs > LONGEST_GAP_MS) {
-            senders.values().stream().filter(queue -> !queue.isEmpty()).forEach(SenderQueue::onPause);
+            senders.values().stream().filter(queue -> !queue.isEmpty()).forEach(SenderQueue::allowBurst);
         }
         awakeMs += Math.clamp(nowMs - lastEventMs, 0, LONGEST_GAP_MS);
         lastEventMs = nowMs;

@@ -3,6 +3,7 @@ package harborwatch.stream.shard;
 import harborwatch.model.Verdict;
 import harborwatch.stream.message.Message.Answered;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.stream.Stream;
@@ -16,7 +17,7 @@ final class SenderQueue {
     private static final long BURST_DELAY_MS = 1_900;
 
     private static final long LIVE_DELAY_MS = 1_000;
-    private static final long STANDING_DELAY_MS = 400;
+    private static final long STANDING_DELAY_MS = 300;
     /** Credit aims at a delay. A row is refused once it has waited this much longer. */
     private static final long GRACE_MS = 400;
     /** A shorter wait limits no credit. */
@@ -24,13 +25,19 @@ final class SenderQueue {
 
     private static final long OLD_AFTER_MS = 1_000;
     private static final long MEMORY_MS = 1_000;
+    private static final double OVERDRAFT = 1.25;
     private static final int FEWEST_ROWS = 32;
+    /** A step's upkeep looks like the cost of its rows. With fewer than these, it would make them ever dearer, and fewer. */
+    private static final int USEFUL_ROWS = 1_000;
+
+    private static final long STANDING_FOR_MS = 3_000;
     /** Dear, since a step that is too short costs little. */
-    private static final double FIRST_MS_PER_ROW = 0.2;
+    private static final double FIRST_MS_PER_ROW = 0.5;
 
     private record Queued(Batch batch, long sinceMs, long targetDelayMs) {}
 
     private final Deque<Queued> queue = new ArrayDeque<>();
+    private final List<Batch> beyondCredit = new ArrayList<>();
     private int waitingRows;
     private int takenRows;
     private double msPerRow = FIRST_MS_PER_ROW;
@@ -39,6 +46,8 @@ final class SenderQueue {
     private boolean inBurst;
     private long standingUntilMs;
     private boolean backlogged;
+    private boolean limited;
+    private int gateways = 1;
     private int credit = Answered.USUAL_CREDIT;
     // The rate at which it is served while it is backlogged. Both fade.
     private double servedRows;
@@ -49,6 +58,11 @@ final class SenderQueue {
             usedMs = Math.max(usedMs, virtualMs);
             activeAtMs = nowMs;
         }
+        // A gateway cannot refuse unread a body that is also for other shards.
+        if (limited && waitingRows > OVERDRAFT * credit && batch.rows() > 0) {
+            beyondCredit.add(batch);
+            return;
+        }
         inBurst |= isMostlyOld(batch, logTime);
         queue.add(new Queued(batch, nowMs, targetDelayMs(nowMs)));
         waitingRows += batch.rows();
@@ -57,6 +71,11 @@ final class SenderQueue {
     /** Refuses what is overdue. Not after a step that left nothing behind: then the worker was away, not overloaded. */
     void beginStep(List<Slice> slices, long nowMs) {
         takenRows = 0;
+        for (Batch batch : beyondCredit) {
+            slices.add(new Slice(batch, 0, batch.rows(), Verdict.OVERLOAD));
+            batch.next = batch.rows();
+        }
+        beyondCredit.clear();
         while (backlogged && !queue.isEmpty() && isOverdue(queue.getFirst(), nowMs)) {
             slices.add(next(Integer.MAX_VALUE, Verdict.OVERLOAD));
         }
@@ -64,7 +83,8 @@ final class SenderQueue {
 
     /** Returns how many rows it took. */
     int take(List<Slice> slices, Verdict ifNew, double budgetMs, int budgetRows) {
-        int room = (int) Math.min(budgetRows, Math.max(FEWEST_ROWS, budgetMs / msPerRow));
+        double useful = Math.clamp(HARMLESS_DELAY_MS / msPerRow, FEWEST_ROWS, USEFUL_ROWS);
+        int room = (int) Math.min(budgetRows, Math.max(useful, budgetMs / msPerRow));
         while (!queue.isEmpty() && takenRows < room) {
             slices.add(next(room - takenRows, ifNew));
             takenRows += slices.getLast().rows();
@@ -77,9 +97,10 @@ final class SenderQueue {
         if (takenRows > 0) {
             double share = predictedMs() / predictedStepMs;
             double error = Math.clamp(stepMs / predictedStepMs, 1.0 / 8, 64);
-            usedMs += share * Math.max(stepMs, predictedStepMs * error);
+            // A pause that fell in its step must not cost a sender its next many turns.
+            usedMs += share * Math.min(predictedStepMs * error, Math.max(predictedStepMs, HARMLESS_DELAY_MS));
             // Slowly, since steps are noisy, unless the others have been kept waiting.
-            double gain = stepMs > HARMLESS_DELAY_MS ? 1 : 0.5;
+            double gain = stepMs > 2 * HARMLESS_DELAY_MS ? 1 : 0.5;
             msPerRow = Math.max(
                     msPerRow * StrictMath.pow(error, gain * predictedMs() * predictedStepMs / sumOfSquares), 1e-4);
         }
@@ -92,7 +113,7 @@ final class SenderQueue {
         setCredit(backlogged ? nowMs - queue.getFirst().sinceMs() : 0, nowMs);
     }
 
-    void onPause() {
+    void allowBurst() {
         inBurst = true;
     }
 
@@ -123,26 +144,27 @@ final class SenderQueue {
     }
 
     int credit() {
-        return credit;
+        return credit / gateways;
     }
 
     Stream<Batch> waiting() {
-        return queue.stream().map(Queued::batch);
+        return Stream.concat(queue.stream().map(Queued::batch), beyondCredit.stream());
     }
 
     private void setCredit(long delayMs, long nowMs) {
         if (delayMs > targetDelayMs(nowMs) * (nowMs < standingUntilMs ? 0.5 : 1)) {
-            standingUntilMs = nowMs + MEMORY_MS;
+            standingUntilMs = nowMs + STANDING_FOR_MS;
         }
-        credit = (int) Math.max(Answered.USUAL_CREDIT, BURST_DELAY_MS / msPerRow);
-        if (backlogged && (delayMs > HARMLESS_DELAY_MS || nowMs < standingUntilMs) && servedRows > 0) {
-            long gateways = waiting()
-                    .mapToInt(batch -> batch.submit.replyNode())
-                    .distinct()
-                    .count();
-            credit = (int)
-                    (servedRows / servedMs * (double) (targetDelayMs(nowMs) + HARMLESS_DELAY_MS) / (double) gateways);
-        }
+        limited = backlogged && (delayMs > HARMLESS_DELAY_MS || nowMs < standingUntilMs) && servedRows > 0;
+        credit = limited
+                ? (int) (servedRows / servedMs * (double) (targetDelayMs(nowMs) + HARMLESS_DELAY_MS))
+                : (int) Math.max(Answered.USUAL_CREDIT, BURST_DELAY_MS / msPerRow);
+        gateways = limited
+                ? Math.max(1, (int) waiting()
+                        .mapToInt(batch -> batch.submit.replyNode())
+                        .distinct()
+                        .count())
+                : 1;
     }
 
     private boolean isOverdue(Queued head, long nowMs) {

@@ -25,6 +25,7 @@ final class LoadRig {
     private record Event(long atMs, Runnable action) {}
 
     final SplittableRandom random;
+    long upkeepMsPerStep;
 
     private final List<Feed> feeds = new ArrayList<>();
     private final PriorityQueue<Event> events = new PriorityQueue<>(Comparator.comparingLong(Event::atMs));
@@ -166,7 +167,7 @@ final class LoadRig {
                     for (int row = 0; row < rows.size(); row++) {
                         cost += feeds.get(Integer.parseInt(rows.sensor[row])).cost;
                     }
-                    shard.nowMs += Math.round(cost * MS_PER_ROW * random.nextDouble(0.7, 1.3));
+                    shard.nowMs += upkeepMsPerStep + Math.round(cost * MS_PER_ROW * random.nextDouble(0.7, 1.3));
                     return null;
                 });
     }

@@ -15,7 +15,9 @@ class OverloadTest {
     @CsvSource({"1, 15000", "2, 30000", "3, 100000"})
     void aFloodSavesNearlyAllThatTheWorkerCanAndEndsCleanly(long seed, int rate) {
         var rig = new LoadRig(seed);
-        Feed flood = rig.feed(rate);
+        Feed flood = rig.feed(1_000);
+        rig.run(11_000);
+        flood.rowsPerSecond = rate;
         rig.run(5_000);
         flood.resetCounts();
         rig.run(10_000);
@@ -87,6 +89,17 @@ class OverloadTest {
         assertThat(coast.refused()).isZero();
     }
 
+    /** Steps once shrank to a few rows, as their upkeep was taken for the cost of those rows. */
+    @Test
+    void dearUpkeepDoesNotShrinkWhatIsSaved() {
+        var rig = new LoadRig(1);
+        rig.upkeepMsPerStep = 60;
+        Feed coast = rig.feed(4_000);
+        rig.run(20_000);
+
+        assertThat(coast.refused()).isZero();
+    }
+
     /** An earlier gateway latched shut on this, and saved a seventh of an idle cluster's reports. */
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
@@ -138,7 +151,8 @@ class OverloadTest {
         sender.submit(first);
         rig.run(3_000);
 
-        assertThat(sender.refusedByWorker).isGreaterThan(50_000);
+        assertThat(sender.refused()).isGreaterThan(50_000);
+        assertThat(sender.refusedByWorker).isPositive();
         assertThat(sender.lastAnswer.refusals()).isEmpty();
     }
 }
