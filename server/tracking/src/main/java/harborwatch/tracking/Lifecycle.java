@@ -201,7 +201,7 @@ final class Lifecycle {
             unconfirmed =
                     !track.isLive() || isSecondSignal(track) || (!track.isBeacon() && isPastFinding(track, quietMs));
         } else if (track.isLive()) {
-            unconfirmed = suspicion.doubts(track) || wasLostInAnOutage(track) || isTooCoarseToTell(track);
+            unconfirmed = suspicion.doubts(track) || Pace.isDoubtfulFlight(track, clock.awakeMs()) || wasLostInAnOutage(track) || isTooCoarseToTell(track);
         } else {
             unconfirmed = !track.isSuppressed && isProbablyReal(track, quietMs);
         }

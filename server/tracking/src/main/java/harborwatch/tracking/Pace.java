@@ -17,6 +17,7 @@ final class Pace {
 
     private static final long YOUTH_MS = 20_000;
     private static final double STARVED_PLOTS = 0.6;
+    private static final double DOUBTFUL_PLOTS = 1;
 
     private Pace() {}
 
@@ -44,6 +45,14 @@ final class Pace {
     static boolean isStarved(Track track, long awakeMs) {
         double share = track.isFlying() && track.spanMs() < YOUTH_MS ? STARVED_FLIGHT_SHARE : STARVED_SHARE;
         return !track.isMoored() && lacking(track, share, awakeMs) > STARVED_PLOTS;
+    }
+
+    /** True for a new flight that gets clearly fewer plots than the ships below it, as one made of clutter does. */
+    static boolean isDoubtfulFlight(Track track, long awakeMs) {
+        return track.isFlying()
+                && !track.hasIdentity()
+                && track.spanMs() < YOUTH_MS
+                && shortfall(track, awakeMs) > DOUBTFUL_PLOTS;
     }
 
     /** How many plots its neighbours have had since its last. */
