@@ -1,15 +1,18 @@
 package harborwatch.tracking;
 
+import harborwatch.tracking.gating.TrackIndex;
+import harborwatch.tracking.state.Changes;
+
 /**
  * What a step may spend on upkeep: about a third of the time since the last one, and rows that fit a record. Work is
  * counted and not timed, so that the tracker stays deterministic. Its unit is one entry of the index, about 3 ns.
  */
-final class Budget {
-    static final int REVIEW = 200;
+public final class Budget {
+    public static final int REVIEW = 200;
     /** With what it costs the neighbour. */
     static final int GHOST = 600;
 
-    static final int REFILTER = 2_000;
+    public static final int REFILTER = 2_000;
 
     private static final long WORK_PER_MS = 100_000;
     private static final long LONGEST_MS = 1_000;
@@ -31,7 +34,7 @@ final class Budget {
     }
 
     /** Counts work besides that of searches. Returns false once the budget is used up. */
-    boolean spend(int work) {
+    public boolean spend(int work) {
         workLimit -= work;
         return index.work() < workLimit && changes.rows.size() < rowLimit;
     }

@@ -1,5 +1,7 @@
 package harborwatch.tracking;
 
+import harborwatch.tracking.state.Track;
+import harborwatch.tracking.state.Tracks;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.function.Predicate;

@@ -17,7 +17,7 @@ import java.util.SortedMap;
  * @param observations all that were given or forwarded to the tracker, each with its track if it was applied here
  * @param parcels by neighbour
  * @param ghosts by neighbour: soft state, which may be lost, delayed or repeated on the way
- * @param lessons what it has learnt about its sensors, every few seconds, for {@link Tracking#restore}; else empty
+ * @param sensorModels what it has learnt about its sensors, every few seconds, for {@link Tracking#restore}; else empty
  */
 public record Step(
         TrackRows changes,
@@ -26,4 +26,4 @@ public record Step(
         TrackedObservations observations,
         SortedMap<Integer, Parcel> parcels,
         SortedMap<Integer, byte[]> ghosts,
-        byte[] lessons) {}
+        byte[] sensorModels) {}

@@ -3,6 +3,27 @@ package harborwatch.tracking;
 import harborwatch.model.CellSet;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
+import harborwatch.tracking.association.Associator;
+import harborwatch.tracking.association.Births;
+import harborwatch.tracking.association.FastStarter;
+import harborwatch.tracking.edges.Edges;
+import harborwatch.tracking.existence.Corrections;
+import harborwatch.tracking.existence.DoubleOdds;
+import harborwatch.tracking.existence.Lifecycle;
+import harborwatch.tracking.filtering.LateReports;
+import harborwatch.tracking.filtering.Updater;
+import harborwatch.tracking.gating.TrackIndex;
+import harborwatch.tracking.sensor.Calibration;
+import harborwatch.tracking.sensor.Patch;
+import harborwatch.tracking.sensor.Report;
+import harborwatch.tracking.sensor.ScanQueue;
+import harborwatch.tracking.sensor.SensorSnapshot;
+import harborwatch.tracking.sensor.Sensors;
+import harborwatch.tracking.state.AwakeClock;
+import harborwatch.tracking.state.Changes;
+import harborwatch.tracking.state.RowCodec;
+import harborwatch.tracking.state.Track;
+import harborwatch.tracking.state.Tracks;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -10,7 +31,7 @@ import java.util.stream.IntStream;
 
 /**
  * The tracker. Each step reviews a share of the tracks, so that every one is reviewed once a second, and then
- * associates the observations that came, look by look.
+ * associates the observations that came, scan by scan.
  */
 public final class Tracker implements Tracking {
     private static final long REVIEW_MS = 1_000;
@@ -21,12 +42,12 @@ public final class Tracker implements Tracking {
     /** A step may also spend this much time's budget on refiltering trails, and again on showing tracks. */
     private static final long FOLLOW_UP_MS = 150;
 
-    private static final long LESSONS_MS = 5_000;
+    private static final long SNAPSHOT_MS = 5_000;
 
     private final AwakeClock clock = new AwakeClock();
     private final Tracks tracks = new Tracks(clock);
     private final Sensors sensors = new Sensors(clock);
-    private final Inbox inbox = new Inbox(sensors, clock);
+    private final ScanQueue queue = new ScanQueue(sensors, clock);
     private final ReviewOrder reviewOrder = new ReviewOrder(tracks);
     private final Changes changes;
     private final Edges edges;
@@ -36,7 +57,7 @@ public final class Tracker implements Tracking {
     private final Corrections corrections;
     private final Associator associator;
     private long reviewedUntilMs;
-    private long lessonsAwakeMs;
+    private long snapshotAwakeMs;
 
     /** {@code newTrackIds} gives ids that no tracker has used, and never zero. */
     public Tracker(Territory territory, LongSupplier newTrackIds) {
@@ -45,9 +66,9 @@ public final class Tracker implements Tracking {
 
     /** For fitting and trying other odds. */
     public Tracker(Territory territory, LongSupplier newTrackIds, DoubleOdds doubleOdds) {
-        changes = new Changes(tracks, inbox, newTrackIds);
+        changes = new Changes(tracks, queue, newTrackIds);
         budget = new Budget(tracks.index, changes);
-        edges = new Edges(territory, tracks, sensors, inbox, changes, clock);
+        edges = new Edges(territory, tracks, sensors, queue, changes, clock);
         lifecycle = new Lifecycle(tracks, sensors, changes, edges, doubleOdds, clock);
         lateReports = new LateReports(tracks, changes, clock);
         var calibration = new Calibration(tracks, clock);
@@ -55,14 +76,14 @@ public final class Tracker implements Tracking {
         var updater = new Updater(tracks, changes, edges, lifecycle, calibration, fastStarter, lateReports, clock);
         var births = new Births(tracks, changes, lifecycle, calibration, fastStarter, lateReports, clock);
         associator = new Associator(tracks, changes, edges, updater, births, calibration);
-        corrections = new Corrections(tracks, inbox, changes, edges, births, clock);
+        corrections = new Corrections(tracks, queue, changes, edges, births, clock);
     }
 
     @Override
-    public void restore(TrackRows rows, byte[] lessons, long nowMs) {
+    public void restore(TrackRows rows, byte[] sensorModels, long nowMs) {
         enter(nowMs);
-        Lessons.read(lessons, sensors, clock.awakeMs());
-        lessonsAwakeMs = clock.awakeMs();
+        SensorSnapshot.read(sensorModels, sensors, clock.awakeMs());
+        snapshotAwakeMs = clock.awakeMs();
         Long2ObjectMap<Patch> watched = sensors.radarPatches();
         edges.awaitGhosts();
         var codec = new RowCodec(tracks);
@@ -84,7 +105,7 @@ public final class Tracker implements Tracking {
     @Override
     public void observe(Observations batch, long nowMs) {
         enter(nowMs);
-        inbox.add(batch);
+        queue.add(batch);
     }
 
     @Override
@@ -102,7 +123,7 @@ public final class Tracker implements Tracking {
     @Override
     public void releaseCells(CellSet cells, int neighbour, long nowMs) {
         enter(nowMs);
-        inbox.drain(this::take);
+        queue.drain(this::take);
         edges.releaseCells(cells, neighbour);
     }
 
@@ -110,7 +131,7 @@ public final class Tracker implements Tracking {
     public Step finishStep(long nowMs) {
         enter(nowMs);
         reviewWhatIsDue();
-        inbox.drain(this::take);
+        queue.drain(this::take);
         budget.open(FOLLOW_UP_MS);
         lateReports.refilter(budget);
         tracks.census.work();
@@ -124,7 +145,7 @@ public final class Tracker implements Tracking {
                 changes.observations(),
                 edges.takeParcels(),
                 edges.takeGhosts(),
-                lessonsIfDue());
+                snapshotIfDue());
     }
 
     @Override
@@ -132,20 +153,20 @@ public final class Tracker implements Tracking {
         return sensors.estimates();
     }
 
-    private void take(List<Report> look) {
-        if (look.getFirst().sensor.isSupervisor) {
-            look.forEach(corrections::apply);
+    private void take(List<Report> scan) {
+        if (scan.getFirst().sensor.isSupervisor) {
+            scan.forEach(corrections::apply);
         } else {
-            associator.associate(look);
+            associator.associate(scan);
         }
     }
 
-    private byte[] lessonsIfDue() {
-        if (clock.awakeMs() - lessonsAwakeMs < LESSONS_MS) {
-            return Lessons.NONE;
+    private byte[] snapshotIfDue() {
+        if (clock.awakeMs() - snapshotAwakeMs < SNAPSHOT_MS) {
+            return SensorSnapshot.NONE;
         }
-        lessonsAwakeMs = clock.awakeMs();
-        return Lessons.write(sensors, clock.awakeMs());
+        snapshotAwakeMs = clock.awakeMs();
+        return SensorSnapshot.write(sensors, clock.awakeMs());
     }
 
     private void reviewWhatIsDue() {

@@ -11,10 +11,10 @@ import java.util.List;
  */
 public interface Tracking {
     /**
-     * Carries on from the newest row of each track that an earlier tracker owned, and from its newest lessons, which
+     * Carries on from the newest row of each track that an earlier tracker owned, and from its newest sensor models, which
      * may be empty. Called first, if at all.
      */
-    void restore(TrackRows tracks, byte[] lessons, long nowMs);
+    void restore(TrackRows tracks, byte[] sensorModels, long nowMs);
 
     /** Applies or forwards each observation by the end of the step. The batch is not kept. */
     void observe(Observations batch, long nowMs);

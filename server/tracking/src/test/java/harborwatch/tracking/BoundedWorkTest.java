@@ -2,6 +2,11 @@ package harborwatch.tracking;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.tracking.geometry.Measurement;
+import harborwatch.tracking.geometry.Position;
+import harborwatch.tracking.state.AwakeClock;
+import harborwatch.tracking.state.Track;
+import harborwatch.tracking.state.Tracks;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Random;
 import java.util.stream.IntStream;

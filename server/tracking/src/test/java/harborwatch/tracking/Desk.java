@@ -8,6 +8,10 @@ import harborwatch.model.Revisions;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackTable;
+import harborwatch.tracking.geometry.Earth;
+import harborwatch.tracking.geometry.Offset;
+import harborwatch.tracking.geometry.Position;
+import harborwatch.tracking.sensor.SensorSnapshot;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -42,7 +46,7 @@ final class Desk {
     private final Set<Long> unapplied = new HashSet<>();
     private final Map<Long, Long> versions = new HashMap<>();
     private final Map<Long, Integer> holders = new HashMap<>();
-    private final Map<Integer, byte[]> lessons = new HashMap<>();
+    private final Map<Integer, byte[]> sensorModels = new HashMap<>();
     private List<Runnable> inTransit = new ArrayList<>();
     private long nextSeq;
     private long lastId;
@@ -132,7 +136,7 @@ final class Desk {
                 }
             }
             trackers.set(number, newTracker(number));
-            trackers.get(number).restore(own, lessons.getOrDefault(number, Lessons.NONE), nowMs);
+            trackers.get(number).restore(own, sensorModels.getOrDefault(number, SensorSnapshot.NONE), nowMs);
         }
     }
 
@@ -176,8 +180,8 @@ final class Desk {
 
     private void publish(int number, Step step) {
         onlooker.accept(step);
-        if (step.lessons().length > 0) {
-            lessons.put(number, step.lessons());
+        if (step.sensorModels().length > 0) {
+            sensorModels.put(number, step.sensorModels());
         }
         TrackRows rows = step.changes();
         for (int row = 0; row < rows.size(); row++) {

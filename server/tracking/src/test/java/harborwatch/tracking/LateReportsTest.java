@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
+import harborwatch.tracking.geometry.Position;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param received by sender, the last transfer that this shard has consumed
  * @param delivered by receiver, the last transfer known to be committed there
  * @param ownership the shard's cell map, if this record changes it
- * @param lessons what the tracker has learnt about its sensors, or nothing if this record leaves that as it was
+ * @param sensorModels what the tracker has learnt about its sensors, or nothing if this record leaves that as it was
  */
 public record Ledger(
         long tracksBorn,
@@ -25,7 +25,7 @@ public record Ledger(
         ShardCounters received,
         ShardCounters delivered,
         @Nullable CellMap ownership,
-        byte[] lessons) {
+        byte[] sensorModels) {
 
     public void write(ByteWriter out) {
         out.putVarint(tracksBorn);
@@ -38,7 +38,7 @@ public record Ledger(
         if (ownership != null) {
             ownership.write(out);
         }
-        out.putLastBlob(lessons);
+        out.putLastBlob(sensorModels);
     }
 
     public static Ledger read(ByteReader in) {

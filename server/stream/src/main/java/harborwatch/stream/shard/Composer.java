@@ -159,7 +159,7 @@ final class Composer {
     private Tracking tracker() {
         if (tracker == null) {
             tracker = context.trackers().apply(territory, () -> ++tracksBorn << ShardConfig.SHARD_BITS | shard);
-            tracker.restore(state.tracks(), forgetsSensors ? new byte[0] : state.lessons, logTime);
+            tracker.restore(state.tracks(), forgetsSensors ? new byte[0] : state.sensorModels, logTime);
         }
         return tracker;
     }
@@ -182,7 +182,7 @@ final class Composer {
                 received,
                 outgoing.delivered(),
                 ownership,
-                step.lessons());
+                step.sensorModels());
         return new Commit.Draft(
                         epoch,
                         record.previous,

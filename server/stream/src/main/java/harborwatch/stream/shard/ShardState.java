@@ -37,7 +37,7 @@ final class ShardState {
     /** A sequence at which the map was as it is now. */
     long ownershipRevision;
 
-    byte[] lessons = {};
+    byte[] sensorModels = {};
 
     ShardState(CellMap foundingCells) {
         ownership = foundingCells;
@@ -92,7 +92,7 @@ final class ShardState {
                 .putLong(logTime);
         dependencies.write(out);
         tracks().write(out);
-        new Ledger(tracksBorn, savedIds, outbox.transfers(), received, outbox.delivered(), ownership, lessons)
+        new Ledger(tracksBorn, savedIds, outbox.transfers(), received, outbox.delivered(), ownership, sensorModels)
                 .write(out);
         return out.toBytes();
     }
@@ -124,6 +124,6 @@ final class ShardState {
         ledger.transfers().forEach(outbox::add);
         received = ledger.received();
         ownership = Objects.requireNonNullElse(ledger.ownership(), ownership);
-        lessons = ledger.lessons().length > 0 ? ledger.lessons() : lessons;
+        sensorModels = ledger.sensorModels().length > 0 ? ledger.sensorModels() : sensorModels;
     }
 }

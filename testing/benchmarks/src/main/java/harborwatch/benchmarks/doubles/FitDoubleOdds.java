@@ -1,7 +1,7 @@
 package harborwatch.benchmarks.doubles;
 
-import harborwatch.tracking.DoubleOdds;
-import harborwatch.tracking.DoubleOdds.Feature;
+import harborwatch.tracking.existence.DoubleOdds;
+import harborwatch.tracking.existence.DoubleOdds.Feature;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

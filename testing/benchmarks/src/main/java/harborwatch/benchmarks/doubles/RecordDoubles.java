@@ -4,7 +4,7 @@ import harborwatch.checker.offline.OfflineRun;
 import harborwatch.checker.offline.Partitioning;
 import harborwatch.simulator.scenario.Scenario;
 import harborwatch.simulator.scenario.Scenarios;
-import harborwatch.tracking.DoubleOdds;
+import harborwatch.tracking.existence.DoubleOdds;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

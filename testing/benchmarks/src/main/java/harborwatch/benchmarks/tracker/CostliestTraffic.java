@@ -3,7 +3,7 @@ package harborwatch.benchmarks.tracker;
 import harborwatch.checker.offline.Partitioning;
 import harborwatch.checker.offline.TrackerGroup;
 import harborwatch.model.Observations;
-import harborwatch.tracking.DoubleOdds;
+import harborwatch.tracking.existence.DoubleOdds;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;

@@ -8,8 +8,8 @@ import harborwatch.simulator.scenario.Mishap;
 import harborwatch.simulator.scenario.Scenario;
 import harborwatch.simulator.sensor.Packet;
 import harborwatch.simulator.world.Truth;
-import harborwatch.tracking.DoubleOdds;
 import harborwatch.tracking.Step;
+import harborwatch.tracking.existence.DoubleOdds;
 import java.util.Set;
 import java.util.function.Consumer;
 

@@ -4,11 +4,11 @@ import harborwatch.model.CellMap;
 import harborwatch.model.CellSet;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackTable;
-import harborwatch.tracking.DoubleOdds;
 import harborwatch.tracking.SensorEstimate;
 import harborwatch.tracking.Step;
 import harborwatch.tracking.Territory;
 import harborwatch.tracking.Tracker;
+import harborwatch.tracking.existence.DoubleOdds;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -59,7 +59,7 @@ public final class TrackerGroup {
     public void restartAll(long nowMs) {
         for (Member member : members) {
             member.tracker = member.newTracker();
-            member.tracker.restore(member.committed.rows(), member.lessons, nowMs);
+            member.tracker.restore(member.committed.rows(), member.sensorModels, nowMs);
         }
     }
 
@@ -87,7 +87,7 @@ public final class TrackerGroup {
         final Observations admitted = new Observations();
         final TrackTable committed = new TrackTable();
         Tracker tracker;
-        byte[] lessons = {};
+        byte[] sensorModels = {};
 
         Member(int number) {
             this.number = number;
@@ -105,7 +105,7 @@ public final class TrackerGroup {
             trackerNanos += System.nanoTime() - began;
             admitted.clear();
             committed.apply(step.changes());
-            lessons = step.lessons().length > 0 ? step.lessons() : lessons;
+            sensorModels = step.sensorModels().length > 0 ? step.sensorModels() : sensorModels;
             step.parcels().forEach((to, parcel) -> {
                 IntStream.range(0, parcel.tracks().size())
                         .forEach(row -> committed.remove(parcel.tracks().id(row)));

@@ -67,7 +67,9 @@ class ScenariosTest {
             String name, int objects, int seconds, double leastCompletePercent, double leastLivePercent) {
         List<Score> scores = LongStream.of(SEED, SEED + 1)
                 .parallel()
-                .mapToObj(seed -> new OfflineRun(scenario(name, objects).withSeed(seed), SMALL_CELLS).play(seconds).score())
+                .mapToObj(seed -> new OfflineRun(scenario(name, objects).withSeed(seed), SMALL_CELLS)
+                        .play(seconds)
+                        .score())
                 .toList();
 
         for (Score score : scores) {

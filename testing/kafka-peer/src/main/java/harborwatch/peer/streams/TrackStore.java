@@ -17,7 +17,7 @@ import org.apache.kafka.streams.state.KeyValueStore;
 final class TrackStore {
     private static final long SNAPSHOT_EVERY_MS = 10_000;
     /** What the tracker has learnt about its sensors lies under a time that no step has. */
-    private static final long LESSONS = 0;
+    private static final long SENSOR_MODELS = 0;
 
     private final KeyValueStore<Long, byte[]> stepsByTime;
     private final LongArrayList storedTimes = new LongArrayList();
@@ -27,7 +27,7 @@ final class TrackStore {
 
     TrackStore(KeyValueStore<Long, byte[]> stepsByTime) {
         this.stepsByTime = stepsByTime;
-        try (var steps = stepsByTime.range(LESSONS + 1, Long.MAX_VALUE)) {
+        try (var steps = stepsByTime.range(SENSOR_MODELS + 1, Long.MAX_VALUE)) {
             steps.forEachRemaining(step -> {
                 var in = new ByteReader(step.value);
                 tracksBorn = in.getVarint();
@@ -44,8 +44,8 @@ final class TrackStore {
         return tracks.rows();
     }
 
-    byte[] lessons() {
-        return Objects.requireNonNullElse(stepsByTime.get(LESSONS), new byte[0]);
+    byte[] sensorModels() {
+        return Objects.requireNonNullElse(stepsByTime.get(SENSOR_MODELS), new byte[0]);
     }
 
     long lastStepMs() {
@@ -75,8 +75,8 @@ final class TrackStore {
         out.putVarint(released.size()).putLongs(released.elements(), released.size());
         stepsByTime.put(timeMs, out.toBytes());
         storedTimes.add(timeMs);
-        if (step.lessons().length > 0) {
-            stepsByTime.put(LESSONS, step.lessons());
+        if (step.sensorModels().length > 0) {
+            stepsByTime.put(SENSOR_MODELS, step.sensorModels());
         }
     }
 

@@ -79,7 +79,7 @@ class TrackingAppTest {
 
     @Test
     void aStandbyKnowsWhatWasLearntAboutSensors() {
-        byte[] lessons = {1, 2, 3};
+        byte[] sensorModels = {1, 2, 3};
         var step = new Step(
                 new TrackRows(),
                 new Lineage(),
@@ -87,11 +87,11 @@ class TrackingAppTest {
                 new TrackedObservations(),
                 new TreeMap<>(),
                 new TreeMap<>(),
-                lessons);
+                sensorModels);
         new TrackStore(driver.getKeyValueStore(TrackingApp.TRACKS)).save(step, START_MS);
 
-        assertThat(new TrackStore(driver.getKeyValueStore(TrackingApp.TRACKS)).lessons())
-                .isEqualTo(lessons);
+        assertThat(new TrackStore(driver.getKeyValueStore(TrackingApp.TRACKS)).sensorModels())
+                .isEqualTo(sensorModels);
     }
 
     private static TopologyTestDriver startedAt(long timeMs) {

@@ -1,0 +1,87 @@
+package harborwatch.tracking.anchorage;
+
+import harborwatch.tracking.Tuning;
+import harborwatch.tracking.geometry.Position;
+import harborwatch.tracking.sensor.Report;
+import harborwatch.tracking.state.AwakeClock;
+import harborwatch.tracking.state.Track;
+import org.jspecify.annotations.Nullable;
+
+/** What the {@link Census} knows of one track in a crowded area. Times in {@code AwakeMs} are when each was last so. */
+public final class Mooring {
+    private static final long HOLDS_MS = 15_000;
+    private static final long SPARE_MS = 3_000;
+    private static final double SHARP_REACH_M = 50;
+
+    final Track track;
+    final CrowdedArea area;
+
+    /** It has lately been put on a berth, and its ship is not known to have left. */
+    public boolean holds;
+    /** It has lately had no berth. */
+    public boolean isSpare;
+    /** As {@link Berth#absence}. */
+    public double absence;
+
+    /** Its transponder's last fix at rest, and the berth there, which it may share with another that has one. */
+    final Position fix = new Position();
+
+    long stillFixMs = Long.MIN_VALUE;
+    /** The time of its last fix, if that said that it was moving. */
+    long movingFixMs = Long.MIN_VALUE;
+
+    @Nullable
+    Berth reportedBerth;
+
+    public boolean isRafted;
+
+    boolean wasAssigned;
+    boolean cameFromOpenWater;
+    long underWayAwakeMs = Long.MIN_VALUE;
+    long filmedAwakeMs = Long.MIN_VALUE;
+
+    private long judgedAwakeMs;
+    private long spareAwakeMs;
+
+    private Mooring(Track track, CrowdedArea area) {
+        this.track = track;
+        this.area = area;
+    }
+
+    static Mooring enrol(Track track, CrowdedArea area) {
+        var mooring = new Mooring(track, area);
+        track.mooring = mooring;
+        area.moorings.add(mooring);
+        return mooring;
+    }
+
+    void moor(Berth berth, AwakeClock clock) {
+        holds = true;
+        cameFromOpenWater = false;
+        absence = berth.absence();
+        judgedAwakeMs = clock.awakeMs();
+    }
+
+    public void hear(Report report) {
+        boolean atRest = report.hasVelocity() && report.velocity.length() < Tuning.AT_REST_MPS;
+        movingFixMs = report.hasVelocity() && !atRest ? report.timeMs : Long.MIN_VALUE;
+        if (!atRest || report.reachM() > SHARP_REACH_M) {
+            stillFixMs = Long.MIN_VALUE;
+        } else if (!track.lastFixWasFarOff) {
+            stillFixMs = report.timeMs;
+            fix.set(report.position.latE7, report.position.lonE7);
+        }
+    }
+
+    void markSpare(long awakeMs) {
+        holds = false;
+        isSpare = true;
+        spareAwakeMs = awakeMs;
+    }
+
+    /** Lets verdicts lapse that no round has renewed. */
+    void age(long awakeMs) {
+        holds &= awakeMs - judgedAwakeMs < HOLDS_MS;
+        isSpare &= awakeMs - spareAwakeMs < SPARE_MS;
+    }
+}

@@ -1,0 +1,338 @@
+package harborwatch.tracking.association;
+
+import harborwatch.tracking.Tuning;
+import harborwatch.tracking.edges.Edges;
+import harborwatch.tracking.existence.Score;
+import harborwatch.tracking.filtering.Updater;
+import harborwatch.tracking.gating.Gate;
+import harborwatch.tracking.gating.TrackIndex;
+import harborwatch.tracking.geometry.Numbers;
+import harborwatch.tracking.identity.FixAssociator;
+import harborwatch.tracking.sensor.Calibration;
+import harborwatch.tracking.sensor.ClutterAlarm;
+import harborwatch.tracking.sensor.Report;
+import harborwatch.tracking.state.Changes;
+import harborwatch.tracking.state.Track;
+import harborwatch.tracking.state.Tracks;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Decides which track each report of one scan belongs to. Plots are assigned jointly, at most one to a track. A
+ * report with an identity goes to the {@link FixAssociator}.
+ */
+public final class Associator {
+    private static final double NEW_TRACK_COST = 12.5;
+    private static final double CLUTTER_MARGIN = 0.7;
+    /** By the time that a late plot comes, its object most likely has a track. */
+    private static final double LATE_BIRTH_COST = 20;
+
+    /** The log odds that a scan detects an object. */
+    private static final double HEAVY_CLUTTER_MARGIN = 2.5;
+    /** How often a track's best plot is not its own, because its object was missed or lay further off. */
+    private static final double WRONG_PLOT_ODDS = 1;
+
+    /** A track that needs a coarse plot gets it, unless a sharp one fits this much better. */
+    private static final double COARSE_MARGIN = 2;
+
+    private static final double GOOD_FIT_SQUARED = 8;
+    private static final int PLOTS_AT_ONCE = TrackIndex.SEARCHES_AT_ONCE;
+    /** A plot that fits this many tracks starts no more, or a stuck sensor would heap them up without end. */
+    private static final int MOST_ON_ONE_SPOT = 48;
+
+    private static final int MOST_EDGES = 8;
+    /** A plot this close to a track shows that the sensor covers the track. */
+    private static final double COVER_MARGIN = 2.5;
+
+    /** One still neighbour does not make an anchorage. */
+    private static final double OPEN_WATER_RIVALS = 0.55;
+    /** A track that moves through an anchorage is most likely taking its ships' plots in turn. */
+    private static final double WEAVING_COST = 1;
+
+    private static final double WEAVING_EVIDENCE = 0.6;
+    private static final int LONGEST_CHAIN = 5;
+    private static final double SPARED_MISS_SHARE = 0.7;
+    private static final double LEAST_CERTAINTY = 0.33;
+
+    private final Tracks tracks;
+    private final Edges edges;
+    private final Updater updater;
+    private final Births births;
+    private final Calibration calibration;
+    private final Gate gate;
+    private final CoarsePlots coarsePlots;
+    private final FixAssociator fixes;
+    private final Jumps jumps;
+    private final Contest contest = new Contest();
+    private final Assignment assignment = new Assignment();
+    private final List<Report> plots = new ArrayList<>();
+    private final List<Track> columns = new ArrayList<>();
+    private final Track[] nearest = new Track[MOST_EDGES];
+    private final double[] nearestCosts = new double[MOST_EDGES];
+    private final IntArrayList contested = new IntArrayList();
+    private final IntArrayList candidates = new IntArrayList();
+    private final int[] firstCandidate = new int[PLOTS_AT_ONCE + 1];
+    private double[] worth = new double[0];
+
+    public Associator(
+            Tracks tracks, Changes changes, Edges edges, Updater updater, Births births, Calibration calibration) {
+        this.calibration = calibration;
+        this.tracks = tracks;
+        this.edges = edges;
+        this.updater = updater;
+        this.births = births;
+        gate = new Gate(tracks);
+        jumps = new Jumps(tracks);
+        coarsePlots = new CoarsePlots(tracks, edges);
+        fixes = new FixAssociator(tracks, changes, edges, updater, births);
+    }
+
+    public void associate(List<Report> scan) {
+        plots.clear();
+        for (int i = 0; i < scan.size(); i++) {
+            Report report = scan.get(i);
+            if (report.hasIdentity()) {
+                fixes.associate(report, newTrackCost(report));
+            } else {
+                plots.add(report);
+            }
+        }
+        if (!plots.isEmpty()) {
+            assignPlots();
+        }
+    }
+
+    private void assignPlots() {
+        if (!plots.getFirst().isCoarse()) {
+            tracks.radarCover.notePlot();
+        }
+        assignment.clear();
+        for (int from = 0; from < plots.size(); from += PLOTS_AT_ONCE) {
+            addRows(from, Math.min(from + PLOTS_AT_ONCE, plots.size()));
+        }
+        assignment.solve(columns.size());
+        tracks.prefetch.forUpdate(columns);
+        learnOfSensor();
+        plots.forEach(Report::findClutter);
+        weighTracks();
+        for (int row = 0; row < plots.size(); row++) {
+            countRivals(row);
+            int chosen = assignment.chosenEdge(row);
+            Track winner = chosen == Assignment.NONE ? null : columns.get(assignment.column(chosen));
+            tracks.census.note(plots.get(row), winner);
+            Track explanation = plots.get(row).explainedBy;
+            if (winner == null && explanation != null) {
+                updater.list(explanation, plots.get(row));
+            } else if (winner == null) {
+                applyStray(plots.get(row));
+            } else {
+                applyChoice(row, chosen, winner);
+            }
+        }
+        for (int column = 0; column < columns.size(); column++) {
+            columns.get(column).column = Track.NONE;
+        }
+        columns.clear();
+    }
+
+    private void applyStray(Report plot) {
+        Track jumped = jumps.follow(plot);
+        if (jumped == null) {
+            births.start(plot, contest);
+        } else {
+            updater.apply(jumped, plot, contest.unopposed(Jumps.EVIDENCE));
+        }
+    }
+
+    private void learnOfSensor() {
+        for (int row = 0; row < plots.size(); row++) {
+            Report plot = plots.get(row);
+            int chosen = assignment.chosenEdge(row);
+            Track winner = chosen == Assignment.NONE ? null : columns.get(assignment.column(chosen));
+            if (!plot.isCoarse() && !plot.isLate()) {
+                plot.sensor.clutterMap.count(plot, winner != null && winner.isLive());
+            }
+            calibration.watchForJump(
+                    plot,
+                    winner != null
+                            && winner.wasEverLive
+                            && assignment.cost(chosen) < plot.error.cost(GOOD_FIT_SQUARED));
+        }
+    }
+
+    /** Each stage fetches for many plots at once, so that their waits for memory overlap. */
+    private void addRows(int from, int to) {
+        tracks.index.nearEach(plots, from, to, Gate.SEARCH_SIGMAS, candidates, firstCandidate);
+        tracks.prefetch.forGating(candidates);
+        if (plots.get(from).isLate()) {
+            tracks.prefetch.forTrails(candidates);
+        }
+        for (int row = from; row < to; row++) {
+            addRow(plots.get(row), firstCandidate[row - from], firstCandidate[row - from + 1]);
+        }
+    }
+
+    private void addRow(Report plot, int from, int to) {
+        int count = 0;
+        int fitting = 0;
+        double newTrackCost =
+                Math.min(newTrackCost(plot), coarsePlots.explain(plot, Tuning.GATE_SQUARED) + COARSE_MARGIN);
+        for (int i = from; i < to; i++) {
+            Track track = tracks.at(candidates.getInt(i));
+            if (track == null || plot.addsNothingTo(track)) {
+                continue;
+            }
+            double cost =
+                    gate.cost(track, plot, Tuning.GATE_SQUARED) + Score.doubt(track) + WEAVING_COST * track.weaving();
+            if (cost < newTrackCost && ++fitting >= MOST_ON_ONE_SPOT && !track.isGhost()) {
+                plot.explainedBy = track;
+            }
+            if (cost < newTrackCost
+                    && edges.mayTake(track, plot)
+                    && (mayTakeAnother(track, plot) || !tracks.detections.isTaken(track, plot))) {
+                count = keepIfAmongNearest(count, track, cost);
+            }
+        }
+        if (plot.clutter != null) {
+            count = keepSeniorsIfAny(plot.clutter.alarm, plot.timeMs, count);
+        }
+        assignment.addRow(newTrackCost);
+        for (int i = 0; i < count; i++) {
+            Track track = nearest[i];
+            if (track.column == Track.NONE) {
+                track.column = columns.size();
+                columns.add(track);
+            }
+            assignment.addEdge(track.column, nearestCosts[i]);
+        }
+    }
+
+    /** In rain there are more false tracks than real ones, and they must not push those off their plots. */
+    private int keepSeniorsIfAny(ClutterAlarm alarm, long timeMs, int count) {
+        int kept = 0;
+        for (int i = 0; i < count; i++) {
+            Track track = nearest[i];
+            if (track.isLive() && !alarm.doubts(track, timeMs)) {
+                nearest[kept] = track;
+                nearestCosts[kept++] = nearestCosts[i];
+            }
+        }
+        return kept > 0 ? kept : count;
+    }
+
+    /** However vague a report is, one that lies on a track must cost less there than as a new track. */
+    private double newTrackCost(Report report) {
+        if (report.isInHeavyClutter()) {
+            return report.clutterCost() + HEAVY_CLUTTER_MARGIN;
+        }
+        double inThisClutter = Math.max(NEW_TRACK_COST, CLUTTER_MARGIN - Numbers.roughLog(report.clutterPerM2()));
+        return Math.max(
+                report.isLate() && !report.hasIdentity() ? LATE_BIRTH_COST : inThisClutter,
+                report.error.cost(Tuning.GATE_SQUARED / 2));
+    }
+
+    private int keepIfAmongNearest(int count, Track track, double cost) {
+        int place = count;
+        if (count == MOST_EDGES) {
+            place = Numbers.indexOfLargest(nearestCosts);
+            if (cost >= nearestCosts[place]) {
+                return count;
+            }
+        }
+        nearest[place] = track;
+        nearestCosts[place] = cost;
+        return Math.max(count, place + 1);
+    }
+
+    /**
+     * Finds what the scan would lose without each track. Its plot would then be clutter, or go to a neighbour, whose
+     * own plot would move on in turn, until one reached a track that this scan missed. So a second track on one
+     * object, or a spare one in a crowd, loses score even by the plots that it wins.
+     */
+    private void weighTracks() {
+        if (worth.length < columns.size()) {
+            worth = new double[2 * columns.size()];
+        }
+        Arrays.fill(worth, 0, columns.size(), -plots.getFirst().sensor.rhythm.missWeight() * SPARED_MISS_SHARE);
+        contested.clear();
+        for (int row = 0; row < plots.size(); row++) {
+            int chosen = assignment.chosenEdge(row);
+            if (chosen != Assignment.NONE) {
+                Report plot = plots.get(row);
+                double asClutter = Math.max(plot.clutterCost(), plot.isInHeavyClutter() ? 0 : plot.error.cost(8));
+                worth[assignment.column(chosen)] = asClutter - assignment.cost(chosen);
+                if (assignment.firstEdge(row + 1) - assignment.firstEdge(row) > 1) {
+                    contested.add(row);
+                }
+            }
+        }
+        boolean changed = true;
+        for (int pass = 0; pass < LONGEST_CHAIN && changed; pass++) {
+            changed = false;
+            for (int i = 0; i < contested.size(); i++) {
+                int row = contested.getInt(i);
+                int chosen = assignment.chosenEdge(row);
+                int column = assignment.column(chosen);
+                for (int edge = assignment.firstEdge(row); edge < assignment.firstEdge(row + 1); edge++) {
+                    double without = assignment.cost(edge) + worth[assignment.column(edge)] - assignment.cost(chosen);
+                    if (without < worth[column]) {
+                        worth[column] = without;
+                        changed = true;
+                    }
+                }
+            }
+        }
+    }
+
+    private void countRivals(int row) {
+        int rivals = 0;
+        int shown = 0;
+        double still = 0;
+        for (int edge = assignment.firstEdge(row); edge < assignment.firstEdge(row + 1); edge++) {
+            if (edge != assignment.chosenEdge(row)) {
+                Track rival = columns.get(assignment.column(edge));
+                rivals++;
+                shown += rival.isLive() ? 1 : 0;
+                still += rival.isLive() ? tracks.filters.stillness(rival) : 0;
+            }
+        }
+        contest.crowding = rivals / (rivals + 1.0);
+        contest.anchorage = still / (shown + OPEN_WATER_RIVALS);
+    }
+
+    private void applyChoice(int row, int chosen, Track track) {
+        Report plot = plots.get(row);
+        double rainPerM2 = track.isLive() ? plot.suspectedClutterPerM2() : 0;
+        double odds = 1;
+        for (int edge = assignment.firstEdge(row); edge < assignment.firstEdge(row + 1); edge++) {
+            if (edge == chosen) {
+                continue;
+            }
+            odds += Numbers.roughExp(assignment.fullCost(chosen) - assignment.fullCost(edge));
+            if (!assignment.isTaken(assignment.column(edge))
+                    && assignment.cost(edge) < assignment.cost(chosen) + COVER_MARGIN) {
+                tracks.detections.recordCover(columns.get(assignment.column(edge)), plot);
+            }
+        }
+        contest.evidence = worth[assignment.column(chosen)] + Score.doubt(track) - WEAVING_EVIDENCE * track.weaving();
+        contest.certainty = Math.max(1 / odds, LEAST_CERTAINTY);
+        if (rainPerM2 > 0) {
+            contest.certainty /= 1 + WRONG_PLOT_ODDS * rainPerM2 * Math.exp(assignment.cost(chosen));
+        }
+        if (edges.wasForwarded(plot)) {
+            contest.allowForForwarding();
+        }
+        if (!track.isGhost() && mayTakeAnother(track, plot) && tracks.detections.isTaken(track, plot)) {
+            updater.applyAnother(track, plot, contest);
+        } else {
+            updater.apply(track, plot, contest);
+        }
+    }
+
+    /** In rain, a track may have had a false plot from one piece of a scan before its own comes with the next. */
+    private static boolean mayTakeAnother(Track track, Report plot) {
+        return plot.isInDenseClutter() && track.isLive() && !plot.isLate();
+    }
+}

@@ -1,0 +1,174 @@
+package harborwatch.tracking.association;
+
+import static harborwatch.tracking.geometry.Numbers.square;
+
+import harborwatch.tracking.filtering.Motion;
+import harborwatch.tracking.gating.Sweep;
+import harborwatch.tracking.geometry.Numbers;
+import harborwatch.tracking.geometry.Offset;
+import harborwatch.tracking.geometry.Position;
+import harborwatch.tracking.sensor.Report;
+import harborwatch.tracking.sensor.Rhythm;
+import harborwatch.tracking.state.AwakeClock;
+import harborwatch.tracking.state.Track;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Finds aircraft among plots that carry no hint: strays in a straight line, evenly paced. */
+public final class FastStarter {
+    private static final long MEMORY_MS = 25_000;
+    private static final double SCANS_BACK = 2.2;
+    private static final double WIDEST_SEARCH_M = 7_000;
+    private static final int MOST_PER_TILE = 100;
+    private static final int MOST_TILES = 50_000;
+    private static final int MOST_COMPARED = 24;
+    private static final double SLOWEST_MPS = 15;
+    private static final double SHORTEST_SPAN_S = 1.2;
+    private static final double SHORTEST_LEG_S = 0.05;
+    private static final double TURN_MPS2 = 3;
+    /** The log odds against a stray being an aircraft's, before any line is seen. */
+    private static final double RARITY = 4;
+
+    private static final double CHANCE_LINES = 2;
+    private static final double LEAST_SCORE = 0;
+    private static final double MOST_SCORE = 5;
+
+    private final Long2ObjectOpenHashMap<List<Stray>> byTile = new Long2ObjectOpenHashMap<>();
+    private long sweptMs;
+    private final LongArrayList tiles = new LongArrayList();
+    private final Offset offset = new Offset();
+    // The strays being compared, measured from the new plot.
+    private final double[] east = new double[MOST_COMPARED];
+    private final double[] north = new double[MOST_COMPARED];
+    private final double[] ageS = new double[MOST_COMPARED];
+    private final double[] variance = new double[MOST_COMPARED];
+    private int count;
+
+    /** A velocity for the newest plot, with the log odds that the line is one object's. */
+    record Line(double eastMps, double northMps, double variance, double score) {}
+
+    private record Stray(int latE7, int lonE7, long timeMs, float variance, Track track) {}
+
+    /** Remembers a plot that has started a track, and returns the best line that it completes. */
+    @Nullable
+    Line offer(Report plot, Track started, AwakeClock clock) {
+        if (clock.awakeMs() - sweptMs > MEMORY_MS || byTile.size() > MOST_TILES) {
+            sweptMs = clock.awakeMs();
+            boolean full = byTile.size() > MOST_TILES;
+            byTile.values().removeIf(strays -> full || plot.timeMs - strays.getLast().timeMs > MEMORY_MS);
+        }
+        gather(plot);
+        remember(plot, started);
+        return bestLine(plot, varianceOf(plot), plot.clutterCost());
+    }
+
+    /** Notes a plot that its track does not explain well. */
+    public void remember(Report plot, Track track) {
+        Position at = plot.position;
+        List<Stray> strays =
+                byTile.computeIfAbsent(Sweep.COARSE.tileAt(at.latE7, at.lonE7), (long _) -> new ArrayList<>());
+        if (strays.size() == MOST_PER_TILE) {
+            strays.subList(0, MOST_PER_TILE / 4).clear();
+        }
+        strays.add(new Stray(at.latE7, at.lonE7, plot.timeMs, (float) varianceOf(plot), track));
+    }
+
+    private static double varianceOf(Report plot) {
+        return (plot.error.ee + plot.error.nn) / 2;
+    }
+
+    /** Lists the newest strays from which an aircraft could have reached the plot. */
+    private void gather(Report plot) {
+        Rhythm rhythm = plot.sensor.rhythm;
+        double horizonMs =
+                rhythm.isRegular() ? Numbers.clamp(SCANS_BACK * rhythm.periodMs(), 3_000, MEMORY_MS) : MEMORY_MS;
+        double radiusM = Math.min(Motion.FASTEST_AIRCRAFT_MPS * horizonMs * 1e-3, WIDEST_SEARCH_M);
+        count = 0;
+        Sweep.COARSE.cover(plot.position.latE7, plot.position.lonE7, radiusM, radiusM, tiles);
+        for (int i = 0; i < tiles.size(); i++) {
+            List<Stray> strays = byTile.getOrDefault(tiles.getLong(i), List.of());
+            for (int newest = strays.size() - 1; newest >= 0; newest--) {
+                Stray stray = strays.get(newest);
+                if (plot.timeMs - stray.timeMs < horizonMs) {
+                    consider(stray, plot);
+                } else if (plot.timeMs - stray.timeMs > horizonMs + 2_000) {
+                    break;
+                }
+            }
+        }
+    }
+
+    private void consider(Stray stray, Report plot) {
+        double age = (plot.timeMs - stray.timeMs) * 1e-3;
+        double reach = Motion.FASTEST_AIRCRAFT_MPS * age;
+        if (age < SHORTEST_LEG_S || Math.abs(stray.latE7 - plot.position.latE7) * 0.011 > reach) {
+            return;
+        }
+        offset.between(plot.position.latE7, plot.position.lonE7, stray.latE7, stray.lonE7);
+        double distanceSquared = square(offset.east) + square(offset.north);
+        if (distanceSquared > square(reach) || distanceSquared < square(SLOWEST_MPS * age) || stray.track.wasEverLive) {
+            return;
+        }
+        int place = count;
+        if (count == MOST_COMPARED) {
+            place = Numbers.indexOfLargest(ageS);
+            if (age >= ageS[place]) {
+                return;
+            }
+        } else {
+            count++;
+        }
+        east[place] = offset.east;
+        north[place] = offset.north;
+        ageS[place] = age;
+        variance[place] = stray.variance;
+    }
+
+    private @Nullable Line bestLine(Report plot, double ownVariance, double clutterCost) {
+        int best = Track.NONE;
+        double bestScore = LEAST_SCORE;
+        // Among many strays, three line up by chance.
+        double rarity = RARITY + CHANCE_LINES * Numbers.roughLog(Math.max(1, count / 3.0));
+        for (int oldest = 0; oldest < count; oldest++) {
+            double support = ageS[oldest] < SHORTEST_SPAN_S ? 0 : support(oldest, plot, ownVariance, clutterCost);
+            double reachable = Math.PI * square(Motion.FASTEST_AIRCRAFT_MPS * ageS[oldest]);
+            double score = support + clutterCost - Numbers.roughLog(reachable) - rarity;
+            if (support > 0 && score > bestScore) {
+                bestScore = score;
+                best = oldest;
+            }
+        }
+        if (best == Track.NONE) {
+            return null;
+        }
+        double span = ageS[best];
+        double doubt = (ownVariance + variance[best]) / (span * span) + square(TURN_MPS2 * span / 2);
+        return new Line(-east[best] / span, -north[best] / span, 2 * doubt, Math.min(bestScore, MOST_SCORE));
+    }
+
+    /** How much better the strays between one and the plot are explained by a line than as clutter. */
+    private double support(int oldest, Report plot, double ownVariance, double clutterCost) {
+        double span = ageS[oldest];
+        double mistiming = plot.timeVariance * (square(east[oldest]) + square(north[oldest])) / (span * span);
+        double support = 0;
+        for (int middle = 0; middle < count; middle++) {
+            if (span - ageS[middle] >= SHORTEST_LEG_S) {
+                double along = ageS[middle] / span;
+                double miss =
+                        square(east[middle] - along * east[oldest]) + square(north[middle] - along * north[oldest]);
+                double spread = variance[middle]
+                        + square(along) * variance[oldest]
+                        + square(1 - along) * ownVariance
+                        + square(TURN_MPS2 * ageS[middle] * (span - ageS[middle]) / 2)
+                        + mistiming;
+                if (miss < 12 * spread) {
+                    support += Math.max(0, clutterCost - Numbers.roughLog(2 * Math.PI * spread) - miss / spread / 2);
+                }
+            }
+        }
+        return support;
+    }
+}

@@ -1,0 +1,131 @@
+package harborwatch.tracking.edges;
+
+import harborwatch.tracking.Territory;
+import harborwatch.tracking.Tuning;
+import harborwatch.tracking.filtering.Trails;
+import harborwatch.tracking.gating.Sweep;
+import harborwatch.tracking.geometry.Box;
+import harborwatch.tracking.geometry.Position;
+import harborwatch.tracking.geometry.Tiling;
+import harborwatch.tracking.state.AwakeClock;
+import harborwatch.tracking.state.Track;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+/** Which neighbours a track is near, from a cache of who owns each tile. */
+public final class Borders {
+    public static final int[] NOBODY = {};
+
+    /** How far from a track its plots can fall. */
+    private static final double PLOT_SCATTER_M = 200;
+    /** How far past an edge a track must be, so that one which loiters there is not passed to and fro. */
+    private static final double WELL_PAST_M = 30;
+    /** A settled track's neighbours are found this far ahead, and kept that long. */
+    private static final long FORESIGHT_MS = 4_000;
+
+    /** How finely a tile of each level is sampled for its owners. */
+    private static final int[] SURVEY_STEPS = {1, 4, 8};
+
+    private static final int MOST_CACHED_TILES = 500_000;
+
+    private final Territory territory;
+    private final Trails trails;
+    private final AwakeClock clock;
+    private final Long2ObjectOpenHashMap<int[]> neighboursByTile = new Long2ObjectOpenHashMap<>();
+    private final Trails.Chord chord = new Trails.Chord();
+    private final Sweep sweep = new Sweep();
+    private final LongArrayList tiles = new LongArrayList();
+    private final Box box = new Box();
+    private final Position position = new Position();
+    private final IntSet found = new IntArraySet();
+    private long revision;
+    private long revisedMs = Long.MIN_VALUE;
+
+    Borders(Territory territory, Trails trails, AwakeClock clock) {
+        this.territory = territory;
+        this.trails = trails;
+        this.clock = clock;
+    }
+
+    /** The neighbours in whose cells a report of the track could fall. */
+    int[] neighboursOf(Track track) {
+        forgetIfRevised();
+        long nowMs = clock.nowMs();
+        boolean mayHaveSwerved = track.hits < Tuning.PREDICTABLE_HITS && track.hits != track.surveyedHits;
+        if (mayHaveSwerved
+                || track.surveyedMs <= Math.max(revisedMs, nowMs - (track.isLive() ? FORESIGHT_MS : 0) - 1)) {
+            track.surveyedHits = track.hits;
+            found.clear();
+            addNeighbours(sweep.present(track, nowMs).widen(PLOT_SCATTER_M, track.isLive() ? FORESIGHT_MS : 0));
+            if (track.wasEverLive && track.speedSquared() > 1) {
+                addNeighbours(sweep.past(track, trails.chord(track, nowMs, chord), nowMs));
+            }
+            track.neighbours = found.isEmpty() ? NOBODY : found.toIntArray();
+            track.surveyedMs = nowMs;
+        }
+        return track.neighbours;
+    }
+
+    int[] neighboursWithin(Track track, double distanceM) {
+        forgetIfRevised();
+        found.clear();
+        addNeighbours(sweep.present(track, clock.nowMs()).widen(distanceM, 0));
+        return found.toIntArray();
+    }
+
+    int ownerAt(Track track, long timeMs) {
+        track.positionAt(timeMs, position);
+        return territory.ownerAt(position.latE7, position.lonE7);
+    }
+
+    boolean isWellOutside(Track track, long timeMs) {
+        for (int corner = 0; corner < 4; corner++) {
+            track.positionAt(timeMs, position)
+                    .move(corner < 2 ? WELL_PAST_M : -WELL_PAST_M, corner % 2 == 0 ? WELL_PAST_M : -WELL_PAST_M);
+            if (territory.ownerAt(position.latE7, position.lonE7) == territory.self()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void forgetIfRevised() {
+        if (revision != territory.revision() || neighboursByTile.size() > MOST_CACHED_TILES) {
+            revision = territory.revision();
+            revisedMs = clock.nowMs();
+            neighboursByTile.clear();
+        }
+    }
+
+    private void addNeighbours(Sweep region) {
+        int level = region.bound(box, position);
+        Tiling tiling = Sweep.tiling(level);
+        tiling.cover(box, tiles);
+        for (int i = 0; i < tiles.size(); i++) {
+            long tile = tiles.getLong(i);
+            long key = tile * Sweep.LEVELS + level;
+            int[] neighbours = neighboursByTile.get(key);
+            if (neighbours == null) {
+                neighbours = survey(tiling, tile, SURVEY_STEPS[level]);
+                neighboursByTile.put(key, neighbours);
+            }
+            for (int neighbour : neighbours) {
+                found.add(neighbour);
+            }
+        }
+    }
+
+    private int[] survey(Tiling tiling, long tile, int steps) {
+        var owners = new IntArraySet();
+        for (int up = 0; up <= steps; up++) {
+            for (int across = 0; across <= steps; across++) {
+                owners.add(territory.ownerAt(
+                        tiling.latE7(tile, (double) up / steps), tiling.lonE7(tile, (double) across / steps)));
+            }
+        }
+        owners.remove(territory.self());
+        return owners.isEmpty() ? NOBODY : owners.toIntArray();
+    }
+}

@@ -1,0 +1,339 @@
+package harborwatch.tracking.edges;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.CellSet;
+import harborwatch.model.Cells;
+import harborwatch.model.ObservationCodec;
+import harborwatch.model.Observations;
+import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
+import harborwatch.tracking.Parcel;
+import harborwatch.tracking.Territory;
+import harborwatch.tracking.existence.Detections;
+import harborwatch.tracking.sensor.Patch;
+import harborwatch.tracking.sensor.Report;
+import harborwatch.tracking.sensor.ScanQueue;
+import harborwatch.tracking.sensor.SensorSnapshot;
+import harborwatch.tracking.sensor.Sensors;
+import harborwatch.tracking.state.AwakeClock;
+import harborwatch.tracking.state.Changes;
+import harborwatch.tracking.state.RowCodec;
+import harborwatch.tracking.state.Track;
+import harborwatch.tracking.state.Tracks;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * All that crosses a cell edge: ghosts, forwarded observations, and tracks that change owner.
+ *
+ * <ul>
+ *   <li>A track that is put in a parcel becomes a ghost at once, so it gets no later row here.
+ *   <li>A ghost never overwrites a track of ours, nor a ghost with a higher version.
+ *   <li>An observation is forwarded at most twice, and its last holder applies it.
+ * </ul>
+ */
+public final class Edges {
+    private static final int FORMAT = 1;
+    private static final int MOST_HOPS = 2;
+    private static final long NAMESAKE_SEARCH_MS = 12_000;
+
+    private static final double NAMESAKE_SEARCH_M = 8_000;
+    private static final long BLIND_MS = 1_800;
+    private static final long RADARS_MS = 2_000;
+    private static final long GHOST_LIFE_MS = 2_600;
+    /** The ghost of a neighbour that is down takes no reports, but its track is still shown, so it bars a second. */
+    private static final long ORPHAN_LIFE_MS = 6_000;
+    /** A track that has just come is not sent straight back, in case the two trackers' maps differ. */
+    private static final long SHORTEST_STAY_MS = 1_500;
+    /** These keep a step's parcels near 2 MB. */
+    private static final int MOST_HANDOFFS_PER_STEP = 2_000;
+
+    private static final int MOST_FORWARDED_PER_STEP = 15_000;
+
+    private final Territory territory;
+    private final Tracks tracks;
+    private final Sensors sensors;
+    private final ScanQueue queue;
+    private final Changes changes;
+    private final AwakeClock clock;
+    private final Borders borders;
+    private final RowCodec codec;
+    private final SortedMap<Integer, Shipment> parcels = new TreeMap<>();
+    private final SortedMap<Integer, Shipment> ghosts = new TreeMap<>();
+    private final Set<Track> announced = new LinkedHashSet<>();
+    private final Int2LongMap radarsToldAwakeMs = new Int2LongOpenHashMap();
+    private long blindUntilMs;
+    private int handoffs;
+    private int forwarded;
+
+    /** What is being gathered for one neighbour. Each track has a row, and a note that only a tracker reads. */
+    private static final class Shipment {
+        final TrackRows rows = new TrackRows();
+        final ByteWriter notes = new ByteWriter();
+        final Observations observations = new Observations(0);
+        final ByteWriter hops = new ByteWriter(0);
+        final LongSet movedTiles = new LongOpenHashSet(0);
+        byte[] sensorModels = SensorSnapshot.NONE;
+    }
+
+    public Edges(
+            Territory territory, Tracks tracks, Sensors sensors, ScanQueue queue, Changes changes, AwakeClock clock) {
+        this.territory = territory;
+        this.tracks = tracks;
+        this.sensors = sensors;
+        this.queue = queue;
+        this.changes = changes;
+        this.clock = clock;
+        borders = new Borders(territory, tracks.trails, clock);
+        codec = new RowCodec(tracks);
+    }
+
+    /** True if the report may go to the track: always to ours, and to a ghost if it can be forwarded. */
+    public boolean mayTake(Track track, Report report) {
+        return !track.isGhost()
+                || (queue.hops(report) < MOST_HOPS
+                        && forwarded < MOST_FORWARDED_PER_STEP
+                        && territory.isReachable(track.ghostOf));
+    }
+
+    public boolean wasForwarded(Report report) {
+        return queue.hops(report) > 0;
+    }
+
+    public void forward(Report report, int neighbour) {
+        Shipment parcel = shipment(parcels, neighbour);
+        parcel.observations.add(queue.observations, report.row);
+        parcel.hops.putByte(queue.hops(report) + 1);
+        forwarded++;
+    }
+
+    /** False for a track that has strayed into the cells of a neighbour that is down: its reports cannot reach us. */
+    public boolean hearsReportsOf(Track track) {
+        if (track.neighbours.length == 0) {
+            return true;
+        }
+        int owner = borders.ownerAt(track, clock.nowMs());
+        return owner == territory.self() || territory.isReachable(owner);
+    }
+
+    /** Marks a failover, after which the neighbours' ghosts take a moment to come. */
+    public void awaitGhosts() {
+        blindUntilMs = clock.awakeMs() + BLIND_MS;
+    }
+
+    /** True for a short while if a neighbour may be showing the track's object without our knowing. */
+    public boolean awaitsGhostsNear(Track track) {
+        for (int neighbour : borders.neighboursOf(track)) {
+            if (clock.awakeMs() < blindUntilMs
+                    || (!territory.isReachable(neighbour) && track.spanMs() < 2 * ORPHAN_LIFE_MS)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Has the track's ghosts sent at the end of this step, and not only at the next upkeep. */
+    public void announce(Track track) {
+        announced.add(track);
+    }
+
+    /** Returns false if there is nobody to ask. A neighbour that has the identity too sends a ghost back. */
+    public boolean askForNamesakes(Track track) {
+        return sendGhosts(track);
+    }
+
+    public void expireIfStale(Track ghost) {
+        long lifeMs = territory.isReachable(ghost.ghostOf) ? GHOST_LIFE_MS : ORPHAN_LIFE_MS;
+        if (clock.awakeMs() - ghost.heardAwakeMs > lifeMs) {
+            tracks.remove(ghost);
+        }
+    }
+
+    /** Hands one of our tracks over if it has left, and otherwise renews its ghosts. */
+    public void review(Track track) {
+        sendGhosts(track);
+        if (track.neighbours.length == 0 || track.hits < 2 || clock.awakeMs() < track.stayAwakeMs) {
+            return;
+        }
+        long timeMs = Math.min(clock.nowMs(), track.timeMs + 3_000);
+        int owner = borders.ownerAt(track, timeMs);
+        if (owner != territory.self()
+                && handoffs < MOST_HANDOFFS_PER_STEP
+                && territory.isReachable(owner)
+                && borders.isWellOutside(track, timeMs)) {
+            release(track, owner, 0);
+        }
+    }
+
+    /** Hides a track that doubles a neighbour's, and sends it over to be merged. */
+    public void sendToMerge(Track track, Track ghost) {
+        if (track.isLive() && !track.isInDistress()) {
+            track.status = Status.TENTATIVE;
+            track.isUnconfirmed = true;
+            changes.touch(track);
+        }
+        if (handoffs < MOST_HANDOFFS_PER_STEP && territory.isReachable(ghost.ghostOf)) {
+            release(track, ghost.ghostOf, ghost.id);
+        }
+    }
+
+    public boolean canReach(int other) {
+        return other != territory.self() && territory.isReachable(other);
+    }
+
+    public void handOver(Track track, int other) {
+        release(track, other, 0);
+    }
+
+    public void releaseCells(CellSet cells, int neighbour) {
+        Shipment parcel = shipment(parcels, neighbour);
+        tracks.forEach(track -> {
+            if (!track.isGhost() && !track.isCandidate() && cells.contains(Cells.leafAt(track.latE7, track.lonE7))) {
+                parcel.movedTiles.add(Patch.TILING.tileAt(track.latE7, track.lonE7));
+                release(track, neighbour, 0);
+            }
+        });
+        if (!parcel.movedTiles.isEmpty()) {
+            parcel.sensorModels = SensorSnapshot.writeFor(parcel.movedTiles, sensors, clock.awakeMs());
+        }
+    }
+
+    public void acceptParcel(Parcel parcel) {
+        var in = new ByteReader(parcel.detail()).expectVersion("the parcel", FORMAT);
+        queue.addForwarded(ObservationCodec.read(in), in.getBlob());
+        for (int row = 0; row < parcel.tracks().size(); row++) {
+            Track track = codec.read(parcel.tracks(), row, clock);
+            track.ghostOf = Track.NONE;
+            track.countedAwakeMs = clock.awakeMs();
+            track.stayAwakeMs = clock.awakeMs() + SHORTEST_STAY_MS;
+            track.heardAwakeMs -= in.getVarint();
+            Track twin = tracks.withId(in.getVarint());
+            tracks.detections.read(track, in);
+            changes.touch(track);
+            announce(track);
+            // The twin may have ended, or be on its way to the sender. Then the track is simply ours.
+            if (twin != null && !twin.isGhost()) {
+                changes.merge(track, twin);
+            }
+        }
+        SensorSnapshot.read(in.getLastBlob(), sensors, clock.awakeMs());
+    }
+
+    public void acceptGhosts(int neighbour, byte[] message) {
+        var in = new ByteReader(message).expectVersion("the list of ghosts", FORMAT);
+        TrackRows rows = TrackRows.read(in);
+        for (int row = 0; row < rows.size(); row++) {
+            Track known = tracks.withId(rows.id(row));
+            if (known != null && (!known.isGhost() || known.version > rows.version(row))) {
+                Detections.skip(in);
+            } else {
+                Track ghost = codec.read(rows, row, clock);
+                ghost.ghostOf = neighbour;
+                tracks.detections.read(ghost, in);
+                if (tracks.detections.hasAny(ghost)) {
+                    tracks.radarCover.notePlot();
+                }
+                if (ghost.hasIdentity()) {
+                    if (ghost.hits > 1) {
+                        tracks.radarCover.noteTransponder(tracks.detections.hasAny(ghost));
+                    }
+                    answerNamesake(ghost);
+                }
+            }
+        }
+        sensors.adoptRadars(in.getLastBlob());
+    }
+
+    public SortedMap<Integer, Parcel> takeParcels() {
+        var taken = new TreeMap<Integer, Parcel>();
+        parcels.forEach((neighbour, parcel) -> {
+            var out = new ByteWriter().putByte(FORMAT);
+            ObservationCodec.write(out, parcel.observations);
+            out.putBlob(parcel.hops.toBytes()).putBytes(parcel.notes.toBytes(), parcel.notes.size());
+            out.putLastBlob(parcel.sensorModels);
+            taken.put(neighbour, new Parcel(parcel.rows, out.toBytes()));
+        });
+        parcels.clear();
+        handoffs = 0;
+        forwarded = 0;
+        return taken;
+    }
+
+    public SortedMap<Integer, byte[]> takeGhosts() {
+        for (Track track : announced) {
+            if (tracks.holds(track) && !track.isGhost()) {
+                sendGhosts(track);
+            }
+        }
+        announced.clear();
+        var taken = new TreeMap<Integer, byte[]>();
+        ghosts.forEach((neighbour, list) -> {
+            var out = new ByteWriter(2 * list.notes.size() + 256).putByte(FORMAT);
+            list.rows.write(out);
+            out.putBytes(list.notes.toBytes(), list.notes.size());
+            if (clock.awakeMs() - radarsToldAwakeMs.get((int) neighbour) >= RADARS_MS) {
+                radarsToldAwakeMs.put((int) neighbour, clock.awakeMs());
+                out.putLastBlob(sensors.writeRadars());
+            }
+            taken.put(neighbour, out.toBytes());
+        });
+        ghosts.clear();
+        return taken;
+    }
+
+    /** A fix that may be wild, or a ship that shares its identity, is shown much further than its reports can fall. */
+    private boolean sendGhosts(Track track) {
+        boolean mayHaveNamesake = track.hasIdentity()
+                && (track.hits == 1 || !track.isLive() || (track.flags & TrackRows.FLAG_IDENTITY_CONFLICT) != 0)
+                && (track.isLive() || clock.awakeMs() - track.heardAwakeMs < NAMESAKE_SEARCH_MS);
+        int[] near = borders.neighboursOf(track);
+        int[] told = mayHaveNamesake && track.timeMs - track.identityTimeMs < NAMESAKE_SEARCH_MS
+                ? borders.neighboursWithin(track, NAMESAKE_SEARCH_M)
+                : near;
+        for (int neighbour : told) {
+            sendGhost(track, neighbour);
+        }
+        return told.length > 0;
+    }
+
+    private void sendGhost(Track track, int neighbour) {
+        Shipment list = shipment(ghosts, neighbour);
+        codec.write(track, list.rows, list.rows.add(track.id));
+        tracks.detections.write(track, list.notes);
+    }
+
+    /** Shows a neighbour our track with the identity of one of its own, wherever the two are. */
+    private void answerNamesake(Track ghost) {
+        Track namesake = tracks.holders.namesake(ghost);
+        if (namesake != null && !namesake.isGhost() && namesake.isLive() && (!ghost.isLive() || ghost.hits == 1)) {
+            sendGhost(namesake, ghost.ghostOf);
+        }
+    }
+
+    private void release(Track track, int neighbour, long twin) {
+        changes.flush(track);
+        Shipment parcel = shipment(parcels, neighbour);
+        codec.write(track, parcel.rows, parcel.rows.add(track.id));
+        parcel.notes.putVarint(clock.awakeMs() - track.heardAwakeMs).putVarint(twin);
+        tracks.detections.write(track, parcel.notes);
+        handoffs++;
+        track.ghostOf = neighbour;
+        track.heardAwakeMs = clock.awakeMs();
+        // The new owner's first version is higher, so ghosts that were sent before the handoff are ignored.
+        track.version++;
+        if (twin != 0) {
+            tracks.remove(track);
+        }
+    }
+
+    private static Shipment shipment(SortedMap<Integer, Shipment> shipments, int neighbour) {
+        return shipments.computeIfAbsent(neighbour, _ -> new Shipment());
+    }
+}

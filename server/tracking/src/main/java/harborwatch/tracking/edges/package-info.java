@@ -1,0 +1,2 @@
+/** Ghosts, forwarded reports and handovers between neighbouring shards. */
+package harborwatch.tracking.edges;

@@ -1,0 +1,295 @@
+package harborwatch.tracking.existence;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.Observations;
+import harborwatch.tracking.geometry.Numbers;
+import harborwatch.tracking.sensor.Report;
+import harborwatch.tracking.sensor.Rhythm;
+import harborwatch.tracking.sensor.Sensor;
+import harborwatch.tracking.sensor.Sensors;
+import harborwatch.tracking.state.Track;
+import java.util.Arrays;
+
+/**
+ * For each track, the sensors that cover it and which of their recent scans saw it. No feed says what it covers:
+ * a sensor is taken to cover a track once it has reported it, or something that could have been it.
+ */
+public final class Detections {
+    private static final int SENSORS_PER_TRACK = 10;
+    // An entry is four ints. Bit k of SEEN is set if the scan k periods before TIME saw the track.
+    private static final int SENSOR = 0;
+    private static final int TIME = 1;
+    private static final int SEEN = 2;
+    /** The scan number's low bits, above the count of scans since TIME that have been accounted for. */
+    private static final int SCAN_AND_MISSES = 3;
+
+    private static final int ENTRY = 4;
+    private static final int STRIDE = SENSORS_PER_TRACK * ENTRY;
+    private static final int MISS_MASK = 0xff;
+    private static final double USUAL_PERIOD_MS = 2_500;
+    /** Such a sensor's next hit comes before a review could charge the miss. */
+    private static final double QUICK_MS = 1_500;
+
+    private static final double SCAN_SLACK = 0.1;
+    private static final int EMPTY = 0;
+    /** After this many misses of a track that others still see, the track has left the sensor's cover. */
+    private static final int MISSES_TO_LEAVE = 2;
+    /** A radar's cover does not move, so its scans count for longer, and also after it has been silent. */
+    private static final int MISSES_TO_LEAVE_RADAR = 4;
+
+    private int[] entries = new int[16 * STRIDE];
+
+    /**
+     * Of two tracks' recent scans, how many saw either and how many saw both.
+     *
+     * @param telling false if each track has one sensor of its own, which may not cover the other
+     */
+    record Overlap(int either, int both, boolean telling) {}
+
+    public void clear(Track track) {
+        int start = track.slot * STRIDE;
+        if (start >= entries.length) {
+            entries = Arrays.copyOf(entries, 2 * start);
+        }
+        Arrays.fill(entries, start, start + STRIDE, EMPTY);
+    }
+
+    public void copy(Track from, Track to) {
+        to.watchedSinceMs = from.watchedSinceMs;
+        System.arraycopy(entries, from.slot * STRIDE, entries, to.slot * STRIDE, STRIDE);
+    }
+
+    public int fetch(int slot) {
+        return entries[slot * STRIDE] + entries[slot * STRIDE + 4 * ENTRY] + entries[slot * STRIDE + 7 * ENTRY];
+    }
+
+    public boolean hasAny(Track track) {
+        return entries[track.slot * STRIDE + SENSOR] != EMPTY;
+    }
+
+    /** True if a scan has seen the track since a time. */
+    boolean hasSeenSince(Track track, long timeMs) {
+        int start = track.slot * STRIDE;
+        for (int at = start; at < start + STRIDE && entries[at + SENSOR] != EMPTY; at += ENTRY) {
+            if ((entries[at + SEEN] & 1) != 0 && entries[at + TIME] - (int) timeMs > 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** True if the track already has a plot from the scan that this report belongs to. */
+    public boolean isTaken(Track track, Report report) {
+        Sensor sensor = report.sensor;
+        int at = find(track, sensor.key);
+        if (at < 0) {
+            return false;
+        }
+        int age = entries[at + TIME] - (int) report.sensorTimeMs;
+        int scansAgo = sensor.rhythm.scansIn(age);
+        if (scansAgo > 0) {
+            return sensor.rhythm.isRegular() && scansAgo < Integer.SIZE && (entries[at + SEEN] >>> scansAgo & 1) != 0;
+        }
+        if (scansAgo < 0 || (entries[at + SEEN] & 1) == 0) {
+            return false;
+        }
+        return report.scan == Observations.NO_SCAN
+                ? Math.abs(age) <= sensor.rhythm.sameScanMs()
+                : (entries[at + SCAN_AND_MISSES] & ~MISS_MASK) == scanBits(report);
+    }
+
+    /** The weight of the scans by which a plot's sensor has just missed the track, and which no review has charged. */
+    public double missesUnaccounted(Track track, Report plot) {
+        Sensor sensor = plot.sensor;
+        int scans = (int) ((plot.timeMs - track.timeMs) * sensor.rhythm.scansPerMs() - SCAN_SLACK);
+        int at = find(track, sensor.key);
+        if (at >= 0) {
+            return missesBetweenHits(at, plot);
+        }
+        if (scans < 1 || sensor.radar == null) {
+            return 0;
+        }
+        int missed = scans - sensor.scansLostSince((int) track.timeMs);
+        return Math.clamp(missed, 0, MISSES_TO_LEAVE_RADAR) * sensor.rhythm.missWeight();
+    }
+
+    private double missesBetweenHits(int at, Report plot) {
+        Rhythm rhythm = plot.sensor.rhythm;
+        if (!rhythm.isRegular() || rhythm.periodMs() > QUICK_MS || !plot.sensor.wasFlowingAt(entries[at + TIME])) {
+            return 0;
+        }
+        int missed = rhythm.scansIn((int) plot.sensorTimeMs - entries[at + TIME]) - 1;
+        int uncharged = missed - (entries[at + SCAN_AND_MISSES] & MISS_MASK);
+        return Numbers.clamp(uncharged * rhythm.scanWeight(), 0, MISSES_TO_LEAVE) * rhythm.missWeight();
+    }
+
+    /** Records a plot, and returns the time since the sensor's last plot of the track, or zero if that is unknown. */
+    public int recordHit(Track track, Report report) {
+        int at = findOrOpen(track, report);
+        int elapsed = (int) report.sensorTimeMs - entries[at + TIME];
+        if (elapsed < 0 && entries[at + SEEN] != 0) {
+            int scansAgo = report.sensor.rhythm.scansIn(-elapsed);
+            entries[at + SEEN] |= scansAgo < Integer.SIZE ? 1 << scansAgo : 0;
+            return 0;
+        }
+        boolean follows = (entries[at + SEEN] & 1) != 0;
+        moveOn(at, (int) report.sensorTimeMs, Math.max(1, report.sensor.rhythm.scansIn(elapsed)));
+        entries[at + SEEN] |= 1;
+        entries[at + SCAN_AND_MISSES] = scanBits(report);
+        return follows ? elapsed : 0;
+    }
+
+    /** Notes that the sensor covers a track which lost a plot to another, so that the scan can count as a miss. */
+    public void recordCover(Track track, Report report) {
+        Sensor sensor = report.sensor;
+        if (!sensor.rhythm.isRegular()) {
+            return;
+        }
+        boolean known = find(track, sensor.key) >= 0;
+        int at = findOrOpen(track, report);
+        int scanBefore = (int) (report.sensorTimeMs - (long) sensor.rhythm.periodMs());
+        int scans = sensor.rhythm.scansIn(scanBefore - entries[at + TIME]);
+        if (!known || scans >= MISSES_TO_LEAVE) {
+            moveOn(at, scanBefore, Math.max(0, scans));
+            entries[at + SCAN_AND_MISSES] = 0;
+        }
+    }
+
+    /** Accounts for the scans that have arrived without the track, and returns their weight as evidence. */
+    double chargeMisses(Track track, Sensors sensors, long nowMs) {
+        double charge = 0;
+        int start = track.slot * STRIDE;
+        for (int at = start; at < start + STRIDE && entries[at + SENSOR] != EMPTY; at += ENTRY) {
+            Sensor sensor = sensors.withKey(entries[at + SENSOR]);
+            if (sensor == null) {
+                continue;
+            }
+            int charged = entries[at + SCAN_AND_MISSES] & MISS_MASK;
+            int due = Math.min(sensor.scansArrivedSince(entries[at + TIME], nowMs), MISS_MASK);
+            int lastInCover = sensor.radar == null
+                    ? MISSES_TO_LEAVE
+                    : sensor.scansLostSince(entries[at + TIME]) + MISSES_TO_LEAVE_RADAR;
+            for (int scan = Math.max(charged, due - 2) + 1; scan <= due; scan++) {
+                int scanTime = entries[at + TIME] + (int) (scan * sensor.rhythm.periodMs());
+                boolean seenSince = (int) track.timeMs - scanTime > 0;
+                boolean lastToSee =
+                        (int) track.timeMs - entries[at + TIME] < (MISSES_TO_LEAVE + 1) * sensor.rhythm.periodMs();
+                if (sensor.wasFlowingAt(scanTime) && (scan <= lastInCover || (lastToSee && !seenSince))) {
+                    charge += sensor.rhythm.missWeight();
+                    track.missesInARow += seenSince ? 0 : 1;
+                }
+            }
+            entries[at + SCAN_AND_MISSES] += Math.max(0, due - charged);
+        }
+        return charge;
+    }
+
+    /**
+     * Compares the scans of the last {@code windowMs}, or the last {@code leastLooks} of a slow sensor, as far back as
+     * both tracks were watched.
+     */
+    Overlap overlap(Track first, Track second, Sensors sensors, int windowMs, int leastScans) {
+        int endMs = (int) Math.max(first.timeMs, second.timeMs);
+        int watchedMs = Math.min(first.watchedFor(endMs), second.watchedFor(endMs));
+        double hits = 0;
+        double both = 0;
+        int seers = 0;
+        int shared = 0;
+        for (int side = 0; side < 2; side++) {
+            int start = (side == 0 ? first : second).slot * STRIDE;
+            for (int at = start; at < start + STRIDE && entries[at + SENSOR] != EMPTY; at += ENTRY) {
+                Sensor sensor = sensors.withKey(entries[at + SENSOR]);
+                double periodMs =
+                        sensor == null || sensor.rhythm.periodMs() == 0 ? USUAL_PERIOD_MS : sensor.rhythm.periodMs();
+                double spanMs = Math.min(Math.max(windowMs, leastScans * periodMs), watchedMs);
+                double ageMs = endMs - entries[at + TIME] + (sensor == null ? 0 : 1000 * sensor.clockS.value());
+                int scans = (int) Numbers.clamp(Math.ceil((spanMs - ageMs) / periodMs), 0, 31);
+                int seen = entries[at + SEEN] & ((1 << scans) - 1);
+                int other = find(side == 0 ? second : first, entries[at + SENSOR]);
+                double weight = sensor == null ? 1 : sensor.rhythm.scanWeight();
+                hits += weight * Integer.bitCount(seen);
+                seers++;
+                if (other >= 0 && side == 0) {
+                    shared++;
+                    both += weight * Integer.bitCount(seen & alignedTo(at, other, periodMs));
+                }
+            }
+        }
+        return new Overlap((int) Math.rint(hits - both), (int) Math.rint(both), shared > 0 || seers > 2);
+    }
+
+    public void write(Track track, ByteWriter out) {
+        int start = track.slot * STRIDE;
+        int end = start;
+        while (end < start + STRIDE && entries[end + SENSOR] != EMPTY) {
+            end += ENTRY;
+        }
+        out.putByte(end - start).putInt(track.watchedSinceMs);
+        for (int at = start; at < end; at++) {
+            out.putInt(entries[at]);
+        }
+    }
+
+    public void read(Track track, ByteReader in) {
+        clear(track);
+        int start = track.slot * STRIDE;
+        int end = start + in.getByte();
+        track.watchedSinceMs = in.getInt();
+        for (int at = start; at < end; at++) {
+            entries[at] = in.getInt();
+        }
+    }
+
+    public static void skip(ByteReader in) {
+        in.take((in.getByte() + 1L) * Integer.BYTES);
+    }
+
+    private int alignedTo(int at, int other, double periodMs) {
+        int shift = (int) Math.rint((entries[at + TIME] - entries[other + TIME]) / periodMs);
+        if (Math.abs(shift) >= Integer.SIZE) {
+            return 0;
+        }
+        return shift >= 0 ? entries[other + SEEN] << shift : entries[other + SEEN] >>> -shift;
+    }
+
+    private void moveOn(int at, int timeMs, int scans) {
+        entries[at + TIME] = timeMs;
+        entries[at + SEEN] = scans < Integer.SIZE ? entries[at + SEEN] << scans : 0;
+    }
+
+    private int find(Track track, int sensorKey) {
+        int start = track.slot * STRIDE;
+        for (int at = start; at < start + STRIDE && entries[at + SENSOR] != EMPTY; at += ENTRY) {
+            if (entries[at + SENSOR] == sensorKey) {
+                return at;
+            }
+        }
+        return -1;
+    }
+
+    /** A new sensor takes an empty entry, or else that of the sensor which has not seen the track for longest. */
+    private int findOrOpen(Track track, Report report) {
+        int start = track.slot * STRIDE;
+        int spare = start;
+        for (int at = start; at < start + STRIDE; at += ENTRY) {
+            if (entries[at + SENSOR] == report.sensor.key) {
+                return at;
+            }
+            if (entries[at + SENSOR] == EMPTY) {
+                spare = at;
+                break;
+            }
+            spare = entries[at + TIME] - entries[spare + TIME] < 0 ? at : spare;
+        }
+        entries[spare + SENSOR] = report.sensor.key;
+        entries[spare + TIME] = (int) report.sensorTimeMs;
+        entries[spare + SEEN] = 0;
+        entries[spare + SCAN_AND_MISSES] = 0;
+        return spare;
+    }
+
+    private static int scanBits(Report report) {
+        return (int) report.scan << 8;
+    }
+}

@@ -1,0 +1,436 @@
+package harborwatch.tracking.existence;
+
+import harborwatch.model.Kind;
+import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
+import harborwatch.tracking.Budget;
+import harborwatch.tracking.Tuning;
+import harborwatch.tracking.edges.Edges;
+import harborwatch.tracking.filtering.Gaussian;
+import harborwatch.tracking.filtering.LateReports;
+import harborwatch.tracking.filtering.Motion;
+import harborwatch.tracking.gating.Search;
+import harborwatch.tracking.identity.Identities;
+import harborwatch.tracking.identity.Swaps;
+import harborwatch.tracking.identity.WildFixes;
+import harborwatch.tracking.sensor.ClutterAlarm;
+import harborwatch.tracking.sensor.ClutterMap;
+import harborwatch.tracking.sensor.Report;
+import harborwatch.tracking.sensor.Sensors;
+import harborwatch.tracking.state.AwakeClock;
+import harborwatch.tracking.state.Changes;
+import harborwatch.tracking.state.Track;
+import harborwatch.tracking.state.Tracks;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/** Shows, hides and ends our own tracks: by their scores where scans are known to have come, and else by silence. */
+public final class Lifecycle {
+    private static final int HITS_TO_SHOW = 3;
+    /** Radars that pass at almost the same moment cannot tell a slow object from a fast one. */
+    private static final int SLOW_REPEATS = 1;
+
+    private static final int FAST_REPEATS = 2;
+    private static final long SPAN_WITHOUT_REPEATS_MS = 4_500;
+    private static final long NAMESAKE_ANSWER_MS = 400;
+    private static final long LONE_FIX_CHANCE_MS = 3_000;
+
+    private static final int ROUTINE_REVIEWS = 5;
+    private static final double SURE_OF_ITS_PLOTS = 0.95;
+    private static final long OUTAGE_MS = 5_000;
+    /** Time enough for a ship at rest to get under way, which its filter does not foresee. */
+    private static final long LONG_OUTAGE_MS = 30_000;
+
+    private static final long PAST_FINDING_MS = 2_000;
+    private static final long LOST_TRANSPONDER_MS = 30_000;
+    private static final double LOST_SHIP_M = 80;
+    private static final double LOST_FLIGHT_M = 120;
+    private static final int MISSES_TO_HIDE = 4;
+    private static final int MISSES_TO_LEAVE_SCREEN = 8;
+    private static final long QUIET_TO_HIDE_MS = 5_000;
+    private static final long QUIET_TO_COAST_MS = 8_000;
+    private static final long FIX_SUPPORTS_MS = 12_000;
+    /** With no scan to say that an object has gone, its track outlasts the longest storm silence. */
+    private static final long QUIET_TO_END_MS = 75_000;
+    /** A ship at anchor reports every three minutes, and may lose two reports. */
+    private static final long ANCHORED_QUIET_TO_HIDE_MS = 600_000;
+    /** A transponder can drop out for many minutes. Its track waits, hidden, so that the ship keeps its id. */
+    private static final long SHIP_QUIET_TO_END_MS = 1_800_000;
+
+    private static final double PLOTS_DUE_TO_END = 6;
+    private static final double PLOTS_DUE_TO_DROP_CANDIDATE = 3;
+    private static final double PLOTS_DUE_TO_END_UNMISSED = 7.8;
+    private static final long RESTORED_STRAY_MS = 5_000;
+    /** Only a clock that was set back leaves a track this far ahead, where no report can reach it. */
+    private static final long STRANDED_AHEAD_MS = 10_000;
+
+    private static final long CANDIDATE_LIFE_MS = 25_000;
+    private static final int CROWDED_TRACKS = 200_000;
+    private static final long CROWDED_QUIET_TO_END_MS = 3_000;
+
+    private final Tracks tracks;
+    private final Sensors sensors;
+    private final Changes changes;
+    private final Edges edges;
+    private final Duplicates duplicates;
+    private final Suspicion suspicion;
+    private final WildFixes wildFixes;
+    private final Swaps swaps;
+    private final AwakeClock clock;
+    private final Gaussian belief = new Gaussian();
+    private final SequencedSet<Track> ready = new LinkedHashSet<>();
+
+    public Lifecycle(
+            Tracks tracks, Sensors sensors, Changes changes, Edges edges, DoubleOdds doubleOdds, AwakeClock clock) {
+        this.tracks = tracks;
+        this.sensors = sensors;
+        this.changes = changes;
+        this.edges = edges;
+        this.clock = clock;
+        swaps = new Swaps(tracks, changes);
+        wildFixes = new WildFixes(tracks);
+        suspicion = new Suspicion(tracks, sensors, doubleOdds, clock);
+        duplicates = new Duplicates(tracks, sensors, changes, edges, clock);
+    }
+
+    public void welcome(Track track) {
+        if (track.isInDistress()) {
+            showDistress(track);
+        } else if (!track.hasIdentity()) {
+            edges.announce(track);
+        } else if (!edges.askForNamesakes(track)) {
+            ready.add(track);
+        }
+    }
+
+    /** Counts a report that has updated the track's filter. */
+    public void countHit(Track track, Report report) {
+        track.hits = Math.min(track.hits + 1, 255);
+        track.missesInARow = 0;
+        track.heardAwakeMs = Math.max(track.heardAwakeMs, report.dueAwakeMs);
+        track.flags &= ~TrackRows.FLAG_COASTING;
+        if (track.isInDistress() && !track.isLive()) {
+            showDistress(track);
+        } else if (!track.isLive()) {
+            edges.announce(track);
+            ready.add(track);
+        } else if (track.isUnconfirmed) {
+            classify(track);
+        }
+    }
+
+    /** Shows the tracks that this step's reports have proven, unless they double one that is shown. The rest wait. */
+    public void showProven(Budget budget) {
+        while (!ready.isEmpty() && budget.spend(Budget.REVIEW)) {
+            Track track = ready.removeFirst();
+            if (tracks.holds(track)
+                    && !track.isGhost()
+                    && !track.isLive()
+                    && LateReports.isOfThePresent(track)
+                    // Fixes that proved to be another track's, and one stray plot, are no proof of an object.
+                    && (track.wasEverLive || !swaps.undo(track))
+                    && isProven(track)
+                    && !edges.awaitsGhostsNear(track)
+                    && duplicates.admit(track)
+                    && !Corrections.holdsBack(track)
+                    && suspicion.admits(track)) {
+                track.wasEverLive = true;
+                track.score = (float) Math.max(track.score, Score.TO_SHOW);
+                setStatus(track, Status.LIVE);
+            }
+        }
+    }
+
+    /** The upkeep of one of our own tracks, once a second. */
+    public void review(Track track) {
+        if (edges.hearsReportsOf(track)) {
+            Score.charge(track, tracks.detections.chargeMisses(track, sensors, clock.nowMs()));
+        }
+        ClutterAlarm alarm = clutterAlarmAround(track);
+        if (alarm != null && alarm.isBelieved() && alarm.doubts(track, clock.nowMs())) {
+            Score.discredit(track);
+        }
+        long quietMs = clock.awakeMs() - track.heardAwakeMs;
+        boolean supportedByFixes = isSupportedByFixes(track, quietMs);
+        if (supportedByFixes && track.wasEverLive) {
+            track.score = (float) Math.max(track.score, Score.SUPPORTED_BY_FIXES);
+        }
+        if (track.isCandidate()) {
+            if (quietMs > CANDIDATE_LIFE_MS
+                    || track.missesInARow > 1
+                    || Pace.missedPlots(track) > PLOTS_DUE_TO_DROP_CANDIDATE) {
+                tracks.remove(track);
+            }
+        } else if (track.isInDistress() && quietMs < SHIP_QUIET_TO_END_MS && !isStranded(track)) {
+            reviewDistress(track, quietMs);
+        } else if (isOver(track, quietMs) || isStranded(track)) {
+            if (!track.wasEverLive && !track.isBehind && track.patch != null) {
+                track.patch.countStray();
+            }
+            changes.finish(track, Status.ENDED, 0);
+        } else if (track.isLive()) {
+            reviewLive(track, quietMs, supportedByFixes);
+        } else if (track.isLoneFix() && quietMs > NAMESAKE_ANSWER_MS && quietMs < LONE_FIX_CHANCE_MS) {
+            ready.add(track);
+        }
+        if (tracks.holds(track) && !track.isGhost() && !track.isCandidate()) {
+            classify(track);
+        }
+    }
+
+    private boolean isStranded(Track track) {
+        return track.timeMs > clock.nowMs() + STRANDED_AHEAD_MS;
+    }
+
+    /** A signal of distress needs no proof. */
+    private void showDistress(Track track) {
+        track.isSuppressed = false;
+        track.wasEverLive = true;
+        track.score = (float) Math.max(track.score, Score.TO_SHOW);
+        setStatus(track, Status.LIVE);
+    }
+
+    /** It is never hidden, and its id survives a merge with any track that does not signal the same distress. */
+    private void reviewDistress(Track track, long quietMs) {
+        if (!track.isLive()) {
+            showDistress(track);
+        }
+        if (!duplicates.yieldsToNamesake(track)) {
+            flag(track, quietMs);
+            var _ = duplicates.review(track);
+        }
+    }
+
+    /** True if a senior track signals distress under the same identity. One of the two may rest on a wild fix. */
+    private boolean isSecondSignal(Track track) {
+        Track namesake = tracks.holders.namesake(track);
+        return namesake != null
+                && namesake.isInDistress()
+                && namesake.outranks(track)
+                && !Identities.areTwoTransponders(track, namesake);
+    }
+
+    /** Decides whether a track is published as unconfirmed. */
+    private void classify(Track track) {
+        long quietMs = clock.awakeMs() - track.heardAwakeMs;
+        boolean unconfirmed;
+        if (track.isInDistress()) {
+            unconfirmed =
+                    !track.isLive() || isSecondSignal(track) || (!track.isBeacon() && isPastFinding(track, quietMs));
+        } else if (track.isLive()) {
+            unconfirmed = suspicion.doubts(track)
+                    || Pace.isDoubtfulFlight(track, clock.awakeMs())
+                    || wasLostInAnOutage(track)
+                    || isTooCoarseToTell(track);
+        } else {
+            unconfirmed = !track.isSuppressed && isProbablyReal(track, quietMs);
+        }
+        if (unconfirmed != track.isUnconfirmed) {
+            track.isUnconfirmed = unconfirmed;
+            changes.touch(track);
+            edges.announce(track);
+        }
+    }
+
+    /** Downtime is not silence, so it ends no track. But the object has gone on, unwatched. */
+    public boolean wasLostInAnOutage(Track track) {
+        long downtimeMs = clock.downtimeSince(track.heardAwakeMs);
+        return downtimeMs > OUTAGE_MS
+                && clock.nowMs() - track.timeMs > track.overdueMs()
+                && !(track.speedMps() < Motion.ANCHORED_MPS && Identities.isFresh(track, clock.nowMs()))
+                && (downtimeMs > LONG_OUTAGE_MS || isVague(track));
+    }
+
+    /** After an outage a track's gate holds much else, so one report far from its course proves nothing. */
+    public void noteFoundAgain(Track track, double offCourseM) {
+        if (offCourseM > (track.isFlying() ? LOST_FLIGHT_M : LOST_SHIP_M) && !track.isInDistress()) {
+            track.score = (float) Math.min(track.score, Score.TO_LEAVE_SCREEN / 2);
+            track.lastFixWasFarOff = true;
+            if (track.isLive()) {
+                setStatus(track, Status.TENTATIVE);
+            }
+        }
+    }
+
+    private static @Nullable ClutterAlarm clutterAlarmAround(Track track) {
+        ClutterMap.Cell cell = track.patch == null ? null : track.patch.clutterAround(track);
+        return cell == null ? null : cell.alarm;
+    }
+
+    /** Coarse plots cannot tell a track from a sharp one within their reach, nor from any if that exceeds a search. */
+    private boolean isTooCoarseToTell(Track track) {
+        return track.isCoarse() && (track.lastErrorM > Search.WIDEST_M || duplicates.hasSharpTrackWithinError(track));
+    }
+
+    private boolean isVague(Track track) {
+        return tracks.filters.predict(track, clock.nowMs(), belief).spreadM()
+                > (track.isFlying() ? LOST_FLIGHT_M : LOST_SHIP_M);
+    }
+
+    /** A track that has been live stays on the screen until the evidence is against it. Another must nearly be proven. */
+    private boolean isProbablyReal(Track track, long quietMs) {
+        if (track.isUnconfirmed) {
+            long longestQuietMs = track.wasEverLive ? longestShownQuietMs(track) : track.overdueMs() + QUIET_TO_HIDE_MS;
+            return quietMs <= longestQuietMs
+                    && !track.isLoneFix()
+                    && track.score > Score.TO_LEAVE_SCREEN
+                    && track.missesInARow < MISSES_TO_LEAVE_SCREEN;
+        }
+        return !track.wasEverLive
+                && track.score >= Score.TO_SHOW
+                && track.hits > HITS_TO_SHOW
+                && track.repeats > 0
+                && !track.isFlying()
+                && !track.isOverdue(clock.awakeMs())
+                && clutterAlarmAround(track) == null
+                && !wildFixes.mayExplain(track);
+    }
+
+    private void reviewLive(Track track, long quietMs, boolean supportedByFixes) {
+        if (duplicates.yieldsToNamesake(track)) {
+            return;
+        }
+        flag(track, quietMs);
+        if (quietMs > longestShownQuietMs(track)
+                || (!supportedByFixes && hasLostItsObject(track, quietMs))
+                || isPastFinding(track, quietMs)
+                || (track.isLoneFix() && !isProven(track))) {
+            track.score = (float) Math.min(track.score, Score.TO_SHOW / 2);
+            setStatus(track, Status.TENTATIVE);
+        } else if (!isBeyondRivals(track)
+                && (!isAboveSuspicion(track) || (track.reviews + track.slot) % ROUTINE_REVIEWS == 0)) {
+            boolean mayStay = duplicates.review(track);
+            // A merge may have ended it, or sent it away.
+            if (tracks.holds(track) && !track.isGhost() && track.isLive() && (!mayStay || suspicion.hides(track))) {
+                setStatus(track, Status.TENTATIVE);
+            }
+        }
+    }
+
+    /** Where only transponders report, a ship with an identity of its own can have no second track. */
+    public boolean isBeyondRivals(Track track) {
+        return track.kind == Kind.VESSEL
+                && track.isLive()
+                && !track.isUnconfirmed
+                && !tracks.radarCover.exists()
+                && Identities.hadAFixLast(track)
+                && tracks.holders.namesake(track) == null;
+    }
+
+    private boolean isAboveSuspicion(Track track) {
+        return Score.isHigh(track)
+                && track.hits > 2 * Tuning.SETTLED_HITS
+                && track.suspicion < Suspicion.SLIGHT
+                && track.certainty > SURE_OF_ITS_PLOTS
+                && clock.nowMs() - track.timeMs <= track.overdueMs()
+                && tracks.detections.hasAny(track);
+    }
+
+    /** Its sensors have stopped reporting it, and it is known too vaguely to stand beside a track that they may start. */
+    private boolean isPastFinding(Track track, long quietMs) {
+        if (quietMs <= track.overdueMs() + PAST_FINDING_MS) {
+            return false;
+        }
+        boolean missed = track.isFlying()
+                ? track.identityTimeMs < track.timeMs
+                        || tracks.detections.hasAny(track)
+                        || quietMs > LOST_TRANSPONDER_MS
+                : track.missesInARow > 0;
+        return missed && isVague(track);
+    }
+
+    private boolean isProven(Track track) {
+        if (wildFixes.mayExplain(track)) {
+            return false;
+        }
+        if (track.isLoneFix()) {
+            return true;
+        }
+        if (track.identityIntervalS > 0
+                && tracks.holders.namesake(track) == null
+                && track.identityTimeMs >= track.timeMs) {
+            return true;
+        }
+        int repeatsNeeded = track.isFlying() ? FAST_REPEATS : SLOW_REPEATS;
+        return Score.isEnoughToShow(track, clock.awakeMs())
+                && track.hits >= HITS_TO_SHOW
+                && (track.repeats >= repeatsNeeded
+                        || track.spanMs() >= SPAN_WITHOUT_REPEATS_MS
+                        || track.identityIntervalS > 0);
+    }
+
+    /** A transponder supports its track while it keeps time, but not for long after radars have lost the object. */
+    private static boolean isSupportedByFixes(Track track, long quietMs) {
+        long nowMs = track.timeMs + quietMs;
+        boolean recently = track.identityIntervalS > 0 && nowMs - track.identityTimeMs < FIX_SUPPORTS_MS;
+        boolean alone = track.identityTimeMs >= track.timeMs;
+        return alone ? track.hasIdentity() || track.label != null : recently && Identities.isFresh(track, nowMs);
+    }
+
+    /** A young track that falls silent was probably never real, so it is not carried through a silence. */
+    private boolean hasLostItsObject(Track track, long quietMs) {
+        boolean stillborn = track.hits < Tuning.SETTLED_HITS && quietMs > track.overdueMs() + track.usualGapMs / 2;
+        return track.score <= Score.toHide(track.isFlying())
+                || (quietMs > QUIET_TO_HIDE_MS && (stillborn || track.missesInARow >= MISSES_TO_HIDE))
+                || (Pace.isStarved(track, clock.awakeMs()) && edges.hearsReportsOf(track));
+    }
+
+    private boolean isOver(Track track, long quietMs) {
+        if (track.isBehind && !track.wasEverLive && !track.hasIdentity()) {
+            return !LateReports.awaitsBacklog(track, clock.awakeMs());
+        }
+        if (Score.isHopeless(track)) {
+            return !(track.wasEverLive && Identities.isFresh(track, track.timeMs + quietMs));
+        }
+        if (!track.wasEverLive && !track.hasIdentity()) {
+            // A stray from before a failover has no scans left to miss it.
+            boolean outlived = tracks.detections.hasAny(track)
+                    ? Pace.missedPlots(track) > (track.missesInARow > 0 ? PLOTS_DUE_TO_END : PLOTS_DUE_TO_END_UNMISSED)
+                    : quietMs > track.overdueMs() + RESTORED_STRAY_MS;
+            if (outlived) {
+                return true;
+            }
+        }
+        if (track.hits == 1
+                && tracks.size() > CROWDED_TRACKS
+                && (!track.isLive() || tracks.size() > 2 * CROWDED_TRACKS)) {
+            return quietMs > CROWDED_QUIET_TO_END_MS;
+        }
+        boolean ship = track.hasIdentity() && track.wasEverLive && track.speedMps() < Motion.FASTEST_VESSEL_MPS;
+        return quietMs > (ship ? SHIP_QUIET_TO_END_MS : longestShownQuietMs(track));
+    }
+
+    private static long longestShownQuietMs(Track track) {
+        if (!track.hasIdentity() && track.label == null) {
+            return QUIET_TO_END_MS;
+        }
+        if (track.speedMps() < Motion.ANCHORED_MPS + track.errMps) {
+            return ANCHORED_QUIET_TO_HIDE_MS;
+        }
+        return Math.max(QUIET_TO_END_MS, (long) (3_500 * (track.identityIntervalS > 0 ? track.identityIntervalS : 60)));
+    }
+
+    private void flag(Track track, long quietMs) {
+        var _ = swaps.undo(track);
+        Track namesake = tracks.holders.namesake(track);
+        boolean coasting = quietMs > Math.max(QUIET_TO_COAST_MS, track.overdueMs())
+                && !(Identities.isFresh(track, track.timeMs + quietMs) && track.identityTimeMs >= track.timeMs);
+        int flags = (coasting ? TrackRows.FLAG_COASTING : 0)
+                | (namesake != null && namesake.isLive() ? TrackRows.FLAG_IDENTITY_CONFLICT : 0);
+        if (flags != track.flags) {
+            track.flags = flags;
+            changes.touch(track);
+        }
+    }
+
+    private void setStatus(Track track, Status status) {
+        if (status == Status.TENTATIVE) {
+            track.isUnconfirmed = true;
+        }
+        track.status = status;
+        classify(track);
+        changes.touch(track);
+        edges.announce(track);
+    }
+}

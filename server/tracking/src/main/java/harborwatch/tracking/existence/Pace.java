@@ -1,0 +1,82 @@
+package harborwatch.tracking.existence;
+
+import harborwatch.tracking.Tuning;
+import harborwatch.tracking.sensor.Patch;
+import harborwatch.tracking.sensor.Report;
+import harborwatch.tracking.state.Track;
+
+/**
+ * Holds a track to the pace of the settled tracks around it. Sensors that have never met a track charge it no misses,
+ * so a phantom could live on a false plot now and then. Each track keeps a fading count of its plots, and each patch
+ * the count of its leaner tracks. The two fade alike in a silence, and start alike after a failover.
+ */
+public final class Pace {
+    private static final double MEMORY_MS = 6_000;
+    private static final double RISE = 0.05;
+    private static final double FALL = 0.15;
+    private static final double USUAL_SHARE = 0.85;
+    private static final double STARVED_SHARE = 0.3;
+    /** Over a harbor, a phantom flies from one ship's plot to another's. Radars see a real aircraft as often as a ship. */
+    private static final double STARVED_FLIGHT_SHARE = 0.55;
+
+    private static final long YOUTH_MS = 20_000;
+    private static final double STARVED_PLOTS = 0.6;
+    private static final double DOUBTFUL_PLOTS = 1;
+
+    private Pace() {}
+
+    public static void count(Track track, Report plot, long awakeMs) {
+        track.plots = (float) (recentPlots(track, awakeMs) + 1);
+        track.plotAwakeMs = awakeMs;
+        track.patch = plot.patch;
+        if (track.isLive() && track.hits >= Tuning.CONVERGED_HITS && !track.isFlying()) {
+            Patch patch = plot.patch;
+            patch.plots += (track.plots - patch.plots) * (track.plots > patch.plots ? RISE : FALL);
+            patch.plotAwakeMs = awakeMs;
+            plot.sensor.plots = patch.plots;
+        }
+    }
+
+    static double recentPlots(Track track, long awakeMs) {
+        return track.plots * fading(awakeMs - track.plotAwakeMs);
+    }
+
+    /** How many plots it lacks, of those that its neighbours have had. */
+    static double shortfall(Track track, long awakeMs) {
+        return Math.max(0, lacking(track, USUAL_SHARE, awakeMs));
+    }
+
+    static boolean isStarved(Track track, long awakeMs) {
+        double share = track.isFlying() && track.spanMs() < YOUTH_MS ? STARVED_FLIGHT_SHARE : STARVED_SHARE;
+        return !track.isMoored() && lacking(track, share, awakeMs) > STARVED_PLOTS;
+    }
+
+    /** True for a new flight that gets clearly fewer plots than the ships below it, as one made of clutter does. */
+    static boolean isDoubtfulFlight(Track track, long awakeMs) {
+        return track.isFlying()
+                && !track.hasIdentity()
+                && track.spanMs() < YOUTH_MS
+                && shortfall(track, awakeMs) > DOUBTFUL_PLOTS;
+    }
+
+    /** How many plots its neighbours have had since its last. */
+    static double missedPlots(Track track) {
+        Patch patch = track.patch;
+        return patch == null ? 0 : patch.plots * (patch.plotAwakeMs - track.plotAwakeMs) / MEMORY_MS;
+    }
+
+    private static double lacking(Track track, double share, long awakeMs) {
+        Patch patch = track.patch;
+        if (patch == null) {
+            return 0;
+        }
+        double usual = patch.plots * fading(awakeMs - patch.plotAwakeMs) * (1 - fading(awakeMs - track.countedAwakeMs));
+        return share * usual - recentPlots(track, awakeMs);
+    }
+
+    /** Close to an exponential decay, and cheaper. */
+    private static double fading(long ageMs) {
+        double age = ageMs / MEMORY_MS;
+        return 1 / (1 + age * (1 + age * (0.5 + age / 6)));
+    }
+}

@@ -1,0 +1,131 @@
+package harborwatch.tracking.existence;
+
+import harborwatch.tracking.Tuning;
+import harborwatch.tracking.filtering.Gaussian;
+import harborwatch.tracking.identity.Identities;
+import harborwatch.tracking.sensor.Sensors;
+import harborwatch.tracking.state.AwakeClock;
+import harborwatch.tracking.state.Track;
+import harborwatch.tracking.state.Tracks;
+
+/**
+ * Doubts a track that has for some seconds looked like a second track on a neighbour's object, while too little is
+ * known to merge the two. A little suspicion only has it published as unconfirmed. With more, it must be proven anew.
+ */
+public final class Suspicion {
+    /** Below this, a track need not be weighed every second. */
+    static final double SLIGHT = 0.01;
+
+    private static final double GAIN = 0.3;
+    /** No one second hides a track. */
+    private static final double MOST_ODDS = 0.45;
+
+    private static final double TO_HIDE = 0.2;
+    private static final double TO_DOUBT = 0.04;
+    private static final double TO_CLEAR = TO_DOUBT / 2;
+    private static final double TO_SHOW = 0.6;
+    private static final double TO_SHOW_AGAIN = 0.1;
+    /** A track that is shown again within a scan or two would only flicker. */
+    private static final long SHORTEST_HIDE_MS = 3_000;
+
+    private static final double SEARCH_M = 110;
+    private static final double VAGUEST_M = 150;
+    /** How fast a close pass is forgotten, in metres a review. */
+    private static final double PARTING_M = 1.5;
+
+    private static final double FORMATION_M = 500;
+    private static final double FORMATION_SHARE = 0.3;
+    private static final int WINDOW_MS = 4_500;
+    private static final long FIX_HOLDS_MS = 12_000;
+
+    private final Tracks tracks;
+    private final Sensors sensors;
+    private final AwakeClock clock;
+    private final Gaussian belief = new Gaussian();
+    private final Neighbourhood neighbourhood;
+    private final DoubleFeatures features;
+    private final DoubleOdds doubleOdds;
+
+    Suspicion(Tracks tracks, Sensors sensors, DoubleOdds doubleOdds, AwakeClock clock) {
+        this.tracks = tracks;
+        this.sensors = sensors;
+        this.clock = clock;
+        neighbourhood = new Neighbourhood(tracks, clock);
+        this.doubleOdds = doubleOdds;
+        features = new DoubleFeatures(tracks, clock);
+    }
+
+    /** Call it once a second for a live track. */
+    boolean hides(Track track) {
+        track.suspicion += (float) (GAIN * (Math.min(odds(track), MOST_ODDS) - track.suspicion));
+        noteDoubt(track);
+        if (track.suspicion <= TO_HIDE) {
+            return false;
+        }
+        track.hiddenAwakeMs = clock.awakeMs();
+        return true;
+    }
+
+    boolean admits(Track track) {
+        if (clock.awakeMs() < track.hiddenAwakeMs + SHORTEST_HIDE_MS) {
+            return false;
+        }
+        double odds = odds(track);
+        track.suspicion = (float) (GAIN * odds);
+        noteDoubt(track);
+        // It may start unconfirmed, but not on the brink of being hidden again.
+        track.suspicion = (float) Math.min(track.suspicion, TO_DOUBT);
+        return odds < (track.wasEverLive ? TO_SHOW_AGAIN : TO_SHOW);
+    }
+
+    /** True while a live track is not surely a distinct object. */
+    boolean doubts(Track track) {
+        return clock.awakeMs() < track.doubtedAwakeMs + SHORTEST_HIDE_MS
+                || (track.isUnconfirmed && track.suspicion > TO_CLEAR);
+    }
+
+    /** For an unconfirmed track that another tracker has judged so far. */
+    public static void resume(Track track, AwakeClock clock) {
+        track.suspicion = (float) TO_DOUBT;
+        track.doubtedAwakeMs = clock.awakeMs();
+    }
+
+    private void noteDoubt(Track track) {
+        if (track.suspicion > TO_DOUBT && !track.isUnconfirmed) {
+            track.doubtedAwakeMs = clock.awakeMs();
+        }
+    }
+
+    private double odds(Track track) {
+        if (isPinnedByItsFix(track)) {
+            return 0;
+        }
+        double vagueM =
+                Math.min(tracks.filters.predict(track, clock.nowMs(), belief).spreadM(), VAGUEST_M);
+        Track rival = neighbourhood.survey(track, track.isFlying() ? FORMATION_M : SEARCH_M + 2 * vagueM);
+        track.nearestM = (float) Math.min(neighbourhood.gapM, track.nearestM + PARTING_M);
+        if (rival == null) {
+            return 0;
+        }
+        Detections.Overlap overlap = tracks.detections.overlap(track, rival, sensors, WINDOW_MS, Tuning.LEAST_SCANS);
+        if (track.isFlying()) {
+            // Aircraft fly this close only in formation, and scans then see both.
+            return overlap.both() <= FORMATION_SHARE * overlap.either() ? 1 : 0;
+        }
+        return doubleOdds.of(track.id, features.of(track, vagueM, rival, neighbourhood, overlap));
+    }
+
+    /** A tug and its tow, or ships moored side by side, give one plot, but each says where it is. */
+    private boolean isPinnedByItsFix(Track track) {
+        boolean rafted = track.mooring != null && track.mooring.isRafted;
+        if (rafted || (track.hasIdentity() && !tracks.detections.hasAny(track))) {
+            return true;
+        }
+        return Identities.isFresh(track, clock.nowMs())
+                && tracks.holders.namesake(track) == null
+                && track.lastFixFitted
+                && (track.identityIntervalS > 0 || track.speedSquared() < 1)
+                && (clock.nowMs() - track.identityTimeMs < FIX_HOLDS_MS
+                        || (tracks.filters.stillness(track) > 0.9 && !track.isMoored()));
+    }
+}

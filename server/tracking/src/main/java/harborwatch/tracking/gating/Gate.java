@@ -1,0 +1,148 @@
+package harborwatch.tracking.gating;
+
+import harborwatch.model.Kind;
+import harborwatch.tracking.Tuning;
+import harborwatch.tracking.filtering.Gaussian;
+import harborwatch.tracking.filtering.LateReports;
+import harborwatch.tracking.geometry.Measurement;
+import harborwatch.tracking.geometry.Numbers;
+import harborwatch.tracking.geometry.Offset;
+import harborwatch.tracking.identity.Identities;
+import harborwatch.tracking.sensor.Report;
+import harborwatch.tracking.state.Track;
+import harborwatch.tracking.state.Tracks;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+
+/** Says how well a report fits a track, as a negative log likelihood. */
+public final class Gate {
+    public static final double NO_FIT = Double.POSITIVE_INFINITY;
+
+    public static final double SEARCH_SIGMAS = 4;
+    /** Beyond this squared distance the cost grows slowly, since manoeuvres and bad plots give errors a long tail. */
+    private static final double TAIL_START = 14;
+
+    private static final double TAIL_SLOPE = 0.4;
+    private static final double MANOEUVRE_SQUARED = 80;
+    private static final int SURELY_STILL_HITS = 15;
+    private static final double MANOEUVRE_COST = 1.1;
+    private static final double BLIND_FLIGHT_MS = 4_000;
+    private static final double BLIND_DRIFT_MS = 3_000;
+    private static final double DRIFT_GAPS = 1.5;
+    private static final double FOUND_AGAIN_M = 80;
+    private static final double FOUND_SIGMAS = 2.5;
+    public static final double LONG_SILENCE_S = 15;
+    private static final double WRONG_KIND_COST = 6;
+    private static final double WRONG_HEIGHT_COST = 8;
+    private static final double HEIGHT_TOLERANCE_M = 150;
+    private static final double MOST_VELOCITY_COST = 6;
+
+    /** Of the last comparison: the report less the track's prediction, with the covariance of that difference. */
+    public final Measurement residual = new Measurement();
+
+    public double distanceSquared;
+
+    private final Tracks tracks;
+    public final Gaussian predicted = new Gaussian();
+    private final Measurement velocityResidual = new Measurement();
+    private final Offset offset = new Offset();
+    private boolean onTrail;
+
+    public Gate(Tracks tracks) {
+        this.tracks = tracks;
+    }
+
+    /** The slots of the tracks that are worth comparing. */
+    public IntArrayList candidates(Report report) {
+        return tracks.index.near(report.position, report.timeMs, report.error, SEARCH_SIGMAS);
+    }
+
+    /** Sets {@link #residual}, and returns the report's place as measured from the track's position. */
+    public Offset compare(Track track, Report report) {
+        offset.between(track.latE7, track.lonE7, report.position.latE7, report.position.lonE7);
+        onTrail = tracks.locate(track, report.timeMs, predicted);
+        setResidual(report);
+        return offset;
+    }
+
+    private void setResidual(Report report) {
+        Measurement error = report.error;
+        residual.at(offset.east - predicted.x, offset.north - predicted.y)
+                .spread(predicted.xx + error.ee, predicted.xy + error.en, predicted.yy + error.nn)
+                .widenAlong(predicted.u, predicted.v, report.timeVariance);
+        distanceSquared = residual.distanceSquared();
+    }
+
+    public double cost(Track track, Report report, double widestSquared) {
+        if (track.identity != report.identity && (track.isBeacon() || report.isBeacon())) {
+            return NO_FIT;
+        }
+        if (!track.wasEverLive && !LateReports.isWithinReach(track, report)) {
+            return NO_FIT;
+        }
+        if (isFlownOutOfReach(track, report) || (!report.hasIdentity() && Identities.awaitsFix(track, report.timeMs))) {
+            return NO_FIT;
+        }
+        compare(track, report);
+        if (isDriftedOutOfReach(track, report)) {
+            return NO_FIT;
+        }
+        double cost = costWithin(report, widestSquared);
+        if (!onTrail
+                && distanceSquared > TAIL_START
+                && distanceSquared < MANOEUVRE_SQUARED
+                && (track.hits < SURELY_STILL_HITS || tracks.filters.stillness(track) < 0.5)) {
+            tracks.filters.predictManoeuvre(track, report.timeMs, predicted);
+            setResidual(report);
+            cost = Math.min(cost, costWithin(report, widestSquared) + MANOEUVRE_COST);
+        }
+        return cost + natureCost(track, report);
+    }
+
+    /** After a long silence an aircraft's gate is full of ships and clutter. It is found afresh, and then merged. */
+    private static boolean isFlownOutOfReach(Track track, Report report) {
+        return !report.hasIdentity()
+                && track.isFlying()
+                && track.wasEverLive
+                && report.timeMs - track.timeMs > BLIND_FLIGHT_MS + 2 * track.usualGapMs;
+    }
+
+    /** A ship that has coasted must not leap to clutter either. If it has gone that far, it too is found afresh. */
+    private boolean isDriftedOutOfReach(Track track, Report report) {
+        return track.wasEverLive
+                && !report.hasIdentity()
+                && report.timeMs - track.timeMs > BLIND_DRIFT_MS + DRIFT_GAPS * track.usualGapMs
+                && residual.length() > FOUND_AGAIN_M + FOUND_SIGMAS * Math.sqrt(report.error.ee + report.error.nn);
+    }
+
+    private double costWithin(Report report, double widestSquared) {
+        if (!(distanceSquared >= 0 && distanceSquared < widestSquared)) {
+            return NO_FIT;
+        }
+        double tail = distanceSquared > TAIL_START ? (1 - TAIL_SLOPE) * (distanceSquared - TAIL_START) : 0;
+        return residual.cost(distanceSquared - tail) + velocityCost(report);
+    }
+
+    private double velocityCost(Report report) {
+        if (!report.hasVelocity()) {
+            return 0;
+        }
+        Measurement measured = report.velocity;
+        velocityResidual
+                .at(measured.east - predicted.u, measured.north - predicted.v)
+                .spread(predicted.uu + measured.ee, predicted.uv, predicted.vv + measured.nn);
+        return Numbers.clamp(velocityResidual.distanceSquared() / 4, 0, MOST_VELOCITY_COST);
+    }
+
+    private static double natureCost(Track track, Report report) {
+        boolean differs = report.kind != Kind.UNKNOWN && track.kind != Kind.UNKNOWN && report.kind != track.kind;
+        if (differs || (report.kind == Kind.VESSEL && track.isFlying())) {
+            return WRONG_KIND_COST;
+        }
+        if (Float.isNaN(report.altM)) {
+            return 0;
+        }
+        double trackAltM = track.kind == Kind.VESSEL ? 0 : track.altM;
+        double tolerance = HEIGHT_TOLERANCE_M * 3 + Tuning.CLIMB_MPS * Math.abs(report.timeMs - track.timeMs) * 1e-3;
+        return Math.abs(report.altM - trackAltM) > tolerance ? WRONG_HEIGHT_COST : 0;
+    }
+}

@@ -1,0 +1,55 @@
+package harborwatch.tracking.geometry;
+
+/** A vector along east and north, with its covariance. Reused, to save garbage. */
+public final class Measurement {
+    public double east;
+    public double north;
+    public double ee;
+    public double en;
+    public double nn;
+
+    public Measurement at(double eastward, double northward) {
+        east = eastward;
+        north = northward;
+        return this;
+    }
+
+    public Measurement spread(double eastVariance, double covariance, double northVariance) {
+        ee = eastVariance;
+        en = covariance;
+        nn = northVariance;
+        return this;
+    }
+
+    /** Adds variance along a vector, in proportion to its squared length. */
+    public Measurement widenAlong(double eastward, double northward, double factor) {
+        return spread(
+                ee + factor * eastward * eastward,
+                en + factor * eastward * northward,
+                nn + factor * northward * northward);
+    }
+
+    public double length() {
+        return Math.sqrt(east * east + north * north);
+    }
+
+    public double determinant() {
+        return ee * nn - en * en;
+    }
+
+    /** The product of two vectors, weighted by the inverse of the covariance. */
+    public double weigh(double firstEast, double firstNorth, double secondEast, double secondNorth) {
+        return (firstEast * (nn * secondEast - en * secondNorth) + firstNorth * (ee * secondNorth - en * secondEast))
+                / determinant();
+    }
+
+    /** The squared Mahalanobis distance from zero. */
+    public double distanceSquared() {
+        return weigh(east, north, east, north);
+    }
+
+    /** The negative logarithm of the density at a squared distance. */
+    public double cost(double distanceSquared) {
+        return (distanceSquared + Numbers.roughLog(determinant())) / 2 + 1.8379;
+    }
+}

@@ -1,0 +1,177 @@
+package harborwatch.tracking.identity;
+
+import static harborwatch.tracking.geometry.Numbers.square;
+
+import harborwatch.model.Kind;
+import harborwatch.model.Status;
+import harborwatch.tracking.Tuning;
+import harborwatch.tracking.association.Births;
+import harborwatch.tracking.association.Contest;
+import harborwatch.tracking.edges.Edges;
+import harborwatch.tracking.existence.Score;
+import harborwatch.tracking.filtering.Motion;
+import harborwatch.tracking.filtering.Trails;
+import harborwatch.tracking.filtering.Updater;
+import harborwatch.tracking.gating.Gate;
+import harborwatch.tracking.sensor.Report;
+import harborwatch.tracking.state.Changes;
+import harborwatch.tracking.state.Course;
+import harborwatch.tracking.state.Track;
+import harborwatch.tracking.state.Tracks;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which track a report with an identity belongs to. Each is decided alone, by the rules of {@link Identities}. */
+public final class FixAssociator {
+    private static final double GOOD_FIT_SQUARED = 6;
+    private static final double HOLDER_GATE_SQUARED = 60;
+    private static final double SAME_IDENTITY_BONUS = 8;
+    /** How far off a fix may be, unless it comes from a ship's satellite receiver. */
+    private static final double POOR_FIX_M = 200;
+
+    private static final double SHARP_FIX_SIGMAS = 6;
+
+    private final Tracks tracks;
+    private final Changes changes;
+    private final Edges edges;
+    private final Updater updater;
+    private final Births births;
+    private final Gate gate;
+    private final Contest contest = new Contest();
+    private boolean isRelayed;
+
+    public FixAssociator(Tracks tracks, Changes changes, Edges edges, Updater updater, Births births) {
+        this.tracks = tracks;
+        this.changes = changes;
+        this.edges = edges;
+        this.updater = updater;
+        this.births = births;
+        gate = new Gate(tracks);
+    }
+
+    public void associate(Report fix, double newTrackCost) {
+        isRelayed = false;
+        Track track = bestTrack(fix, newTrackCost);
+        if (track == null) {
+            births.start(fix, contest.unopposed(0));
+        } else if (!isRelayed) {
+            updater.apply(track, fix, contest.unopposed(Score.IDENTITY_EVIDENCE));
+        } else if (track.isGhost()) {
+            // Its owner did not hear the first reception, and would take this one for news.
+            births.startAndEnd(fix);
+        } else {
+            changes.apply(track, fix);
+        }
+    }
+
+    private @Nullable Track bestTrack(Report fix, double newTrackCost) {
+        Track first = tracks.holders.first(fix.identity);
+        Track best = null;
+        double least = Gate.NO_FIT;
+        boolean fitsWell = false;
+        for (Track holder = first; holder != null; holder = holder.nextWithIdentity) {
+            if (Identities.isEcho(holder, fix) && holder.isLive() && edges.mayTake(holder, fix)) {
+                holder.fixSensors |= fix.sensor.bit();
+                fix.sensor.isPrompt |= fix.velocity.length() > Motion.ANCHORED_MPS;
+                return holder;
+            }
+            if (!fix.statesError && holder == first && holder.nextWithIdentity == null) {
+                gate.compare(holder, fix);
+                fix.sensor.fixScatter.learn(gate.distanceSquared);
+            }
+            double cost = gate.cost(holder, fix, HOLDER_GATE_SQUARED) + Score.doubt(holder);
+            boolean fits = cost != Gate.NO_FIT && gate.distanceSquared < GOOD_FIT_SQUARED;
+            boolean follows = Identities.followsItsLastFix(holder, fix);
+            boolean isPlain = follows && movesAlike(holder, fix) && holder == first && holder.nextWithIdentity == null;
+            if (!isPlain && tracks.relays.isRepeat(holder, fix)) {
+                holder.relayedFix = Course.of(fix, holder);
+                endShadows(holder, fix);
+                isRelayed = true;
+                return holder;
+            }
+            if (!follows && tracks.relays.seemsOld(holder, fix)) {
+                isRelayed = true;
+                return holder;
+            }
+            if (cost == Gate.NO_FIT && (follows || couldHaveReached(holder, fix))) {
+                cost = HOLDER_GATE_SQUARED / 2;
+            }
+            if (cost < least && edges.mayTake(holder, fix) && !contradictsLastFix(holder, fix)) {
+                least = cost;
+                best = holder;
+                fitsWell = fits && holder.isLive();
+            }
+        }
+        if (best != null
+                && fitsWell
+                && (tracks.holders.namesake(best) == null || Identities.followsItsLastFix(best, fix))) {
+            return best;
+        }
+        return bestNearby(fix, best, best == null ? newTrackCost : least - SAME_IDENTITY_BONUS);
+    }
+
+    private static boolean movesAlike(Track track, Report fix) {
+        return !fix.hasVelocity()
+                || square(fix.velocity.east - track.eastMps) + square(fix.velocity.north - track.northMps)
+                        < 2 * fix.velocity.ee;
+    }
+
+    /** Ends the tracks that a relay drew before it was known for one. */
+    private void endShadows(Track holder, Report repeat) {
+        for (Track other = tracks.holders.first(repeat.identity), next; other != null; other = next) {
+            next = other.nextWithIdentity;
+            if (other != holder && !other.isGhost() && Identities.followsItsLastFix(other, repeat)) {
+                changes.finish(other, Status.ENDED, 0);
+            }
+        }
+    }
+
+    private @Nullable Track bestNearby(Report fix, @Nullable Track bestSoFar, double costToBeat) {
+        Track best = bestSoFar;
+        double least = costToBeat;
+        IntArrayList slots = gate.candidates(fix);
+        for (int i = 0; i < slots.size(); i++) {
+            Track track = tracks.at(slots.getInt(i));
+            if (track == null || !edges.mayTake(track, fix) || Identities.excludes(track, fix)) {
+                continue;
+            }
+            double cost = gate.cost(track, fix, Tuning.GATE_SQUARED)
+                    + Score.doubt(track)
+                    - (track.identity == fix.identity ? SAME_IDENTITY_BONUS : 0);
+            if (cost < least && !contradictsLastFix(track, fix)) {
+                least = cost;
+                best = track;
+            }
+        }
+        return best;
+    }
+
+    private static boolean contradictsLastFix(Track track, Report fix) {
+        return track.fixCourse != null
+                && track.identity == fix.identity
+                && isSharp(fix)
+                && Identities.contradict(track.fixCourse, Course.of(fix, track));
+    }
+
+    /** True if an object could have got from its track to a fix, by any manoeuvre. */
+    private boolean couldHaveReached(Track track, Report fix) {
+        double seconds = (fix.timeMs - track.timeMs) * 1e-3;
+        double speedMps = Math.max(track.speedMps(), fix.velocity.length());
+        double distanceM = gate.compare(track, fix).length();
+        if (seconds > Gate.LONG_SILENCE_S || seconds * 1000 < -Trails.PAST_MS) {
+            return distanceM < (1.5 * speedMps + 1) * Math.abs(seconds);
+        }
+        if (track.hits == 1 && !fix.hasVelocity() && fix.kind != Kind.VESSEL) {
+            return distanceM < Motion.FASTEST_AIRCRAFT_MPS * seconds + POOR_FIX_M;
+        }
+        // Beyond a sharp fix's reach lies a second ship with the same identity, unless plots have led the track off.
+        boolean sharp = isSharp(fix) && Identities.hadAFixLast(track);
+        double offM =
+                sharp ? SHARP_FIX_SIGMAS * Math.sqrt(fix.error.ee) + Identities.MISTIMING_S * speedMps : POOR_FIX_M;
+        return gate.residual.length() < offM + Motion.swerveM(speedMps, seconds);
+    }
+
+    private static boolean isSharp(Report fix) {
+        return !fix.isAirborne() && fix.kind != Kind.DRONE && fix.statesError && fix.hasVelocity();
+    }
+}

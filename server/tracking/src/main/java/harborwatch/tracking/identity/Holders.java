@@ -1,0 +1,71 @@
+package harborwatch.tracking.identity;
+
+import harborwatch.model.Identity;
+import harborwatch.tracking.state.Track;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the tracks that go by an identity. An identity is evidence, never a key: several tracks can hold one. */
+public final class Holders {
+    /** Further holders of one identity are found by position only. */
+    private static final int MOST_LISTED = 8;
+
+    private final Long2ObjectOpenHashMap<Track> firstHolders = new Long2ObjectOpenHashMap<>();
+
+    /** The rest follow by {@link Track#nextWithIdentity}. */
+    public @Nullable Track first(long identity) {
+        return firstHolders.get(identity);
+    }
+
+    /** Another track with this one's identity, a live one if there is any. */
+    public @Nullable Track namesake(Track track) {
+        Track found = null;
+        for (Track holder = track.hasIdentity() ? first(track.identity) : null;
+                holder != null;
+                holder = holder.nextWithIdentity) {
+            if (holder != track && (found == null || holder.isLive())) {
+                found = holder;
+            }
+        }
+        return found;
+    }
+
+    public void bind(Track track, long identity, @Nullable String text) {
+        if (track.identity == identity) {
+            return;
+        }
+        unbind(track);
+        track.identity = identity;
+        track.identityText = text;
+        if (identity == Identity.NONE) {
+            return;
+        }
+        track.nextWithIdentity = firstHolders.put(identity, track);
+        Track last = track;
+        for (int listed = 1; last != null && listed < MOST_LISTED; listed++) {
+            last = last.nextWithIdentity;
+        }
+        if (last != null) {
+            last.nextWithIdentity = null;
+        }
+    }
+
+    public void unbind(Track track) {
+        Track before = null;
+        Track holder = track.hasIdentity() ? first(track.identity) : null;
+        while (holder != null && holder != track) {
+            before = holder;
+            holder = holder.nextWithIdentity;
+        }
+        if (holder != null && before != null) {
+            before.nextWithIdentity = track.nextWithIdentity;
+        } else if (holder != null && track.nextWithIdentity != null) {
+            firstHolders.put(track.identity, track.nextWithIdentity);
+        } else if (holder != null) {
+            firstHolders.remove(track.identity);
+        }
+        track.nextWithIdentity = null;
+        track.identity = Identity.NONE;
+        track.identityText = null;
+    }
+}

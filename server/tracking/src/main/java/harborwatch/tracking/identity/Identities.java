@@ -1,0 +1,373 @@
+package harborwatch.tracking.identity;
+
+import static harborwatch.tracking.geometry.Numbers.square;
+
+import harborwatch.model.Identity;
+import harborwatch.model.Kind;
+import harborwatch.tracking.Tuning;
+import harborwatch.tracking.geometry.Offset;
+import harborwatch.tracking.sensor.Report;
+import harborwatch.tracking.state.Course;
+import harborwatch.tracking.state.Track;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rules on identity. They keep one invariant: <b>a track never passes from one transponder's object to another's.</b>
+ *
+ * <ul>
+ *   <li>An id gets an identity once. It takes no fix of another transponder, and is merged with no track of one.
+ *   <li>Plots can carry a track off to a neighbour. When its fixes show that, the id goes back to them, and what it was
+ *       following gets a new id. If a neighbour's fixes show it first, the track ends.
+ *   <li>Tracks with one identity are one object only if their fixes could all have come from one transponder.
+ * </ul>
+ *
+ * A <i>fix</i> is a report with an identity. {@link FixAssociator} finds its track, and {@code Changes} moves the ids.
+ */
+public final class Identities {
+    /** Receivers' clocks differ, so one transmission can come with times this far apart. */
+    private static final long ECHO_MS = 2_200;
+    /** Within this distance, a track that has stopped hearing its identity has lost it to a neighbour. */
+    private static final double SWAP_M = 600;
+
+    private static final double FIRST_INTERVAL_S = 10;
+    private static final double LONGEST_INTERVAL_S = 250;
+
+    // How far from where a fix leads its object is likely to be, and for how long the fix says so. A ship at anchor
+    // reports every 3 minutes and one under way every 30 s at most, and either may lose a report.
+    private static final double FIX_TOLERANCE_M = 30;
+    private static final long FIX_AT_REST_HOLDS_MS = 400_000;
+    private static final long FIX_UNDER_WAY_HOLDS_MS = 75_000;
+
+    private static final double LEAVING_M = 150;
+
+    /** Two transponders nearer than this, and than they move in {@link #MISTIMING_S}, look like one. */
+    private static final double RESOLUTION_M = 60;
+    /** Loggers stamp a fix when it reaches them, which can be seconds after it was taken. */
+    static final double MISTIMING_S = 4;
+
+    /** A backlog can still bridge a shorter gap. */
+    private static final double UNSEEN_S = 32;
+
+    private static final double UNSEEN_M = 30;
+
+    private static final double APART_SIGMAS = 12;
+    private static final double STRAY_SHARE = 0.3;
+    // A little above the longest time between a ship's reports.
+    private static final double AT_REST_INTERVAL_S = 200;
+    private static final double UNDER_WAY_INTERVAL_S = 35;
+
+    /** Barometric and satellite heights of one aircraft differ by less than this. */
+    private static final double SAME_HEIGHT_M = 200;
+
+    private static final double SAME_VELOCITY_MPS = 5;
+
+    private Identities() {}
+
+    /** True if the track's own transponder is still reporting, as of a time. */
+    public static boolean isFresh(Track track, long timeMs) {
+        double intervalS = track.identityIntervalS > 0 ? track.identityIntervalS : FIRST_INTERVAL_S;
+        return track.hasIdentity() && timeMs - track.identityTimeMs < 2_500 * intervalS + 2_000;
+    }
+
+    /** As {@link #isFresh}, but allowing for a transponder that has just slowed its reports. */
+    static boolean isBeingHeard(Track track, long timeMs) {
+        return isFresh(track, timeMs) || (track.fixCourse != null && holdsAt(track.fixCourse, timeMs));
+    }
+
+    public static boolean hadAFixLast(Track track) {
+        return (track.hasIdentity() && track.identityTimeMs >= track.timeMs) || track.claimTimeMs >= track.timeMs;
+    }
+
+    /** Silence is normal for a track that only its own transponder feeds. */
+    public static boolean reportsItself(Track track, long timeMs) {
+        return track.identityTimeMs >= track.timeMs && track.missesInARow == 0 && isFresh(track, timeMs);
+    }
+
+    /** True for a second reception of a transmission that the track already has. */
+    public static boolean isEcho(Track track, Report fix) {
+        // A row does not hold the fingerprints, and a wild fix that came again must not seem to confirm itself.
+        boolean mayBeForgotten = track.lastFix == 0
+                && !track.isLive()
+                && track.identity == fix.identity
+                && track.identityTimeMs - fix.timeMs < ECHO_MS;
+        boolean echoesFixBefore = fix.fingerprint == track.fixBefore
+                && (track.lastFix == 0 || 1_000 * track.identityIntervalS < 2 * ECHO_MS || !isUpToDate(track, fix));
+        return (fix.fingerprint == track.lastFix || echoesFixBefore || mayBeForgotten)
+                && fix.timeMs - Math.max(track.identityTimeMs, track.claimTimeMs) < ECHO_MS;
+    }
+
+    /** False for a fix that says itself that it is older than the track's last. */
+    static boolean isUpToDate(Track track, Report fix) {
+        return fix.timeMs > track.identityTimeMs - ECHO_MS;
+    }
+
+    /** True if the track is some other transponder's than the fix's. */
+    static boolean excludes(Track track, Report fix) {
+        return track.hasIdentity()
+                && track.identity != fix.identity
+                && !(canCarryBoth(track, fix.identity, fix.identityText, fix.kind, fix.altM)
+                        && (!fix.hasVelocity() || movesAt(track, fix.velocity.east, fix.velocity.north)));
+    }
+
+    /** True if the tracks are those of two transponders that cannot be on one object. They are never merged. */
+    public static boolean conflict(Track track, Track other) {
+        return track.hasIdentity()
+                && other.hasIdentity()
+                && track.identity != other.identity
+                && !areAliases(track, other);
+    }
+
+    /** True for tracks that could be one aircraft's, such as a rescue helicopter's by AIS and by ADS-B. */
+    public static boolean areAliases(Track track, Track other) {
+        return track.hasIdentity()
+                && other.hasIdentity()
+                && canCarryBoth(track, other.identity, other.identityText, other.kind, other.altM)
+                && movesAt(track, other.eastMps, other.northMps);
+    }
+
+    /** Ships lie and sail side by side, so for them even identities of two schemes are taken for two objects. */
+    private static boolean canCarryBoth(Track track, long identity, @Nullable String text, Kind kind, float altM) {
+        return flies(track.kind, track.identity)
+                && flies(kind, identity)
+                && !(Math.abs(track.altM - altM) > SAME_HEIGHT_M)
+                && ((track.identityText == null && text == null)
+                        ? track.identity >> Integer.SIZE != identity >> Integer.SIZE
+                        : !scheme(track.identity, track.identityText).equals(scheme(identity, text)));
+    }
+
+    private static boolean flies(Kind kind, long identity) {
+        return kind == Kind.UNKNOWN ? identity >= Identity.icao(0) && Identity.isPacked(identity) : kind != Kind.VESSEL;
+    }
+
+    private static String scheme(long identity, @Nullable String text) {
+        String whole = String.valueOf(Identity.text(identity, text));
+        return whole.substring(0, whole.indexOf(':') + 1);
+    }
+
+    private static boolean movesAt(Track track, double eastMps, double northMps) {
+        return Math.hypot(track.eastMps - eastMps, track.northMps - northMps)
+                < SAME_VELOCITY_MPS + 3 * track.errMps + track.speedMps() / 2;
+    }
+
+    /** True if plots may have carried a track onto the object that another transponder's newer fix has claimed. */
+    public static boolean isDisplacedBy(Track track, Track other) {
+        return track.timeMs > track.identityTimeMs
+                && other.identityTimeMs > track.identityTimeMs
+                && (track.identityTimeMs < other.correctedMs || !isFresh(track, other.timeMs))
+                && !liesWhereItsFixLeads(track);
+    }
+
+    /** True if the tracks' identities show them to be two objects, however close they are. */
+    public static boolean areKnownApart(Track track, Track other) {
+        return conflict(track, other)
+                ? !isDisplacedBy(track, other) && !isDisplacedBy(other, track)
+                : !mayCarryOn(track, other) || !mayCarryOn(other, track);
+    }
+
+    /**
+     * True for a named track that has gone unseen for so long, as in an outage, that a plot where it should be could be
+     * any neighbour's. Only its next fix says where its object is.
+     */
+    public static boolean awaitsFix(Track track, long timeMs) {
+        double seconds = (timeMs - track.timeMs) * 1e-3;
+        return track.hasIdentity()
+                && seconds > UNSEEN_S
+                && !track.isFlying()
+                && Tuning.OFF_COURSE_SHARE * track.speedMps() * seconds > UNSEEN_M;
+    }
+
+    /** True if identity does not forbid that a track has carried on from one that fell silent. */
+    public static boolean mayCarryOn(Track track, Track silent) {
+        if (track.hasIdentity() || !silent.hasIdentity() || track.timeMs - silent.timeMs < 1000 * UNSEEN_S) {
+            return !conflict(track, silent);
+        }
+        return !awaitsFix(silent, track.timeMs)
+                && (silent.isFlying() || Course.of(silent).distanceTo(track) < FIX_TOLERANCE_M);
+    }
+
+    /** True if plots have just begun to take a track away from where its last fix had it at rest. */
+    static boolean seemsToLeaveItsBerth(Track track, Course fix) {
+        if (track.timeMs <= track.identityTimeMs
+                || fix.speedMps() > Tuning.AT_REST_MPS
+                || !holdsAt(fix, track.timeMs)) {
+            return false;
+        }
+        double distanceM = fix.distanceTo(fix.timeMs(), track.latE7, track.lonE7);
+        return distanceM > FIX_TOLERANCE_M && distanceM < LEAVING_M;
+    }
+
+    private static boolean liesWhereItsFixLeads(Track track) {
+        Course fix = track.fixCourse;
+        return fix != null && holdsAt(fix, track.timeMs) && fix.distanceTo(track) < toleranceM(fix, track.timeMs);
+    }
+
+    /** True if a fix lies where the track's last one leads. Then it is not wild, wherever plots have put the track. */
+    public static boolean followsItsLastFix(Track track, Report fix) {
+        Course last = track.fixCourse;
+        return last != null
+                && track.identity == fix.identity
+                && fix.timeMs > last.timeMs()
+                && holdsAt(last, fix.timeMs)
+                && last.distanceTo(fix.timeMs, fix.position.latE7, fix.position.lonE7) < toleranceM(last, fix.timeMs);
+    }
+
+    private static boolean holdsAt(Course fix, long timeMs) {
+        return timeMs - fix.timeMs()
+                < (fix.speedMps() < Tuning.AT_REST_MPS ? FIX_AT_REST_HOLDS_MS : FIX_UNDER_WAY_HOLDS_MS);
+    }
+
+    private static double toleranceM(Course fix, long timeMs) {
+        return FIX_TOLERANCE_M + Tuning.OFF_COURSE_SHARE * fix.speedMps() * (timeMs - fix.timeMs()) * 1e-3;
+    }
+
+    /** True if the fixes of two tracks with one identity cannot all have come from one transponder. */
+    public static boolean areTwoTransponders(Track track, Track namesake) {
+        if (track.identity != namesake.identity) {
+            return false;
+        }
+        boolean areSharp = hasSharpFixes(track) && hasSharpFixes(namesake);
+        // Two sensors that merely disagree about one object would each feed a track too.
+        return (areSharp && lastFixesContradict(track, namesake))
+                || ((areSharp || mayShareAReceiver(track, namesake))
+                        && hasReportedSince(track, namesake.namedMs)
+                        && hasReportedSince(namesake, track.namedMs)
+                        && (Course.of(track).distanceTo(namesake) > RESOLUTION_M + MISTIMING_S * track.speedMps()
+                                || !movesAt(track, namesake.eastMps, namesake.northMps)));
+    }
+
+    /** Once one of the two has fallen silent, its transponder's position may rather have jumped. */
+    private static boolean lastFixesContradict(Track track, Track namesake) {
+        return track.fixCourse != null
+                && namesake.fixCourse != null
+                && isDue(track, track.fixCourse, namesake.identityTimeMs)
+                && isDue(namesake, namesake.fixCourse, track.identityTimeMs)
+                && contradict(track.fixCourse, namesake.fixCourse);
+    }
+
+    private static boolean isDue(Track track, Course fix, long timeMs) {
+        return isFresh(track, timeMs) || (track.identityIntervalS == 0 && fix.speedMps() < Tuning.AT_REST_MPS);
+    }
+
+    /**
+     * True for sharp fixes that one ship cannot have sent. If it has the same velocity at both, it has hardly strayed far
+     * in between, and if it is at rest at both, it has hardly moved.
+     */
+    static boolean contradict(Course fix, Course other) {
+        double seconds = Math.abs(other.timeMs() - fix.timeMs()) * 1e-3;
+        double speedMps = Math.max(fix.speedMps(), other.speedMps());
+        double changeMps =
+                Math.sqrt(square(other.eastMps() - fix.eastMps()) + square(other.northMps() - fix.northMps()));
+        double strayMps = Tuning.AT_REST_MPS + STRAY_SHARE * speedMps + changeMps;
+        boolean eitherRests = Math.min(fix.speedMps(), other.speedMps()) < Tuning.AT_REST_MPS;
+        return seconds < (eitherRests ? AT_REST_INTERVAL_S : UNDER_WAY_INTERVAL_S)
+                && fix.distanceTo(other.timeMs(), other.latE7(), other.lonE7())
+                        > APART_SIGMAS * Math.max(fix.errM(), other.errM())
+                                + MISTIMING_S * speedMps
+                                + strayMps * seconds;
+    }
+
+    private static boolean mayShareAReceiver(Track track, Track other) {
+        return track.fixSensors == 0 || other.fixSensors == 0 || (track.fixSensors & other.fixSensors) != 0;
+    }
+
+    static boolean hasSharpFixes(Track track) {
+        return track.fixReachM < RESOLUTION_M && !flies(track.kind, track.identity);
+    }
+
+    private static boolean hasReportedSince(Track track, long timeMs) {
+        return track.identityIntervalS > 0 && track.identityTimeMs > timeMs + ECHO_MS;
+    }
+
+    /** True if a track lives on plots, while its transponder has gone on reporting on a namesake. */
+    static boolean hasLostTo(Track track, Track namesake) {
+        long behindMs = namesake.identityTimeMs - track.identityTimeMs;
+        return namesake.isLive()
+                && track.timeMs > track.identityTimeMs
+                && !restsAtItsFix(track)
+                && (haveSwapped(track, namesake)
+                        ? behindMs > 1_200 * track.identityIntervalS + ECHO_MS
+                        : behindMs > 0 && !isFresh(track, track.timeMs));
+    }
+
+    /** True if a namesake is more likely on this track's object than on one of its own. */
+    static boolean haveSwapped(Track track, Track namesake) {
+        return areNear(track, namesake) && !areTwoTransponders(track, namesake);
+    }
+
+    /** True if a namesake goes on reporting, from where this track's object could be, while this one is silent. */
+    public static boolean isOutpacedBy(Track track, Track namesake) {
+        long patienceMs =
+                track.speedSquared() < 4 ? track.overdueMs() : Math.min(track.overdueMs(), 2 * namesake.overdueMs());
+        double seconds = (namesake.timeMs - track.timeMs) * 1e-3;
+        return namesake.identityTimeMs - track.timeMs >= patienceMs
+                && distanceM(track, namesake) < SWAP_M + 3 * namesake.speedMps() * seconds
+                && !areTwoTransponders(track, namesake);
+    }
+
+    /**
+     * Notes a fix on a track with no identity, and returns true once the track has earned the identity. One fix does not
+     * take it from its holder, since that fix may be wild.
+     */
+    public static boolean claims(Track track, Report fix, @Nullable Track holder) {
+        if (holder == null
+                || track.hits == 0
+                || (holder.hits <= 1 && track.isLive())
+                || followsItsLastFix(holder, fix)
+                || awaitsFix(holder, fix.timeMs)) {
+            return true;
+        }
+        if (track.claimedIdentity != fix.identity) {
+            track.claimedIdentity = fix.identity;
+            track.claimTimeMs = fix.timeMs;
+        }
+        return fix.timeMs - track.claimTimeMs >= ECHO_MS / 2;
+    }
+
+    /** True if a track that has just earned an identity is on the holder's object, and the holder is not. */
+    public static boolean succeeds(Track track, Report fix, Track holder) {
+        boolean silentSinceClaim = track.claimedIdentity == fix.identity && holder.identityTimeMs < track.claimTimeMs;
+        return !holder.isGhost()
+                && track.hits > 0
+                && (followsItsLastFix(holder, fix)
+                        || awaitsFix(holder, fix.timeMs)
+                        || (silentSinceClaim && areNear(track, holder) && !restsAtItsFix(holder)));
+    }
+
+    /** A ship at rest is silent for minutes, so fixes elsewhere meanwhile are a second transponder's. */
+    private static boolean restsAtItsFix(Track track) {
+        return track.fixCourse != null
+                && track.fixCourse.speedMps() < Tuning.AT_REST_MPS
+                && liesWhereItsFixLeads(track);
+    }
+
+    /** Notes a track's first fix. */
+    public static void begin(Track track, Report fix) {
+        track.claimedIdentity = Identity.NONE;
+        track.namedMs = track.identityTimeMs = fix.timeMs;
+        track.fixCourse = Course.of(fix, track);
+        track.fixSensors = 0;
+    }
+
+    /** Notes a fix of the track's own transponder. */
+    public static void note(Track track, Report fix) {
+        if (fix.timeMs > track.identityTimeMs) {
+            double intervalS = Math.min((fix.timeMs - track.identityTimeMs) * 1e-3, LONGEST_INTERVAL_S);
+            track.identityIntervalS = (float) Math.max(intervalS, 0.8 * track.identityIntervalS);
+            track.identityTimeMs = fix.timeMs;
+        }
+        track.fixSensors |= fix.sensor.bit();
+        if (fix.timeMs == track.identityTimeMs) {
+            track.fixCourse = Course.of(fix, track);
+        }
+    }
+
+    private static boolean areNear(Track one, Track other) {
+        return distanceM(one, other) < SWAP_M;
+    }
+
+    private static double distanceM(Track one, Track other) {
+        return new Offset()
+                .between(one.latE7, one.lonE7, other.latE7, other.lonE7)
+                .length();
+    }
+}

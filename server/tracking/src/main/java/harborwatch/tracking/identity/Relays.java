@@ -1,0 +1,94 @@
+package harborwatch.tracking.identity;
+
+import harborwatch.tracking.geometry.Offset;
+import harborwatch.tracking.sensor.Report;
+import harborwatch.tracking.state.Course;
+import harborwatch.tracking.state.Track;
+import it.unimi.dsi.fastutil.HashCommon;
+
+/**
+ * Knows a fix that a relay has passed on late, stamped with the time at which it did. Taken at its word, it would draw
+ * a second ship in the wake of the first.
+ */
+public final class Relays {
+    /** A new fix takes the place of any other, so at 300 fixes a second half are remembered for ten minutes. */
+    private static final int REMEMBERED = 1 << 18;
+
+    private static final double LONGEST_DELAY_S = 1_800;
+    private static final double LONGEST_RELAY_GAP_S = 200;
+    private static final double WAKE_M = 50;
+    private static final double WAKE_SPREAD = 0.15;
+
+    /** Half of a fix's hash, above the low half of its track's id. */
+    private long[] fixes = {};
+
+    private final Offset offset = new Offset();
+
+    public void remember(Track track, Report fix) {
+        if (fixes.length == 0) {
+            fixes = new long[REMEMBERED];
+        }
+        long hash = hash(fix);
+        fixes[(int) hash & (REMEMBERED - 1)] = entry(hash, track);
+    }
+
+    /** True if a track that is being heard has taken this very fix before. */
+    boolean isRepeat(Track holder, Report fix) {
+        // A transponder whose position has frozen repeats its own last fix.
+        return Identities.isBeingHeard(holder, fix.timeMs)
+                && (isFromAStranger(holder, fix) || fix.fingerprint != holder.lastFix)
+                && Identities.isUpToDate(holder, fix)
+                && !Identities.isEcho(holder, fix)
+                && wasTakenBy(holder, fix);
+    }
+
+    /** True if a fix that does not follow a track's last seems to be an old one, whose first reception was missed or is forgotten. */
+    boolean seemsOld(Track holder, Report fix) {
+        return Identities.isBeingHeard(holder, fix.timeMs)
+                && Identities.isUpToDate(holder, fix)
+                && (followsARepeat(holder, fix)
+                        || (!fix.sensor.isPrompt && isFromAStranger(holder, fix) && liesInTheWakeOf(holder, fix)));
+    }
+
+    private static boolean followsARepeat(Track track, Report fix) {
+        Course repeat = track.relayedFix;
+        if (repeat == null) {
+            return false;
+        }
+        double seconds = Math.abs(fix.timeMs - repeat.timeMs()) * 1e-3;
+        double missM = repeat.distanceTo(fix.timeMs, fix.position.latE7, fix.position.lonE7);
+        return seconds < LONGEST_RELAY_GAP_S
+                && missM < WAKE_M + seconds * Math.max(repeat.speedMps(), fix.velocity.length());
+    }
+
+    private static boolean isFromAStranger(Track track, Report fix) {
+        return track.fixSensors != 0 && (track.fixSensors & fix.sensor.bit()) == 0;
+    }
+
+    private boolean wasTakenBy(Track track, Report fix) {
+        long hash = hash(fix);
+        return fixes.length > 0 && fixes[(int) hash & (REMEMBERED - 1)] == entry(hash, track);
+    }
+
+    private boolean liesInTheWakeOf(Track track, Report fix) {
+        double speedMps = track.speedMps();
+        if (speedMps < 2 * track.errMps || !fix.hasVelocity()) {
+            return false;
+        }
+        offset.between(track.latE7, track.lonE7, fix.position.latE7, fix.position.lonE7);
+        double asternM = -(offset.east * track.eastMps + offset.north * track.northMps) / speedMps;
+        double abeamM = Math.abs(offset.east * track.northMps - offset.north * track.eastMps) / speedMps;
+        return asternM > WAKE_M
+                && asternM < LONGEST_DELAY_S * speedMps
+                && abeamM < WAKE_M + WAKE_SPREAD * asternM
+                && Math.hypot(fix.velocity.east - track.eastMps, fix.velocity.north - track.northMps) < speedMps / 2;
+    }
+
+    private static long hash(Report fix) {
+        return HashCommon.murmurHash3(HashCommon.mix(fix.identity) + fix.fingerprint);
+    }
+
+    private static long entry(long hash, Track track) {
+        return (hash & -(1L << 32)) | (track.id & 0xffffffffL);
+    }
+}

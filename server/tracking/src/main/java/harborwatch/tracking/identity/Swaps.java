@@ -1,0 +1,85 @@
+package harborwatch.tracking.identity;
+
+import static harborwatch.tracking.geometry.Numbers.square;
+
+import harborwatch.tracking.existence.Score;
+import harborwatch.tracking.filtering.Gaussian;
+import harborwatch.tracking.geometry.Measurement;
+import harborwatch.tracking.geometry.Position;
+import harborwatch.tracking.state.Changes;
+import harborwatch.tracking.state.Course;
+import harborwatch.tracking.state.Track;
+import harborwatch.tracking.state.Tracks;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** Finds, between two fixes, that plots have carried a named track off its transponder's object. */
+public final class Swaps {
+    private static final double BERTH_M = 25;
+    private static final long EARLIER_MS = 28_000;
+
+    private final Tracks tracks;
+    private final Changes changes;
+    private final Gaussian earlier = new Gaussian();
+    private final Position berth = new Position();
+    private final Measurement reach = new Measurement().spread(square(BERTH_M), 0, square(BERTH_M));
+
+    public Swaps(Tracks tracks, Changes changes) {
+        this.tracks = tracks;
+        this.changes = changes;
+    }
+
+    /** Takes the identity from a track that is no longer on its object, and then returns true. */
+    public boolean undo(Track track) {
+        Track namesake = tracks.holders.namesake(track);
+        if (namesake != null && Identities.hasLostTo(track, namesake)) {
+            changes.disown(track, Identities.haveSwapped(track, namesake) ? namesake : null);
+            return true;
+        }
+        Track leftBehind = track.wasEverLive ? leftAtItsBerth(track) : null;
+        if (leftBehind != null) {
+            changes.disown(track, leftBehind);
+        }
+        return leftBehind != null;
+    }
+
+    /** No ship takes another's berth while that is still leaving it, so one that lies there never left. */
+    private @Nullable Track leftAtItsBerth(Track track) {
+        Course fix = track.fixCourse;
+        if (fix == null || !Identities.seemsToLeaveItsBerth(track, fix)) {
+            return null;
+        }
+        IntArrayList slots = tracks.index.near(berth.set(fix.latE7(), fix.lonE7()), track.timeMs, reach, 1);
+        Track nearest = null;
+        double nearestM = BERTH_M;
+        for (int i = 0; i < slots.size(); i++) {
+            Track other = tracks.at(slots.getInt(i));
+            if (other != null
+                    && mayInherit(other, fix)
+                    && fix.distanceTo(fix.timeMs(), other.latE7, other.lonE7) < nearestM) {
+                nearestM = fix.distanceTo(fix.timeMs(), other.latE7, other.lonE7);
+                nearest = other;
+            }
+        }
+        return nearest;
+    }
+
+    private boolean mayInherit(Track track, Course fix) {
+        return !track.hasIdentity()
+                && !track.isGhost()
+                && (track.isLive() || track.score > Score.TO_HIDE)
+                && !track.isCandidate()
+                && tracks.filters.stillness(track) > 0.5
+                && !layAlongside(track, fix);
+    }
+
+    /** A neighbour that was there all along is not the ship. */
+    private boolean layAlongside(Track track, Course fix) {
+        if (track.spanMs() < EARLIER_MS) {
+            return false;
+        }
+        tracks.locate(track, track.timeMs - EARLIER_MS, earlier);
+        berth.set(track.latE7, track.lonE7).move(earlier.x, earlier.y);
+        return fix.distanceTo(fix.timeMs(), berth.latE7, berth.lonE7) < BERTH_M;
+    }
+}

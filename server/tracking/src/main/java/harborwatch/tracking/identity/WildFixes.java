@@ -1,0 +1,54 @@
+package harborwatch.tracking.identity;
+
+import harborwatch.tracking.filtering.Misfit;
+import harborwatch.tracking.filtering.Motion;
+import harborwatch.tracking.state.Track;
+import harborwatch.tracking.state.Tracks;
+
+/** A transponder now and then reports a place where its ship is not. These rules keep such a fix from showing a track. */
+public final class WildFixes {
+    private static final int HITS_TO_SHOW_NAMESAKE = 5;
+    /** A ship's gate is too narrow for wild fixes to fall in it twice. */
+    private static final int HITS_TO_SHOW_NAMESAKE_SHIP = 3;
+
+    private final Tracks tracks;
+
+    public WildFixes(Tracks tracks) {
+        this.tracks = tracks;
+    }
+
+    /** True if what speaks for showing a track may be no more than wild fixes. */
+    public boolean mayExplain(Track track) {
+        boolean hasNamesake = tracks.holders.namesake(track) != null;
+        if (track.isLoneFix()) {
+            return hasNamesake || shouldHaveBeenSeen(track);
+        }
+        // One can land on a track of clutter, or on one that was lost long ago.
+        if (Identities.hadAFixLast(track)
+                && (track.identityIntervalS == 0
+                        || (track.lastFixWasFarOff && (hasNamesake || shouldHaveBeenSeen(track))))) {
+            return true;
+        }
+        return !track.wasEverLive && mayBeTwoInARow(track, hasNamesake);
+    }
+
+    /** Two can lie as if one object had made them. */
+    private boolean mayBeTwoInARow(Track track, boolean hasNamesake) {
+        if (hasNamesake) {
+            int hitsToShow = Identities.hasSharpFixes(track) ? HITS_TO_SHOW_NAMESAKE_SHIP : HITS_TO_SHOW_NAMESAKE;
+            return track.lastFixWasFarOff || (track.repeats == 0 && track.hits < hitsToShow);
+        }
+        boolean disagree = track.lastFixWasFarOff || (track.hits == 2 && Misfit.isNotable(track));
+        return disagree
+                && (Identities.hadAFixLast(track) || !tracks.detections.hasAny(track))
+                && shouldHaveBeenSeen(track);
+    }
+
+    /**
+     * Where there are radars, a fix waits for a plot or a second fix. A ship at anchor would wait minutes for that, so
+     * it waits only if radars see nearly all the other ships.
+     */
+    private boolean shouldHaveBeenSeen(Track fix) {
+        return fix.speedMps() > Motion.ANCHORED_MPS ? tracks.radarCover.exists() : tracks.radarCover.seesNearlyAll();
+    }
+}

@@ -1,0 +1,188 @@
+package harborwatch.tracking.sensor;
+
+import harborwatch.tracking.geometry.Measurement;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Detects a sudden change of a sensor's bias, as when a radar is knocked. Its plots then miss their gates, so nothing is
+ * learnt from them. This is a generalised likelihood ratio test: of all the shifts that put some plot on some track, the
+ * best must explain a sample of plots far better than no shift does.
+ */
+final class BiasJump {
+    private static final double MISFIT_GAIN = 0.1;
+    private static final double MISFIT_TO_TEST = 0.4;
+    private static final int LEAST_SAMPLES = 8;
+    private static final int MOST_SEARCHES = 512;
+    private static final int MOST_SAMPLES = 64;
+    private static final int ROUTINE_PLOTS = 32;
+    private static final long LONGEST_TEST_MS = 7_000;
+    private static final long REST_MS = 1_000;
+    private static final long CALM_MS = 4_000;
+
+    private static final int PROPOSING_SAMPLES = 4;
+    private static final double MATCHED_SHARE = 0.7;
+    private static final double MATCH_SQUARED = 9;
+    private static final double SHARP_MATCH = 0.5;
+
+    private static final double LIKENESS = 0.5;
+    private static final long KNOWN_FOR_MS = 600_000;
+    /** A jump like a known one needs only two or three plots, which is all that a thinly used patch has. */
+    private static final double CONVINCING_IF_KNOWN = 8;
+    /** A log likelihood ratio that chance does not reach among a few hundred shifts. */
+    private static final double CONVINCING = 25;
+
+    private final List<Sample> samples = new ArrayList<>(0);
+    private double misfitShare;
+    private boolean isUrgent;
+    private int plots;
+    private int searches;
+    private long startAwakeMs;
+    private long calmUntilAwakeMs;
+
+    /** A change of the two components of a bias. */
+    record Shift(double first, double second) {}
+
+    /** A jump that was found nearby. */
+    record Known(Shift shift, long awakeMs) {
+        boolean isLike(Shift other) {
+            return Math.hypot(other.first - shift.first, other.second - shift.second)
+                    < LIKENESS * Math.hypot(shift.first, shift.second);
+        }
+    }
+
+    /**
+     * One plot against the tracks within reach.
+     *
+     * @param axes how far each component of the bias moves this plot; they are at right angles
+     * @param nearestId tells this plot's object from the others'
+     * @param tracksPerM2 how densely those tracks lie
+     */
+    record Sample(ErrorModel.Axes axes, List<Measurement> residuals, double tracksPerM2, long nearestId) {
+        Shift shiftOnto(Measurement residual) {
+            return new Shift(axes.first().share(residual), axes.second().share(residual));
+        }
+
+        double distanceSquared(Measurement residual, Shift shift) {
+            double east = residual.east
+                    - shift.first * axes.first().east()
+                    - shift.second * axes.second().east();
+            double north = residual.north
+                    - shift.first * axes.first().north()
+                    - shift.second * axes.second().north();
+            return residual.weigh(east, north, east, north);
+        }
+
+        double logRatio(Shift shift) {
+            double density = 0;
+            for (Measurement residual : residuals) {
+                double squared = distanceSquared(residual, shift);
+                density += squared < 4 * MATCH_SQUARED ? Math.exp(-residual.cost(squared)) : 0;
+            }
+            return Math.log(1 - MATCHED_SHARE + MATCHED_SHARE * density / tracksPerM2);
+        }
+    }
+
+    /**
+     * Counts a plot, and returns true if it should be offered as a sample.
+     *
+     * @param routinely test now and then even while plots fit, since in a crowd a shifted plot fits a neighbour
+     */
+    boolean wants(boolean fitsWell, boolean routinely, @Nullable Known known, long awakeMs) {
+        misfitShare += (isRecent(known, awakeMs) ? MISFIT_TO_TEST : MISFIT_GAIN) * ((fitsWell ? 0 : 1) - misfitShare);
+        if (searches == MOST_SEARCHES
+                || samples.size() == MOST_SAMPLES
+                || (searches > 0 && awakeMs - startAwakeMs > LONGEST_TEST_MS)) {
+            // Where plots always fit badly, as in clutter or a crowd, the routine tests must do.
+            calmUntilAwakeMs = isUrgent ? awakeMs + CALM_MS : calmUntilAwakeMs;
+            rest(awakeMs);
+        }
+        isUrgent |= misfitShare >= MISFIT_TO_TEST && awakeMs >= calmUntilAwakeMs;
+        if (awakeMs < startAwakeMs || !(isUrgent || (routinely && ++plots % ROUTINE_PLOTS == 0))) {
+            return false;
+        }
+        startAwakeMs = searches++ == 0 ? awakeMs : startAwakeMs;
+        return true;
+    }
+
+    /** Returns the jump once the samples show one. */
+    @Nullable
+    Shift offer(Sample sample, @Nullable Known known, long awakeMs) {
+        boolean isNewObject = samples.stream().noneMatch(earlier -> earlier.nearestId == sample.nearestId);
+        if (!isNewObject && !isRecent(known, awakeMs)) {
+            return null;
+        }
+        samples.add(sample);
+        if (samples.size() < (isRecent(known, awakeMs) ? 2 : LEAST_SAMPLES) || Integer.bitCount(samples.size()) != 1) {
+            return null;
+        }
+        Shift found = known != null && isRecent(known, awakeMs) ? find(known::isLike, CONVINCING_IF_KNOWN) : null;
+        found = found == null ? find(_ -> true, CONVINCING) : found;
+        if (found != null) {
+            rest(awakeMs);
+        }
+        return found;
+    }
+
+    private static boolean isRecent(@Nullable Known known, long awakeMs) {
+        return known != null && awakeMs - known.awakeMs < KNOWN_FOR_MS;
+    }
+
+    /** The plots in hand were corrected by the old bias, so they must not be tested again. */
+    private void rest(long awakeMs) {
+        samples.clear();
+        searches = 0;
+        isUrgent = false;
+        startAwakeMs = awakeMs + REST_MS;
+    }
+
+    /** The samples with the fewest tracks in reach propose the shifts. */
+    private @Nullable Shift find(Predicate<Shift> isAllowed, double leastLogRatio) {
+        // A shift towards where tracks merely lie thicker gains a little on every plot, so the bar rises with their
+        // number.
+        record Scored(Shift shift, double logRatio) {}
+        double unshifted = Math.max(0, logRatio(new Shift(0, 0)));
+        return samples.stream()
+                .sorted(Comparator.comparingInt(sample -> sample.residuals.size()))
+                .limit(PROPOSING_SAMPLES)
+                .flatMap(sample -> sample.residuals.stream().map(sample::shiftOnto))
+                .filter(isAllowed)
+                .map(shift -> new Scored(shift, logRatio(shift)))
+                .max(Comparator.comparingDouble(Scored::logRatio))
+                .map(best -> refine(refine(best.shift)))
+                .filter(shift ->
+                        logRatio(shift) - unshifted > Math.max(leastLogRatio, samples.size()) && matchesMost(shift))
+                .orElse(null);
+    }
+
+    private boolean matchesMost(Shift shift) {
+        return samples.stream().filter(one -> one.logRatio(shift) > SHARP_MATCH).count() > samples.size() / 2;
+    }
+
+    /** The mean of the shifts that agree with one, each weighted by what it says of each component. */
+    private Shift refine(Shift shift) {
+        double first = 0;
+        double second = 0;
+        double firstWeight = 0;
+        double secondWeight = 0;
+        for (Sample sample : samples) {
+            for (Measurement residual : sample.residuals) {
+                if (sample.distanceSquared(residual, shift) < MATCH_SQUARED) {
+                    Shift own = sample.shiftOnto(residual);
+                    firstWeight += sample.axes.first().information(residual);
+                    first += sample.axes.first().information(residual) * own.first;
+                    secondWeight += sample.axes.second().information(residual);
+                    second += sample.axes.second().information(residual) * own.second;
+                }
+            }
+        }
+        return firstWeight > 0 && secondWeight > 0 ? new Shift(first / firstWeight, second / secondWeight) : shift;
+    }
+
+    private double logRatio(Shift shift) {
+        return samples.stream().mapToDouble(sample -> sample.logRatio(shift)).sum();
+    }
+}

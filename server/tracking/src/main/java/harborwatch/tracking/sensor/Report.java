@@ -1,0 +1,220 @@
+package harborwatch.tracking.sensor;
+
+import static harborwatch.tracking.geometry.Numbers.square;
+
+import harborwatch.model.Emergency;
+import harborwatch.model.Identity;
+import harborwatch.model.Kind;
+import harborwatch.model.Observations;
+import harborwatch.tracking.geometry.Measurement;
+import harborwatch.tracking.geometry.Numbers;
+import harborwatch.tracking.geometry.Position;
+import harborwatch.tracking.identity.Identities;
+import harborwatch.tracking.state.AwakeClock;
+import harborwatch.tracking.state.Track;
+import it.unimi.dsi.fastutil.HashCommon;
+import org.jspecify.annotations.Nullable;
+
+/** An observation with its sensor's bias and clock corrected and its gaps filled. Reused, to save garbage. */
+public final class Report {
+    private static final double LEAST_ERROR_M = 1.5;
+    private static final double LARGEST_ERROR_M = 20_000;
+    /** Ships lie closer together than such a plot can tell apart. */
+    private static final double COARSE_M = 60;
+
+    private static final double COARSE_RATIO = 2.5;
+    /** This outlasts a storm's silence. */
+    private static final long SHARP_FOR_MS = 45_000;
+
+    /** At this density a false plot often lies in a ship's gate. */
+    private static final double DENSE_CLUTTER_PER_M2 = 1e-5;
+
+    private static final double REACH_SIGMAS = 4;
+    private static final double ASSUMED_REACH_M = 400;
+
+    private static final double SPEED_ERROR_MPS = 0.4;
+    private static final double COURSE_ERROR_RADIANS = 0.05;
+    private static final double FASTEST_MPS = 1_500;
+    /** Many feeds cut their times to whole seconds. */
+    private static final double WHOLE_SECOND_VARIANCE = 0.12;
+
+    private static final double AIRBORNE_M = 120;
+    /** Closer to a pole, the report's north is not the track's. */
+    private static final int BEARINGS_HOLD_E7 = 899_700_000;
+
+    public Sensor sensor;
+    public Patch patch;
+    /** Its row in the queue. */
+    public int row;
+
+    public long sensorTimeMs;
+    public long timeMs;
+    /** When it came, or if it is late, when it should have. A track's silence counts from then. */
+    public long dueAwakeMs;
+
+    private boolean late;
+    /** In s2. */
+    public double timeVariance;
+
+    public long scan;
+    public final Position position = new Position();
+    public final Measurement error = new Measurement();
+    public boolean statesError;
+    /** The radius of a circle as large as its error ellipse. */
+    public float errorM;
+    /** Set if the plot fell where rain or the like is suspected. */
+    public ClutterMap.@Nullable Cell clutter;
+    /** For a coarse plot, the sharp track that it is most likely of. */
+    public @Nullable Track explainedBy;
+    /** Its variance is zero if none was measured. */
+    public final Measurement velocity = new Measurement();
+
+    public float altM;
+    public Kind kind = Kind.UNKNOWN;
+    public long identity;
+
+    public @Nullable String identityText;
+
+    /** Of its position as it was sent. */
+    public int fingerprint;
+
+    Report(Sensor sensor, Patch patch) {
+        this.sensor = sensor;
+        this.patch = patch;
+    }
+
+    void read(Observations batch, int batchRow, Sensor source, Patch sourcePatch, AwakeClock clock) {
+        row = batchRow;
+        sensor = source;
+        patch = sourcePatch;
+        sensorTimeMs = batch.time[row];
+        timeMs = sensorTimeMs - (long) (sensor.clockS.value() * 1000);
+        timeVariance = sensor.clockVariance() + (sensorTimeMs % 1000 == 0 ? WHOLE_SECOND_VARIANCE : 0);
+        long latenessMs = sensor.latenessMs(sensorTimeMs, clock.nowMs());
+        late = latenessMs > 0;
+        dueAwakeMs = clock.awakeMs() - latenessMs;
+        scan = batch.scan[row];
+        altM = batch.altM[row];
+        kind = Kind.of(batch.kind[row]);
+        identity = batch.identity[row];
+        identityText = batch.identityText[row];
+        fingerprint = fingerprint(batch.latE7[row], batch.lonE7[row]);
+        position.set(batch.latE7[row], batch.lonE7[row]);
+        boolean bearingsHold = Math.abs(position.latE7) < BEARINGS_HOLD_E7;
+        readError(batch, bearingsHold);
+        readVelocity(batch.speedMps[row], bearingsHold ? batch.courseDeg[row] : Float.NaN);
+        if (!hasIdentity() && bearingsHold) {
+            sensor.survey(position.latE7, position.lonE7, sensorTimeMs);
+            errorModel().correct(this);
+        }
+        findClutter();
+        errorM = (float) Math.sqrt(Math.sqrt(error.determinant()));
+    }
+
+    public static int fingerprint(int latE7, int lonE7) {
+        return HashCommon.mix(latE7) + lonE7;
+    }
+
+    ErrorModel errorModel() {
+        return sensor.radar == null ? patch : sensor.radar;
+    }
+
+    public boolean hasIdentity() {
+        return identity != Identity.NONE;
+    }
+
+    /** True if it came well after its sensor's reports usually do. Such a report is evidence of the past only. */
+    public boolean isLate() {
+        return late;
+    }
+
+    public void findClutter() {
+        clutter = hasIdentity() ? null : sensor.clutterMap.at(position.latE7, position.lonE7, timeMs);
+    }
+
+    public boolean isInHeavyClutter() {
+        return clutter != null && clutter.alarm.isBelieved();
+    }
+
+    public boolean isInDenseClutter() {
+        return suspectedClutterPerM2() > DENSE_CLUTTER_PER_M2;
+    }
+
+    public double suspectedClutterPerM2() {
+        return clutter == null ? 0 : clutter.perM2();
+    }
+
+    public double clutterPerM2() {
+        return Math.max(isInHeavyClutter() ? suspectedClutterPerM2() : 0, patch.clutterPerM2());
+    }
+
+    /** What the plot costs as clutter, when it is weighed as evidence. */
+    public double clutterCost() {
+        return isInHeavyClutter() ? -Numbers.roughLog(clutterPerM2()) : patch.clutterCost();
+    }
+
+    public boolean isBeacon() {
+        return hasIdentity() && Emergency.ofBeacon(identity) != Emergency.NONE;
+    }
+
+    public boolean isCoarse() {
+        return statesError && errorM > COARSE_M;
+    }
+
+    /** True for a coarse plot, if far sharper reports feed the track. */
+    public boolean addsNothingTo(Track track) {
+        return isCoarse()
+                && errorM > COARSE_RATIO * track.lastErrorM
+                && (timeMs - track.timeMs < SHARP_FOR_MS || Identities.isFresh(track, timeMs));
+    }
+
+    /** True for a fix whose error is neither stated nor learnt. */
+    public boolean isErrorAssumed() {
+        return !statesError && !sensor.fixScatter.isLearnt();
+    }
+
+    /** How far from its object a fix may lie. */
+    public double reachM() {
+        return Math.max(REACH_SIGMAS * Math.sqrt(error.ee), isErrorAssumed() ? ASSUMED_REACH_M : 0);
+    }
+
+    public boolean hasVelocity() {
+        return velocity.ee > 0;
+    }
+
+    public boolean isAirborne() {
+        boolean hasAircraftAddress = identity >= Identity.icao(0) && Identity.isPacked(identity);
+        return kind == Kind.AIRCRAFT || (kind != Kind.VESSEL && (altM > AIRBORNE_M || hasAircraftAddress));
+    }
+
+    private void readError(Observations batch, boolean bearingsHold) {
+        statesError = !Float.isNaN(batch.errM[row]);
+
+        double major = statesError
+                ? Numbers.clamp(batch.errM[row], LEAST_ERROR_M, LARGEST_ERROR_M)
+                : hasIdentity() ? sensor.fixScatter.metres() : sensor.plotScatter.metres();
+        float axisDeg = batch.errAxisDeg[row];
+        if (Float.isNaN(axisDeg) || Float.isNaN(batch.errMinorM[row]) || !bearingsHold) {
+            error.spread(major * major, 0, major * major);
+            return;
+        }
+        double minor = Numbers.clamp(batch.errMinorM[row], LEAST_ERROR_M + major / 100, LARGEST_ERROR_M);
+        error.spread(minor * minor, 0, minor * minor)
+                .widenAlong(
+                        Numbers.sineOfDegrees(axisDeg),
+                        Numbers.cosineOfDegrees(axisDeg),
+                        major * major - minor * minor);
+    }
+
+    private void readVelocity(float speedMps, float courseDeg) {
+        if (speedMps < SPEED_ERROR_MPS && Float.isNaN(courseDeg)) {
+            velocity.at(0, 0).spread(square(SPEED_ERROR_MPS), 0, square(SPEED_ERROR_MPS));
+        } else if (speedMps < FASTEST_MPS && !Float.isNaN(courseDeg)) {
+            double variance = square(SPEED_ERROR_MPS) + square(COURSE_ERROR_RADIANS * speedMps);
+            velocity.at(speedMps * Numbers.sineOfDegrees(courseDeg), speedMps * Numbers.cosineOfDegrees(courseDeg))
+                    .spread(variance, 0, variance);
+        } else {
+            velocity.at(0, 0).spread(0, 0, 0);
+        }
+    }
+}

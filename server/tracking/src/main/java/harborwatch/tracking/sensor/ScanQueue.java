@@ -1,0 +1,146 @@
+package harborwatch.tracking.sensor;
+
+import harborwatch.model.Observations;
+import harborwatch.tracking.state.AwakeClock;
+import harborwatch.tracking.state.Track;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Collects a step's observations, and hands them out oldest first, one scan of one sensor at a time. */
+public final class ScanQueue {
+    // A sort key is a sensor's rank, a time and an index.
+    private static final int INDEX_BITS = 20;
+    private static final int TIME_BITS = 23;
+    private static final int MOST_PER_SORT = 1 << INDEX_BITS;
+
+    /** All of the step's, including those that have been drained. */
+    public final Observations observations = new Observations();
+
+    private final IntArrayList hops = new IntArrayList();
+    private final Sensors sensors;
+    private final AwakeClock clock;
+    private final List<Sensor> ranked = new ArrayList<>();
+    private final LongArrayList rowKeys = new LongArrayList();
+    private final LongArrayList scanKeys = new LongArrayList();
+    private final IntArrayList scanStarts = new IntArrayList();
+    private final List<Report> spareReports = new ArrayList<>();
+
+    private int drained;
+
+    public ScanQueue(Sensors sensors, AwakeClock clock) {
+        this.sensors = sensors;
+        this.clock = clock;
+    }
+
+    public void add(Observations batch) {
+        observations.addAll(batch);
+        hops.size(observations.size());
+    }
+
+    public void addForwarded(Observations batch, byte[] hopsSoFar) {
+        observations.addAll(batch);
+        for (byte count : hopsSoFar) {
+            hops.add(count);
+        }
+    }
+
+    /** How many times a report has been forwarded. */
+    public int hops(Report report) {
+        return hops.getInt(report.row);
+    }
+
+    /** The reports are valid during the call only. */
+    public void drain(Consumer<List<Report>> onScan) {
+        for (int base = drained; base < observations.size(); base += MOST_PER_SORT) {
+            sortBySensorAndTime(base, Math.min(observations.size() - base, MOST_PER_SORT));
+            splitIntoScans(base);
+            for (int i = 0; i < scanKeys.size(); i++) {
+                int scan = index(scanKeys.getLong(i));
+                onScan.accept(read(base, scanStarts.getInt(scan), scanStarts.getInt(scan + 1)));
+            }
+            ranked.forEach(sensor -> sensor.rank = Track.NONE);
+            ranked.clear();
+        }
+        drained = observations.size();
+    }
+
+    /** Drops the last step's observations. */
+    public void clear() {
+        observations.clear();
+        hops.clear();
+        drained = 0;
+    }
+
+    private void sortBySensorAndTime(int base, int count) {
+        rowKeys.clear();
+        Sensor sensor = null;
+        for (int i = 0; i < count; i++) {
+            String name = observations.sensor[base + i];
+            if (sensor == null || !name.equals(observations.sensor[base + i - 1])) {
+                sensor = sensors.named(name);
+                if (sensor.rank == Track.NONE) {
+                    sensor.rank = ranked.size();
+                    ranked.add(sensor);
+                }
+            }
+            rowKeys.add((long) sensor.rank << (TIME_BITS + INDEX_BITS) | timeKey(base + i) | i);
+        }
+        Arrays.sort(rowKeys.elements(), 0, count);
+    }
+
+    private void splitIntoScans(int base) {
+        scanKeys.clear();
+        scanStarts.clear();
+        int next = 0;
+        while (next < rowKeys.size()) {
+            int first = base + index(rowKeys.getLong(next));
+            Sensor sensor = sensorOf(next);
+            long number = observations.scan[first];
+            long lastMs = number == Observations.NO_SCAN
+                    ? observations.time[first] + sensor.rhythm.sameScanMs()
+                    : Long.MAX_VALUE;
+            scanKeys.add(timeKey(first) | scanStarts.size());
+            scanStarts.add(next);
+            while (++next < rowKeys.size() && sensorOf(next).rank == sensor.rank) {
+                int row = base + index(rowKeys.getLong(next));
+                if (observations.scan[row] != number || observations.time[row] > lastMs) {
+                    break;
+                }
+            }
+        }
+        scanStarts.add(next);
+        Arrays.sort(scanKeys.elements(), 0, scanKeys.size());
+    }
+
+    private List<Report> read(int base, int from, int to) {
+        Sensor sensor = sensorOf(from);
+        sensor.settle();
+        for (int i = 0; i < to - from; i++) {
+            int row = base + index(rowKeys.getLong(from + i));
+            Patch patch = sensors.patchAt(sensor, observations.latE7[row], observations.lonE7[row]);
+            if (i == spareReports.size()) {
+                spareReports.add(new Report(sensor, patch));
+            }
+            spareReports.get(i).read(observations, row, sensor, patch, clock);
+        }
+        sensor.advance(spareReports.get(to - from - 1).sensorTimeMs, clock.nowMs());
+        return spareReports.subList(0, to - from);
+    }
+
+    private Sensor sensorOf(int sorted) {
+        return ranked.get((int) (rowKeys.getLong(sorted) >>> (TIME_BITS + INDEX_BITS)));
+    }
+
+    private long timeKey(int row) {
+        long fromNow = observations.time[row] - clock.nowMs() + (1 << (TIME_BITS - 1));
+        return (long) Math.clamp(fromNow, 0, (1 << TIME_BITS) - 1) << INDEX_BITS;
+    }
+
+    private static int index(long key) {
+        return (int) key & (MOST_PER_SORT - 1);
+    }
+}

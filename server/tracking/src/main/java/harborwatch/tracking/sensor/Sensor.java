@@ -1,0 +1,231 @@
+package harborwatch.tracking.sensor;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.Correction;
+import harborwatch.tracking.SensorEstimate;
+import harborwatch.tracking.Tuning;
+import harborwatch.tracking.geometry.Numbers;
+import harborwatch.tracking.geometry.Position;
+import harborwatch.tracking.state.Track;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** What has been learnt about one sensor, from its reports alone. */
+public final class Sensor {
+    /** A scan's pieces can overtake each other by this much. */
+    private static final double REORDERING_MS = 900;
+
+    /** A scan's time is foreseen no better than this. */
+    private static final int TIMING_MS = 100;
+
+    private static final double CLOCK_PRIOR_S2 = 0.15;
+    private static final double CLOCK_DRIFT_S2 = 3e-5;
+    private static final double LARGEST_CLOCK_S = 2.32;
+    private static final double CLOCK_JITTER_S2 = 0.002;
+    private static final double SILENCE_MS = 2_500;
+    private static final long STEADY_WITHIN_MS = 2_000;
+    private static final long STEADY_FOR_MS = 5_000;
+    private static final double SETTLING_MS = 1_500;
+    private static final double DELAY_MEMORY_MS = 60_000;
+    private static final long PATCH_WRITTEN_MS = 90_000;
+    private static final int MOST_PATCHES_WRITTEN = 500;
+    private static final int IS_RADAR = 1;
+    private static final int HAS_CLUTTER = 2;
+
+    public final String name;
+    /** The same at every tracker, and never zero. */
+    public final int key;
+
+    /** Its reports are corrections. */
+    public final boolean isSupervisor;
+
+    public final Rhythm rhythm = new Rhythm();
+    /** How far its clock is ahead, which puts every plot behind its track by that much of its motion. */
+    public final Bias clockS = new Bias(CLOCK_PRIOR_S2, CLOCK_DRIFT_S2, LARGEST_CLOCK_S);
+
+    final Long2ObjectOpenHashMap<Patch> patches = new Long2ObjectOpenHashMap<>(4);
+    public final ClutterMap clutterMap = new ClutterMap();
+    public final Scatter fixScatter = new Scatter(5, 20, 60);
+    /** Over all its cover, for tiles in which too few plots have fallen to tell. */
+    final Scatter plotScatter = new Scatter(10, 40, 180);
+
+    long heardAwakeMs;
+    /** For how long it has reported, its silences left out. */
+    long watchedMs;
+
+    /** How many reports its clock and bias have been learnt from. */
+    long residuals;
+    /** The {@code Pace} in the patch that it last fed, which a new patch starts from. */
+    public double plots;
+    /** Its place among the sensors of the batch being sorted. */
+    int rank = Track.NONE;
+
+    /** Set once the sensor is known to be a rotating radar. */
+    public @Nullable Radar radar;
+
+    /** The last jump of the bias in one of its patches, which the others have most likely made too. */
+    BiasJump.@Nullable Known lastJump;
+
+    /** True once it has reported a moving transponder at the same time as another sensor, which no late relay does. */
+    public boolean isPrompt;
+
+    private final SiteFinder siteFinder = new SiteFinder();
+    private final Position site = new Position();
+    private long progressMs;
+    private long progressedAtMs;
+    private double usualDelayMs = Double.NaN;
+    private long steadyDelayMs = Integer.MIN_VALUE;
+    private long steadySinceMs;
+    private long flowingSinceMs;
+
+    Sensor(String name, int key) {
+        this.name = name;
+        this.key = key;
+        isSupervisor = name.startsWith(Correction.SENSOR_PREFIX);
+    }
+
+    /** Follows the newest report of a scan. After a silence, the backlog's gaps say nothing about tracks. */
+    void advance(long timeMs, long nowMs) {
+        if (Double.isNaN(usualDelayMs)) {
+            usualDelayMs = (double) Math.min(nowMs - timeMs, 1_000);
+            flowingSinceMs = timeMs;
+        } else if (timeMs <= progressMs) {
+            return;
+        } else {
+            double stepMs = Math.min((double) (timeMs - progressMs), SILENCE_MS);
+            if (nowMs - progressMs > usualDelayMs + rhythm.periodMs() + SILENCE_MS) {
+                flowingSinceMs = (long) (nowMs - usualDelayMs + SETTLING_MS);
+            }
+            watchedMs += (long) stepMs;
+            // A backlog covers much of the sensor's time in little of ours, and says nothing of the usual delay.
+            double heldMs = Numbers.clamp(
+                    (double) Math.min(timeMs - progressMs, nowMs - progressedAtMs), 0, DELAY_MEMORY_MS / 4);
+            usualDelayMs += heldMs / DELAY_MEMORY_MS * (nowMs - timeMs - usualDelayMs);
+        }
+        followSteadyDelay(nowMs - timeMs, nowMs);
+        progressMs = timeMs;
+        progressedAtMs = nowMs;
+    }
+
+    /** By how much a report has overrun the sensor's usual delay, or zero if that is not enough to call it late. */
+    long latenessMs(long timeMs, long nowMs) {
+        double overrunMs = nowMs - timeMs - (usualDelayMs > 0 ? usualDelayMs : 0);
+        return overrunMs > Tuning.LATE_MS ? (long) overrunMs : 0;
+    }
+
+    /** A delay that holds is the link's own, such as a relay's. That of a backlog falls as the backlog is sent. */
+    private void followSteadyDelay(long delayMs, long nowMs) {
+        if (Math.abs(delayMs - steadyDelayMs) > Math.max(STEADY_WITHIN_MS, delayMs / 4)) {
+            steadyDelayMs = delayMs;
+            steadySinceMs = nowMs;
+        } else if (nowMs - steadySinceMs > STEADY_FOR_MS && Math.abs(delayMs - usualDelayMs) > STEADY_WITHIN_MS) {
+            usualDelayMs = (double) delayMs;
+        }
+    }
+
+    /** Its place in a set of sensors that is kept in one word. Two sensors may share one. */
+    public long bit() {
+        return 1L << (key >>> 1);
+    }
+
+    /** The time of its newest report. */
+    public long progressMs() {
+        return progressMs;
+    }
+
+    /** How many later scans at a place have been made, and have had time to arrive whole. */
+    public int scansArrivedSince(int timeMs, long nowMs) {
+        long completeMs = Math.min(progressMs + TIMING_MS, (long) (nowMs - usualDelayMs - REORDERING_MS));
+        return (int) (((int) completeMs - timeMs) * rhythm.scansPerMs() - (rhythm.isRegular() ? 0 : 1));
+    }
+
+    double clockVariance() {
+        return clockS.variance() + CLOCK_JITTER_S2;
+    }
+
+    void survey(int latE7, int lonE7, long timeMs) {
+        if (rhythm.isRegular() && siteFinder.offer(latE7, lonE7, timeMs, rhythm.periodMs(), site)) {
+            radar = radar == null ? new Radar() : radar;
+            radar.site.set(site.latE7, site.lonE7);
+        }
+    }
+
+    /** Call it between scans. */
+    void settle() {
+        clockS.settle();
+        fixScatter.settle();
+        plotScatter.settle();
+        if (radar != null) {
+            radar.settle();
+        }
+    }
+
+    void upkeep(long elapsedMs) {
+        rhythm.upkeep(elapsedMs);
+        clutterMap.upkeep(progressMs);
+        clockS.age(elapsedMs * 1e-3);
+        if (radar != null) {
+            radar.age(elapsedMs * 1e-3);
+        }
+    }
+
+    boolean hasHeavyClutter() {
+        return clutterMap.isBelievedAt(progressMs);
+    }
+
+    SensorEstimate estimate() {
+        return new SensorEstimate(
+                name,
+                (float) residuals,
+                clockS.isSettled() ? (float) (clockS.value() * 1000) : Float.NaN,
+                radar == null ? Float.NaN : (float) radar.rangeM.value(),
+                radar == null ? Float.NaN : (float) Math.toDegrees(radar.bearingRad.value()));
+    }
+
+    /** How many later scans at a place fell in the sensor's last silence, or before it. */
+    public int scansLostSince(int timeMs) {
+        return wasFlowingAt(timeMs) ? 0 : (int) (((int) flowingSinceMs - timeMs) * rhythm.scansPerMs());
+    }
+
+    public boolean wasFlowingAt(int timeMs) {
+        return progressMs - flowingSinceMs > 3_600_000 || timeMs - (int) flowingSinceMs >= 0;
+    }
+
+    /** Its progress is left out: it is as of now, and the reader will see for itself. */
+    void write(ByteWriter out, long awakeMs) {
+        out.putVarint(residuals).putByte((radar == null ? 0 : IS_RADAR) | (hasHeavyClutter() ? HAS_CLUTTER : 0));
+        if (radar != null) {
+            radar.write(out);
+        }
+        rhythm.write(out);
+        clockS.write(out);
+        fixScatter.write(out);
+        plotScatter.write(out);
+        var written = patches.long2ObjectEntrySet().stream()
+                .filter(entry -> awakeMs - entry.getValue().usedAwakeMs < PATCH_WRITTEN_MS)
+                .limit(MOST_PATCHES_WRITTEN)
+                .toList();
+        out.putVarint(written.size());
+        written.forEach(entry -> entry.getValue().write(out.putLong(entry.getLongKey())));
+    }
+
+    void read(ByteReader in, long awakeMs) {
+        heardAwakeMs = awakeMs;
+        // The strays that are read were counted by another tracker, and most likely for long.
+        watchedMs += 2 * Patch.CLUTTER_MEMORY_MS;
+        residuals = in.getVarint();
+        int flags = in.getByte();
+        radar = (flags & IS_RADAR) == 0 ? null : new Radar().read(in);
+        if ((flags & HAS_CLUTTER) != 0) {
+            clutterMap.inherit();
+        }
+        rhythm.read(in);
+        clockS.read(in);
+        fixScatter.read(in);
+        plotScatter.read(in);
+        for (int left = in.getCount(); left > 0; left--) {
+            patches.put(in.getLong(), new Patch(this, awakeMs).read(in, awakeMs));
+        }
+    }
+}

@@ -1,0 +1,269 @@
+package harborwatch.tracking.state;
+
+import harborwatch.model.Condition;
+import harborwatch.model.Kind;
+import harborwatch.model.Lineage;
+import harborwatch.model.Revisions;
+import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
+import harborwatch.model.TrackedObservations;
+import harborwatch.tracking.identity.Identities;
+import harborwatch.tracking.sensor.Report;
+import harborwatch.tracking.sensor.ScanQueue;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** One step's rows and lineage. A track gets its row and its next version when it first changes in the step. */
+public final class Changes {
+    private static final int ROWS_AT_ONCE = 64;
+    private static final long STALE_MS = 3_000;
+    private static final double SHARP_FIX_REACH_M = 100;
+
+    public final TrackRows rows = new TrackRows();
+    public final Lineage lineage = new Lineage();
+    public final Revisions revisions = new Revisions();
+
+    private final Tracks tracks;
+    private final ScanQueue queue;
+    private final LongArrayList appliedTo = new LongArrayList();
+    private final LongSupplier newTrackIds;
+
+    private final RowCodec codec;
+    private final List<Track> changed = new ArrayList<>();
+    private boolean sealed;
+
+    public Changes(Tracks tracks, ScanQueue queue, LongSupplier newTrackIds) {
+        this.tracks = tracks;
+        this.queue = queue;
+        this.newTrackIds = newTrackIds;
+
+        codec = new RowCodec(tracks);
+    }
+
+    /** Drops the last step's output, which its reader is done with. */
+    public void reopen() {
+        if (sealed) {
+            rows.clear();
+            lineage.clear();
+            revisions.clear();
+            queue.clear();
+            appliedTo.clear();
+            sealed = false;
+        }
+    }
+
+    public void touch(Track track) {
+        if (track.row == Track.NONE) {
+            if (track.isCandidate()) {
+                tracks.name(track, newTrackIds.getAsLong());
+            }
+            track.version++;
+            track.row = rows.add(track.id);
+            changed.add(track);
+        }
+    }
+
+    public void apply(Track track, Report report) {
+        touch(track);
+        lineage.add(track.row, report.sensor.name, queue.observations.seq[report.row]);
+        appliedTo.size(queue.observations.size());
+        appliedTo.set(report.row, track.id);
+    }
+
+    public TrackedObservations observations() {
+        appliedTo.size(queue.observations.size());
+        return new TrackedObservations(queue.observations, appliedTo);
+    }
+
+    /** Gives a track a history, and a row for points of its trail to belong to. */
+    public Revisions revise(Track track) {
+        track.wasEverShown = true;
+        touch(track);
+        return revisions;
+    }
+
+    /** Takes in what a report says of its object, besides where it is. */
+    public void describe(Track track, Report report) {
+        track.lastErrorM = report.errorM;
+        track.lastSensorKey = report.sensor.key;
+        if (report.kind != Kind.UNKNOWN && (track.kind == Kind.UNKNOWN || report.hasIdentity())) {
+            track.kind = report.kind;
+        }
+        if (!Float.isNaN(report.altM)) {
+            track.altM = report.altM;
+        }
+        if (report.hasIdentity()) {
+            hear(track, report);
+        }
+        char condition = queue.observations.condition[report.row];
+        if (report.hasIdentity() || condition != Condition.NONE) {
+            Conditions.hear(track, condition, report.identity, report.timeMs);
+        }
+    }
+
+    private void hear(Track track, Report fix) {
+        track.fixReachM = (float) fix.reachM();
+        track.fixBefore = track.lastFix;
+        track.lastFix = fix.fingerprint;
+        if (!track.hasIdentity()) {
+            Track holder = tracks.holders.first(fix.identity);
+            if (!Identities.claims(track, fix, holder)) {
+                return;
+            }
+            if (holder != null && Identities.succeeds(track, fix, holder)) {
+                boolean followsNothing = Identities.awaitsFix(holder, fix.timeMs);
+                if (followsNothing) {
+                    tracks.trails.absorb(track, holder, track.timeMs);
+                }
+                disown(holder, track);
+                if (followsNothing) {
+                    finish(holder, Status.ENDED, 0);
+                }
+            }
+            tracks.holders.bind(track, fix.identity, fix.identityText);
+            Identities.begin(track, fix);
+        }
+        Identities.note(track, fix);
+        tracks.relays.remember(track, fix);
+    }
+
+    /**
+     * Takes the id and the identity from a track that plots have carried off its transponder's object. It goes on under
+     * a new id. The old one goes to an heir that is on that object, or else ends.
+     */
+    public void disown(Track holder, @Nullable Track heir) {
+        if (heir != null && !heir.isGhost() && holder.wasEverLive) {
+            closeId(heir, Status.MERGED, holder.id);
+            touch(holder);
+            long id = holder.id;
+            tracks.unname(holder);
+            tracks.name(heir, id);
+            heir.version = holder.version;
+            heir.birthMs = holder.birthMs;
+            heir.wasEverLive = true;
+            heir.label = holder.label;
+            heir.identityIntervalS = holder.identityIntervalS;
+            if (!heir.hasIdentity()) {
+                copyFixes(holder, heir);
+            }
+            heir.row = holder.row;
+            holder.row = Track.NONE;
+        } else {
+            closeId(holder, Status.ENDED, 0);
+        }
+        tracks.holders.unbind(holder);
+        holder.label = null;
+        holder.fixCourse = null;
+        holder.identityIntervalS = 0;
+        holder.condition = Condition.NONE;
+        holder.flags &= ~TrackRows.FLAG_IDENTITY_CONFLICT;
+        holder.version = 0;
+        touch(holder);
+    }
+
+    /** Gives a track the identity of another on its object, and what that one's fixes said. */
+    private void copyFixes(Track from, Track to) {
+        if (!to.hasIdentity()) {
+            tracks.holders.bind(to, from.identity, from.identityText);
+            to.namedMs = from.namedMs;
+        }
+        to.identityTimeMs = from.identityTimeMs;
+        to.identityIntervalS = Math.max(to.identityIntervalS, from.identityIntervalS);
+        to.fixCourse = from.fixCourse;
+        to.fixSensors = from.fixSensors;
+        to.hits = Math.max(to.hits, from.hits);
+        Conditions.hear(to, from.condition, from.identity, from.conditionTimeMs);
+    }
+
+    /** Writes the last row of a track's id, and leaves the track with none. */
+    public void closeId(Track track, Status last, long survivor) {
+        touch(track);
+        int row = track.row;
+        Status status = track.status;
+        track.status = last;
+        flush(track);
+        track.status = status;
+        if (last == Status.MERGED) {
+            rows.setMergedInto(row, survivor);
+        }
+        tracks.unname(track);
+    }
+
+    /** Writes the track's row now, if it has changed, since the track is about to leave. */
+    public void flush(Track track) {
+        if (track.row != Track.NONE) {
+            codec.writeChange(track, rows, track.row);
+            track.row = Track.NONE;
+        }
+    }
+
+    public void finish(Track track, Status status, long survivor) {
+        closeId(track, status, survivor);
+        track.status = status;
+        tracks.remove(track);
+    }
+
+    /** Makes one of two of our tracks. The senior id survives, with the better of the two states. */
+    public void merge(Track one, Track other) {
+        if (Identities.conflict(one, other)) {
+            return;
+        }
+        Track survivor = one.outranks(other) ? one : other;
+        Track merged = survivor == one ? other : one;
+        mergeInto(merged, survivor, isBetterInformed(merged, survivor));
+    }
+
+    /** With {@code takesOver}, the survivor gets the other's state. */
+    public void mergeInto(Track merged, Track survivor, boolean takesOver) {
+        tracks.trails.absorb(survivor, merged, takesOver ? merged.timeMs : survivor.timeMs);
+        if (takesOver) {
+            survivor.isBehind = merged.isBehind;
+            survivor.leap = merged.leap;
+            tracks.filters.copy(merged, survivor);
+            tracks.detections.copy(merged, survivor);
+            survivor.missesInARow = merged.missesInARow;
+        }
+        if (merged.hasIdentity() && (!survivor.hasIdentity() || merged.identityTimeMs > survivor.identityTimeMs)) {
+            copyFixes(merged, survivor);
+        }
+        if (merged.condition != Condition.NONE) {
+            Conditions.hear(survivor, merged.condition, merged.identity, merged.conditionTimeMs);
+        }
+        survivor.kind = survivor.kind == Kind.UNKNOWN ? merged.kind : survivor.kind;
+        survivor.score = Math.max(survivor.score, merged.score);
+        survivor.heardAwakeMs = Math.max(survivor.heardAwakeMs, merged.heardAwakeMs);
+        if (!survivor.isPublishedLive() && (merged.isLive() || merged.isUnconfirmed)) {
+            survivor.isUnconfirmed = merged.isUnconfirmed;
+        }
+        survivor.status = merged.isLive() ? Status.LIVE : survivor.status;
+        touch(survivor);
+        tracks.index.follow(survivor);
+        finish(merged, Status.MERGED, survivor.id);
+    }
+
+    private static boolean isBetterInformed(Track track, Track other) {
+        if (Math.abs(track.timeMs - other.timeMs) > STALE_MS) {
+            return track.timeMs > other.timeMs;
+        }
+        if ((track.leap == null) != (other.leap == null)) {
+            return track.leap == null;
+        }
+        boolean fixesAreSharp = Math.max(track.fixReachM, other.fixReachM) < SHARP_FIX_REACH_M;
+        return (track.hasIdentity() != other.hasIdentity() && fixesAreSharp)
+                ? track.hasIdentity()
+                : track.score + Math.min(track.hits, 15) > other.score + Math.min(other.hits, 15);
+    }
+
+    public void seal() {
+        for (int from = 0; from < changed.size(); from += ROWS_AT_ONCE) {
+            List<Track> some = changed.subList(from, Math.min(from + ROWS_AT_ONCE, changed.size()));
+            tracks.prefetch.forRows(some);
+            some.forEach(this::flush);
+        }
+        changed.clear();
+        sealed = true;
+    }
+}

@@ -1,0 +1,39 @@
+package harborwatch.tracking.state;
+
+import harborwatch.tracking.geometry.Offset;
+import harborwatch.tracking.sensor.Report;
+
+/** Where a track was at one time, and how it was moving. */
+public record Course(long timeMs, int latE7, int lonE7, float eastMps, float northMps, float errM) {
+    public static Course of(Track track) {
+        return new Course(track.timeMs, track.latE7, track.lonE7, track.eastMps, track.northMps, track.errM);
+    }
+
+    /** A fix's own, with its track's velocity if it has none. */
+    public static Course of(Report fix, Track track) {
+        return new Course(
+                fix.timeMs,
+                fix.position.latE7,
+                fix.position.lonE7,
+                fix.hasVelocity() ? (float) fix.velocity.east : track.eastMps,
+                fix.hasVelocity() ? (float) fix.velocity.north : track.northMps,
+                (float) Math.sqrt(fix.error.ee));
+    }
+
+    public double speedMps() {
+        return Math.sqrt(eastMps * eastMps + northMps * northMps);
+    }
+
+    /** How far a track is from where this course leads. */
+    public double distanceTo(Track track) {
+        return distanceTo(track.timeMs, track.latE7, track.lonE7);
+    }
+
+    public double distanceTo(long atMs, int toLatE7, int toLonE7) {
+        double seconds = (atMs - timeMs) * 1e-3;
+        Offset offset = new Offset().between(latE7, lonE7, toLatE7, toLonE7);
+        offset.east -= eastMps * seconds;
+        offset.north -= northMps * seconds;
+        return offset.length();
+    }
+}

@@ -1,0 +1,259 @@
+package harborwatch.tracking.state;
+
+import harborwatch.model.FormatException;
+import harborwatch.model.Identity;
+import harborwatch.model.Kind;
+import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
+import harborwatch.tracking.existence.Suspicion;
+import harborwatch.tracking.filtering.Gaussian;
+import harborwatch.tracking.geometry.Numbers;
+import harborwatch.tracking.sensor.Report;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
+
+/**
+ * Packs a track into a row, and back. The memo holds the covariance as a Cholesky factor in half floats, which is
+ * a valid covariance however it is rounded.
+ *
+ * <pre>
+ * memo 0  factor xx, yx, yy, ux
+ *      1  factor uy, uu, vx, vy
+ *      2  factor vu, vv; birth time (32 bits)
+ *      3  bytes: format and stillness, agility, score, hits and usual gap, misses and four flags, identity interval; identity age (16)
+ * </pre>
+ */
+public final class RowCodec {
+    private static final int FORMAT = 1;
+    private static final long MEMO_EVERY_MS = 4_096;
+    private static final double LEAST_VARIANCE = 1e-4;
+    private static final double LARGEST_HALF_FLOAT = 65_000;
+    /** A row does not say how sharp its reports were. A settled track is about this much sharper. */
+    private static final float REPORT_ERRORS = 3;
+
+    private static final double SCORE_UNITS = 4;
+    private static final int IDENTITY_AGE_UNIT_MS = 100;
+    /** The low bits of a birth time span 49.7 days. An older track is written as this old. */
+    private static final long OLDEST_MS = 49 * 86_400_000L;
+
+    private static final double SHORTEST_GAP_MS = 500;
+    /** An unconfirmed track that is live to the tracker. */
+    private static final int DEMOTED = 0x10;
+    /** A kind that was only read off the speed must not come back as one that a sensor stated. */
+    private static final int KIND_INFERRED = 0x20;
+
+    private static final int PROVEN_DISTINCT = 0x40;
+    private static final int EVER_LIVE = 0x80;
+    /** No vessel is this fast, whatever its track's velocity error. */
+    private static final double SURELY_FLYING_MPS = 55;
+
+    private final Tracks tracks;
+    private final Gaussian belief = new Gaussian();
+
+    /** By slot: a hash of what decides on a new memo, plus the version, as of the last change. */
+    private long[] stamps = {};
+
+    public RowCodec(Tracks tracks) {
+        this.tracks = tracks;
+    }
+
+    public void write(Track track, TrackRows rows, int row) {
+        writeUpdate(track, rows, row);
+        writeMemo(track, rows, row);
+    }
+
+    /** A settled track's memo changes little, so a worker that takes over can start from one a few seconds old. */
+    void writeChange(Track track, TrackRows rows, int row) {
+        writeUpdate(track, rows, row);
+        // The id spreads the tracks' turns over the period.
+        long period = (track.timeMs + (HashCommon.mix(track.id) >>> 48)) / MEMO_EVERY_MS;
+        long standing = (long) rows.labels(row) << 8
+                | Math.min(track.hits, 15) << 3
+                | (track.isLive() ? 4 : 0)
+                | (track.isProvenDistinct ? 2 : 0)
+                | (track.wasEverLive ? 1 : 0);
+        long stamp = HashCommon.murmurHash3(
+                HashCommon.murmurHash3(track.id + track.identity * 31) + (period << 32 | standing));
+        if (track.slot >= stamps.length) {
+            stamps = Arrays.copyOf(stamps, 2 * track.slot + 2);
+        }
+        // A version that was published by another tracker meanwhile breaks the count.
+        boolean isAsBefore = stamps[track.slot] + 1 == stamp + track.version;
+        stamps[track.slot] = stamp + track.version;
+        if (!track.status.isFinal() && !(isAsBefore && track.isLive())) {
+            writeMemo(track, rows, row);
+        }
+    }
+
+    private static boolean flies(Track track) {
+        return track.kind == Kind.UNKNOWN && track.isLive() && track.speedMps() > SURELY_FLYING_MPS + 3 * track.errMps;
+    }
+
+    private static void writeUpdate(Track track, TrackRows rows, int row) {
+        boolean unconfirmed = track.isUnconfirmed && !track.status.isFinal();
+        track.wasEverShown |= track.wasEverLive || unconfirmed;
+        int flags = track.flags
+                | (track.wasEverShown ? TrackRows.FLAG_WAS_SHOWN : 0)
+                | (track.label != null ? TrackRows.FLAG_IDENTITY_CORRECTED : 0)
+                | (track.isSuppressed ? TrackRows.FLAG_SUPPRESSED : 0)
+                | (unconfirmed ? TrackRows.FLAG_UNCONFIRMED : 0);
+        Status status = unconfirmed ? Status.TENTATIVE : track.status;
+        rows.setHead(row, track.version, status, flies(track) ? Kind.AIRCRAFT : track.kind, flags);
+        rows.setPosition(row, track.timeMs, track.latE7, track.lonE7, track.errM, track.altM);
+        rows.setCondition(row, track.condition);
+        rows.setVelocity(row, track.eastMps, track.northMps);
+        if (track.label == null) {
+            rows.setIdentity(row, track.identity, track.identityText);
+        } else {
+            rows.setIdentity(row, track.label.identity(), track.label.text());
+        }
+    }
+
+    private void writeMemo(Track track, TrackRows rows, int row) {
+        Gaussian p = tracks.filters.mixture(track, belief);
+        double xx = root(p.xx);
+        double yx = p.xy / xx;
+        double ux = p.xu / xx;
+        double vx = p.xv / xx;
+        double yy = root(p.yy - yx * yx);
+        double uy = (p.yu - ux * yx) / yy;
+        double vy = (p.yv - vx * yx) / yy;
+        double uu = root(p.uu - ux * ux - uy * uy);
+        double vu = (p.uv - vx * ux - vy * uy) / uu;
+        double vv = root(p.vv - vx * vx - vy * vy - vu * vu);
+        rows.setMemo(row, 0, half(xx) | half(yx) << 16 | half(yy) << 32 | half(ux) << 48);
+        rows.setMemo(row, 1, half(uy) | half(uu) << 16 | half(vx) << 32 | half(vy) << 48);
+        rows.setMemo(row, 2, half(vu) | half(vv) << 16 | Math.max(track.birthMs, track.timeMs - OLDEST_MS) << 32);
+        long identityAge = Math.clamp((track.timeMs - track.identityTimeMs) / IDENTITY_AGE_UNIT_MS, 0, 0xffff);
+        rows.setMemo(
+                row,
+                3,
+                FORMAT
+                        | octet(tracks.filters.stillness(track) * 16) << 4
+                        | octet(tracks.filters.agility(track) * 255) << 8
+                        | octet(track.score * SCORE_UNITS + 128) << 16
+                        | octet(Math.min(track.hits, 15)) << 24
+                        | nibble(track.usualGapMs) << 28
+                        | octet(Math.min(track.missesInARow, DEMOTED - 1)
+                                        | (rows.isUnconfirmed(row) && track.isLive() ? DEMOTED : 0)
+                                        | (flies(track) ? KIND_INFERRED : 0)
+                                        | (track.isProvenDistinct ? PROVEN_DISTINCT : 0)
+                                        | (track.wasEverLive ? EVER_LIVE : 0))
+                                << 32
+                        | octet(Math.ceil(track.identityIntervalS)) << 40
+                        | identityAge << 48);
+    }
+
+    /** Makes or overwrites the track that a row describes, and indexes it. */
+    public Track read(TrackRows rows, int row, AwakeClock clock) {
+        if ((rows.memo(row, 3) & 0xf) != FORMAT) {
+            throw new FormatException("track %s has format version %d; this program reads version %d"
+                    .formatted(TrackRows.idText(rows.id(row)), rows.memo(row, 3) & 0xf, FORMAT));
+        }
+        Track known = tracks.withId(rows.id(row));
+        Track track = known == null ? tracks.add() : known;
+        if (known != null) {
+            tracks.trails.mark(track, rows.time(row));
+        }
+        track.version = rows.version(row);
+        track.isUnconfirmed = rows.isUnconfirmed(row);
+        boolean demoted = track.isUnconfirmed && (octet(rows.memo(row, 3), 4) & DEMOTED) != 0;
+        track.status = demoted ? Status.LIVE : rows.status(row);
+        if (demoted) {
+            Suspicion.resume(track, clock);
+        }
+        track.kind = (octet(rows.memo(row, 3), 4) & KIND_INFERRED) != 0 ? Kind.UNKNOWN : rows.kind(row);
+        track.flags = rows.flags(row) & (TrackRows.FLAG_COASTING | TrackRows.FLAG_IDENTITY_CONFLICT);
+        track.isSuppressed = (rows.flags(row) & TrackRows.FLAG_SUPPRESSED) != 0;
+        track.wasEverShown = rows.wasEverShown(row);
+        track.timeMs = rows.time(row);
+        track.latE7 = rows.latE7(row);
+        track.lonE7 = rows.lonE7(row);
+        track.condition = rows.condition(row);
+        track.conditionTimeMs = track.timeMs;
+        track.altM = rows.altM(row);
+        track.heardAwakeMs = clock.awakeMs();
+        track.leap = null;
+        // A corrected track's row has no room for its transponder's identity, which the next fix gives it again.
+        boolean corrected = (rows.flags(row) & TrackRows.FLAG_IDENTITY_CORRECTED) != 0;
+        track.label = corrected ? new Track.Label(rows.identity(row), rows.identityText(row)) : null;
+        tracks.holders.bind(
+                track, corrected ? Identity.NONE : rows.identity(row), corrected ? null : rows.identityText(row));
+
+        long counts = rows.memo(row, 3);
+        long ageMs = Integer.toUnsignedLong((int) (track.timeMs - (rows.memo(row, 2) >> 32)));
+        track.namedMs = track.birthMs = track.timeMs - (ageMs > OLDEST_MS ? (int) ageMs : ageMs);
+        track.score = (float) ((octet(counts, 2) - 128) / SCORE_UNITS);
+        track.hits = octet(counts, 3) & 0xf;
+        track.usualGapMs = (float) (SHORTEST_GAP_MS * Math.pow(2, (octet(counts, 3) >> 4) / 2.0));
+        track.missesInARow = octet(counts, 4) & (DEMOTED - 1);
+        track.isProvenDistinct = (octet(counts, 4) & PROVEN_DISTINCT) != 0;
+        // The track of a lone fix lies exactly on it.
+        track.fixBefore = Report.fingerprint(track.latE7, track.lonE7);
+        track.wasEverLive = (octet(counts, 4) & EVER_LIVE) != 0;
+        track.identityIntervalS = corrected ? 0 : octet(counts, 5);
+        track.identityTimeMs = track.timeMs - (counts >>> 48) * IDENTITY_AGE_UNIT_MS;
+        tracks.filters.start(track, readBelief(rows, row), octet(counts, 1) / 255.0, (octet(counts, 0) >> 4) / 15.2);
+        track.fixCourse = track.hasIdentity() ? Course.of(track) : null;
+        track.lastErrorM = REPORT_ERRORS * track.errM;
+        tracks.index.follow(track);
+        if (known == null) {
+            tracks.name(track, rows.id(row));
+            tracks.index.followTrail(track);
+        }
+        return track;
+    }
+
+    private Gaussian readBelief(TrackRows rows, int row) {
+        double xx = half(rows.memo(row, 0), 0);
+        double yx = half(rows.memo(row, 0), 1);
+        double yy = half(rows.memo(row, 0), 2);
+        double ux = half(rows.memo(row, 0), 3);
+        double uy = half(rows.memo(row, 1), 0);
+        double uu = half(rows.memo(row, 1), 1);
+        double vx = half(rows.memo(row, 1), 2);
+        double vy = half(rows.memo(row, 1), 3);
+        double vu = half(rows.memo(row, 2), 0);
+        double vv = half(rows.memo(row, 2), 1);
+        belief.x = 0;
+        belief.y = 0;
+        belief.u = rows.eastMps(row);
+        belief.v = rows.northMps(row);
+        belief.xx = xx * xx;
+        belief.xy = xx * yx;
+        belief.xu = xx * ux;
+        belief.xv = xx * vx;
+        belief.yy = yx * yx + yy * yy;
+        belief.yu = yx * ux + yy * uy;
+        belief.yv = yx * vx + yy * vy;
+        belief.uu = ux * ux + uy * uy + uu * uu;
+        belief.uv = ux * vx + uy * vy + uu * vu;
+        belief.vv = vx * vx + vy * vy + vu * vu + vv * vv;
+        return belief;
+    }
+
+    private static double root(double variance) {
+        return Math.sqrt(variance > LEAST_VARIANCE ? variance : LEAST_VARIANCE);
+    }
+
+    private static long half(double value) {
+        return Float.floatToFloat16((float) Numbers.clamp(value, -LARGEST_HALF_FLOAT, LARGEST_HALF_FLOAT)) & 0xffffL;
+    }
+
+    private static double half(long word, int place) {
+        return Float.float16ToFloat((short) (word >>> (16 * place)));
+    }
+
+    /** Half octaves above the shortest gap, rounded up. */
+    private static long nibble(double gapMs) {
+        return (long) Numbers.clamp(Numbers.roughLog((gapMs + 1) / SHORTEST_GAP_MS) * 2.885 + 0.9, 0, 15);
+    }
+
+    private static long octet(double value) {
+        return (long) Numbers.clamp(value, 0, 255);
+    }
+
+    private static int octet(long word, int place) {
+        return (int) (word >>> (8 * place)) & 0xff;
+    }
+}

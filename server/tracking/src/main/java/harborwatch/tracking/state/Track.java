@@ -1,0 +1,338 @@
+package harborwatch.tracking.state;
+
+import harborwatch.model.Condition;
+import harborwatch.model.Emergency;
+import harborwatch.model.Identity;
+import harborwatch.model.Kind;
+import harborwatch.model.Status;
+import harborwatch.tracking.anchorage.Mooring;
+import harborwatch.tracking.edges.Borders;
+import harborwatch.tracking.filtering.Leap;
+import harborwatch.tracking.filtering.Motion;
+import harborwatch.tracking.filtering.Trail;
+import harborwatch.tracking.geometry.Position;
+import harborwatch.tracking.sensor.Patch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The bookkeeping of one track, ours or a neighbour's. Its filter, its scans and its place in the index are in flat
+ * arrays, at its slot. Times that end in {@code AwakeMs} are by the {@link AwakeClock}; others are event times.
+ */
+public final class Track {
+    public static final int NONE = -1;
+
+    private static final float COARSE_M = 250;
+    private static final float COARSER = 5;
+    /** A row cannot tell ages much above these 40 days apart. */
+    private static final long OLDEST_RANKED_MS = 40 * 86_400_000L;
+
+    public final int slot;
+    /** Zero for a candidate that no observation has met yet. */
+    public long id;
+
+    public long version;
+    public Status status = Status.TENTATIVE;
+    /** It is published as unconfirmed. The tracker's own rules go by the status, which may be live all the same. */
+    public boolean isUnconfirmed;
+
+    public Kind kind = Kind.UNKNOWN;
+    public int flags;
+    /** The neighbour that owns the track, if it is a ghost. */
+    public int ghostOf = NONE;
+
+    /** The trackers in whose cells its reports could fall, and when they were found. */
+    public int[] neighbours = Borders.NOBODY;
+
+    public long surveyedMs = Long.MIN_VALUE;
+    public int surveyedHits;
+    public int reviews;
+    /** For how many reviews in a row a neighbour has shown a junior double of it. */
+    public int reviewsDoubled;
+
+    public long timeMs;
+    public int latE7;
+    public int lonE7;
+    public float eastMps;
+    public float northMps;
+    public float errM;
+    public float errMps;
+    public float altM = Float.NaN;
+
+    public @Nullable Trail trail;
+    /** The time of its trail's newest waypoint. */
+    public int waypointMs;
+    /** True if its newest report came late. */
+    public boolean isBehind;
+    /** When a late report last came, and how much they have added to its trail since that was refiltered. */
+    public long lateAwakeMs = Long.MIN_VALUE;
+
+    public float trailGain;
+    /** What late reports say for its object having been there, as log odds. */
+    public float lateEvidence;
+
+    /** Where its last plot fell. */
+    public @Nullable Patch patch;
+
+    /** Set while it is in a crowded anchorage. */
+    public @Nullable Mooring mooring;
+
+    /** Set while a leap of it is in doubt. */
+    public @Nullable Leap leap;
+
+    /** The fading count of its plots, as of the last, and since when they have been counted; see {@code Pace}. */
+    public float plots;
+
+    public long plotAwakeMs;
+    public long countedAwakeMs;
+
+    /** The log odds that the object exists. */
+    public float score;
+    /** What its last plot added to that. */
+    public float lastGain;
+
+    /** The recent mean of its plots' squared distances, which is 2 if the filter is right. */
+    public float misfit = 2;
+
+    /** The last residual, in standard deviations, and how well those of different sensors have agreed. */
+    public float pullEast;
+
+    public float pullNorth;
+    public float pullAgreement;
+
+    // Running means over its plots; see Contest.
+    public int contests;
+    public float evidence = 5;
+    public float lastingEvidence = 5;
+    public float certainty = 1;
+    public float crowding;
+    public float anchorage;
+
+    /** The running mean of its odds of being a double. */
+    public float suspicion;
+    /** The gap to its nearest neighbour, or that of a recent closer pass. */
+    public float nearestM = Float.MAX_VALUE;
+
+    /** When it was last hidden on suspicion, and when it was last doubted. */
+    public long hiddenAwakeMs = Long.MIN_VALUE;
+
+    public long doubtedAwakeMs = Long.MIN_VALUE;
+
+    public int hits;
+    /** How often a sensor has seen it again, which a wrong idea of its speed does not survive. */
+    public int repeats;
+
+    public int repeatedMs;
+    public int missesInARow;
+    public boolean mayLieInConvoy = true;
+    public boolean wasEverLive;
+    /** Live or unconfirmed, so that history has it. */
+    public boolean wasEverShown;
+    /** True once scans have told it from a near neighbour. It outlives a failover, which the scans do not. */
+    public boolean isProvenDistinct;
+    /** The time of its first report, by which every tracker ranks two tracks alike. */
+    public long birthMs;
+    /** The low bits of the time from which its scans are known: its birth, or the last failover. */
+    public int watchedSinceMs;
+    /** When an observation last came, or for a ghost a word from its owner. */
+    public long heardAwakeMs;
+
+    /** The longest recent time between two of its reports. */
+    public float usualGapMs;
+
+    public int lastSensorKey;
+    /** The error of the last report that it took in. */
+    public float lastErrorM;
+
+    /** Until when it is not handed on. */
+    public long stayAwakeMs;
+
+    public long identity = Identity.NONE;
+
+    public @Nullable String identityText;
+
+    public @Nullable Track nextWithIdentity;
+
+    /** Its {@link Condition}, and when that was stated. */
+    char condition;
+
+    long conditionTimeMs;
+
+    /** The times of its first fix and of its newest. */
+    public long namedMs;
+
+    /** What a supervisor has said that it is. This is published, while the tracker goes by what it hears. */
+    public @Nullable Label label;
+
+    /** A supervisor has removed its object from the picture; see {@code Corrections}. */
+    public boolean isSuppressed;
+
+    public long identityTimeMs;
+    /** Where its last fix put it. */
+    public @Nullable Course fixCourse;
+    /** The last of its fixes that a relay has repeated, at the time of the repeat. */
+    public @Nullable Course relayedFix;
+    /** The sensors that have heard its transponder, by {@code Sensor.bit}; none for a track that was read from a row. */
+    public long fixSensors;
+
+    public float identityIntervalS;
+
+    /** An identity that one report has claimed for this track, while another track holds it. */
+    public long claimedIdentity = Identity.NONE;
+
+    public long claimTimeMs;
+    /** Fingerprints of the last two positions, by which a second reception of one transmission is known. */
+    public int lastFix;
+
+    public int fixBefore;
+    public boolean lastFixWasFarOff;
+    public boolean lastFixFitted = true;
+    /** How far from its object the last fix may have been. */
+    public float fixReachM;
+    /** When its fixes last put it on an object that may have a track already. */
+    public long correctedMs;
+
+    /** This step's row, and this scan's column in the assignment. */
+    public int row = NONE;
+
+    public int column = NONE;
+
+    /** The identity is {@link Identity#NONE} if it has been cleared. */
+    public record Label(long identity, @Nullable String text) {}
+
+    public Track(int slot) {
+        this.slot = slot;
+    }
+
+    /** Reads fields from all over the object; see {@link Prefetch}. */
+    int fetch() {
+        return (int) timeMs
+                + latE7
+                + column
+                + hits
+                + (int) identityTimeMs
+                + status.ordinal()
+                + (int) certainty
+                + (int) countedAwakeMs;
+    }
+
+    /** Starts its clocks. */
+    public void begin(long firstMs, long awakeMs) {
+        timeMs = firstMs;
+        birthMs = firstMs;
+        watchedSinceMs = (int) firstMs;
+        heardAwakeMs = countedAwakeMs = awakeMs;
+    }
+
+    public boolean isGhost() {
+        return ghostOf != NONE;
+    }
+
+    public boolean isLive() {
+        return status == Status.LIVE;
+    }
+
+    boolean isPublishedLive() {
+        return isLive() && !isUnconfirmed;
+    }
+
+    public boolean isCandidate() {
+        return id == 0;
+    }
+
+    /** True while the {@code Census} supports its place and its ship. */
+    public boolean isMoored() {
+        return mooring != null && mooring.holds;
+    }
+
+    public boolean hasIdentity() {
+        return identity != Identity.NONE;
+    }
+
+    /** A beacon is small and adrift, so no plot and no other track is its own. */
+    public boolean isBeacon() {
+        return hasIdentity() && Emergency.ofBeacon(identity) != Emergency.NONE;
+    }
+
+    public boolean isInDistress() {
+        return Condition.emergency(condition) != Emergency.NONE;
+    }
+
+    public boolean isLoneFix() {
+        return hasIdentity() && hits == 1;
+    }
+
+    /** True if it lives on plots that are far less sharp than ships are apart. */
+    public boolean isCoarse() {
+        return lastErrorM > COARSE_M && !hasIdentity() && !isFlying();
+    }
+
+    public boolean isFarCoarserThan(Track other) {
+        return isCoarse() && lastErrorM > COARSER * other.lastErrorM;
+    }
+
+    public boolean isFlying() {
+        return speedSquared() > Motion.FASTEST_VESSEL_MPS * Motion.FASTEST_VESSEL_MPS;
+    }
+
+    public boolean differsInNatureFrom(Track other) {
+        return (kind != other.kind && kind != Kind.UNKNOWN && other.kind != Kind.UNKNOWN)
+                || Math.abs(altM - other.altM) > 500;
+    }
+
+    public double speedSquared() {
+        return eastMps * eastMps + northMps * northMps;
+    }
+
+    /** From 0 to 1: how much it moves, among tracks that lie still. */
+    public double weaving() {
+        return anchorage * anchorage * Math.min(speedSquared() / 4, 1);
+    }
+
+    public double speedMps() {
+        return Math.sqrt(speedSquared());
+    }
+
+    /** The time from its first report to its newest. */
+    public long spanMs() {
+        return Math.max(0, timeMs - birthMs);
+    }
+
+    /** The whole of a time near the track's own, from its low bits. */
+    public long timeOf(int lowBits) {
+        return timeMs + (lowBits - (int) timeMs);
+    }
+
+    public int watchedFor(int untilMs) {
+        return untilMs - watchedSinceMs < -60_000 ? Integer.MAX_VALUE : untilMs - watchedSinceMs;
+    }
+
+    /** How long a silence is unlike this track. It needs no knowledge of sensors, so it holds after a failover too. */
+    public long overdueMs() {
+        return 1_200 + (long) (1.3 * usualGapMs);
+    }
+
+    public boolean isOverdue(long awakeMs) {
+        return awakeMs - heardAwakeMs > overdueMs();
+    }
+
+    /** The fixed rule for which of two ids survives a merge. */
+    public boolean outranks(Track other) {
+        if (isInDistress() != other.isInDistress()) {
+            return isInDistress();
+        }
+        if ((label == null) != (other.label == null)) {
+            return label != null;
+        }
+        if (wasEverLive != other.wasEverLive) {
+            return wasEverLive;
+        }
+        boolean bothAreOld = Math.min(spanMs(), other.spanMs()) > OLDEST_RANKED_MS;
+        return (birthMs == other.birthMs || bothAreOld) ? id < other.id : birthMs < other.birthMs;
+    }
+
+    /** Where the track would be at a time, if it held its course. */
+    public Position positionAt(long atMs, Position into) {
+        double seconds = (atMs - timeMs) * 1e-3;
+        return into.set(latE7, lonE7).move(eastMps * seconds, northMps * seconds);
+    }
+}

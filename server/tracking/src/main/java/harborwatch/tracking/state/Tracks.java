@@ -1,0 +1,114 @@
+package harborwatch.tracking.state;
+
+import harborwatch.tracking.anchorage.Census;
+import harborwatch.tracking.existence.Detections;
+import harborwatch.tracking.filtering.Filters;
+import harborwatch.tracking.filtering.Gaussian;
+import harborwatch.tracking.filtering.Trails;
+import harborwatch.tracking.gating.TrackIndex;
+import harborwatch.tracking.identity.Holders;
+import harborwatch.tracking.identity.Relays;
+import harborwatch.tracking.sensor.RadarCover;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** All tracks and ghosts, by slot and by id, with the flat arrays that hold the rest of their state. */
+public final class Tracks {
+    public final Filters filters = new Filters();
+    public final Detections detections = new Detections();
+    public final Trails trails = new Trails(filters);
+    public final TrackIndex index;
+    public final Holders holders = new Holders();
+    public final Relays relays = new Relays();
+
+    public final RadarCover radarCover;
+    public final Census census;
+    public final Prefetch prefetch = new Prefetch(this);
+
+    private final Long2ObjectOpenHashMap<Track> byId = new Long2ObjectOpenHashMap<>();
+    private final IntArrayList freeSlots = new IntArrayList();
+    private @Nullable Track[] bySlot = new Track[16];
+    private int slots;
+
+    public Tracks(AwakeClock clock) {
+        index = new TrackIndex(trails, clock);
+        census = new Census(this, clock);
+        radarCover = new RadarCover(clock);
+    }
+
+    /** A blank track. The caller starts its filter and then indexes it. */
+    public Track add() {
+        int slot = freeSlots.isEmpty() ? slots++ : freeSlots.popInt();
+        if (slot == bySlot.length) {
+            bySlot = Arrays.copyOf(bySlot, 2 * slot);
+        }
+        var track = new Track(slot);
+        bySlot[slot] = track;
+        detections.clear(track);
+        return track;
+    }
+
+    void name(Track track, long id) {
+        track.id = id;
+        byId.put(id, track);
+    }
+
+    /** Leaves a track with no id, like a candidate. */
+    void unname(Track track) {
+        byId.remove(track.id);
+        track.id = 0;
+    }
+
+    public void remove(Track track) {
+        byId.remove(track.id);
+        holders.unbind(track);
+        index.remove(track);
+        bySlot[track.slot] = null;
+        freeSlots.add(track.slot);
+    }
+
+    public boolean holds(Track track) {
+        return at(track.slot) == track;
+    }
+
+    public @Nullable Track at(int slot) {
+        return bySlot[slot];
+    }
+
+    public @Nullable Track withId(long id) {
+        return byId.get(id);
+    }
+
+    /** How many slots have ever been in use. */
+    public int slots() {
+        return slots;
+    }
+
+    public int size() {
+        return slots - freeSlots.size();
+    }
+
+    /** The action may remove tracks. */
+    public void forEach(Consumer<Track> action) {
+        for (int slot = 0; slot < slots; slot++) {
+            Track track = bySlot[slot];
+            if (track != null) {
+                action.accept(track);
+            }
+        }
+    }
+
+    /** Sets where a track was or will be, measured from its position. Returns true if that was read off its trail. */
+    public boolean locate(Track track, long timeMs, Gaussian into) {
+        if (track.timeMs - timeMs >= Trails.PAST_MS
+                && (trails.locate(track, timeMs, filters.stillness(track), into)
+                        || trails.extend(track, timeMs, filters.stillness(track), into))) {
+            return true;
+        }
+        filters.predict(track, timeMs, into);
+        return false;
+    }
+}
