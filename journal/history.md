@@ -54,3 +54,20 @@ Two expiries cannot show a level, so we also drove one store with 120 quarters o
 41. It levelled off at 1.2 to 1.4 times what was kept. Compacting the range after each deletion gave 1.0 to 1.1 times, for about
 70% more writing, but must not run on the shard's thread, and was not built. The deletion has to be flushed apart from a minute's
 data, as it is today: flushed together, the store reached 2.7 times.
+
+## A read by id that went back
+
+The read took the newest update from the open minutes, and went to the store only if there was none. But a busy shard takes 10 s to store a minute
+and a quiet one does it at once, so for those seconds only the older update was in an open minute. Any update now only bounds how far back the
+stores are searched. Retention had the same hole, since shards drop an era at different moments: each now says what it has dropped.
+
+A shard also kept a set of the tracks that it had seen live, and a track that arrived hidden was not in it. Passing the set along with transfers
+was one option. A flag in the row needs no state, and took the set and its look-ups away.
+
+The simulation missed both because it had no history. With reads by id it finds the second within a few seeds. The first it did not find in 200
+small seeds, because a shard with under 128 tracks stores a minute in one step. That planted bug runs with 400 objects.
+
+**Ended tracks** have one more empty key for each identity and era. Names are not stored with them: a name is looked up to its identities first, so
+a ship whose name the cluster has forgotten is found only by its identity. A seventh element in each point would have broken clients that read points as
+numbers, so identities are given as spans beside them. For the ends of a playback, points made up at `from` and `to` would have reached exports, so the
+real neighbours are given as `before` and `after`.

@@ -58,3 +58,41 @@ place of 0.7 s. Each figure is the p99 of one `faults overload --objects 12000` 
 | --- | --- | --- |
 | 55% of every 10 ms | 2.4 and 1.9 s | 3.1 and 5.3 s |
 | 30% | 6.8 and 57 s | 29 and 29 s |
+
+## A handoff from a shard that then fails
+
+"A silent shard holds up no other" was not quite true. A worker sent a track on as soon as it knew that the release was committed. If it
+died then with most of its replicas, the receiver's commits depended on one that no survivor knew to be committed, and every stream waited.
+`LostMajorityTest` shows it in 3 seeds of 3. Its first versions passed without the fix: a stream that was already open had fetched the commit from
+the worker, or the kill took the receiver's worker too.
+
+| option | why not |
+| --- | --- |
+| Publish the receiver's commits without the tracks that came | The cursor must name those tracks, and their rows come out later under an older epoch, which breaks another promise. |
+| Publish all, and drop the sender's older rows when they come | Their lineage must be listed exactly once. |
+| **Send a transfer only once a record appended after its commit is committed too** | Chosen. A majority then knows. It costs a tick, and only where shards have different replicas. |
+
+It is not complete: if exactly the replicas that know are lost, no live node has the commit, and nothing can publish it.
+
+## Readers that stop
+
+3,000 of them killed a node with a heap of 1.5 GB. Each held 2 MB of its own, two pages of each log, and megabytes in the kernel. Now four at a
+time may catch up, and unread pieces are counted once against a twelfth of the heap. With that alone the node lived, but the kernel held 2.7 GB for
+the sockets, 0.7% was refused and the p99 was 1.25 s. A fixed send buffer would have capped distant readers, so the server moved to Netty's epoll
+transport for `TCP_NOTSENT_LOWAT`: 80 MB in the kernel, nothing refused, and 0.21 s. One run each, at 40,000 a second on a busy machine.
+
+## 410 or 503
+
+Two rebuilt replicas outvoted a paused one that still had the cursor. Only all replicas together can now say "gone". That alone would leave a
+day-old cursor at 503 for as long as a node is dead, so a cursor carries its time, and from 15 minutes a majority is enough.
+
+## The compact form, and leaving a node
+
+Rows are differences from the row before in the same commit, so a commit is still encoded once for all readers, and any reader can start
+anywhere. Differences from a track's last update would be smaller, but need state for each reader, and were not built. JSON went from about 290
+to 235 ns an update, by a polynomial for the course and no division by a variable; what is left is spread over its twenty fields.
+
+The client used to bear 0.7 s of silence when sending and 1 s when reading. It now bears 0.25 and 0.3 s, and twice as long each time that this runs out again
+soon. A send that is given up is left running, since breaking it costs a TLS handshake. A second stream beside the first was not built: moving
+costs one round trip, and cursors make it exact. With the reader's node frozen under 400,000 a second, the worst 10 s p99 was 1,019, 1,055 and 1,039 ms in
+0.4.0, and 611, 579 and 487 ms at b6c73e0, in alternating runs on 16 quiet cores.

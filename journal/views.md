@@ -43,3 +43,33 @@ as the nodes warmed, so that gain is not this change's alone. A longer warm-up w
   stays in reads.
 - A node that was frozen for 70 s woke, saw that nobody had asked for its table in 30 s, and unloaded it under an open
   view, which then repeated versions. That timer now runs only while the process does.
+
+## Frames every 50 ms
+
+**The problem.** A report reached the update stream in about 100 ms at the 99th percentile, a local view in 340 and a whole coast in
+1,110. The difference was all waiting for a frame. Five times the frames had to cost about the same.
+
+In a profile at 150,000 a second with 200 officers, the views' thread had 733 samples: 338 applying commits, 305 making frames and 51
+in a sweep of every track for those in transit. Frames allocated two objects for each changed track, and walked every track's object to
+find them. Now each tile has a flat array of stamps, a section is one array of bytes with one of offsets, a viewer copies from it into one
+buffer, tracks in transit have a set, and commits are applied once a frame and not as they come. The same profile then had 459, of which
+264 were the cache misses of applying commits. Removing those needs the rows inside the hash table, and was not built.
+
+**A wrong rule.** Frames should thin out on a node that is short of CPU. The first rule (b6c73e0) made the interval twelve times what a
+frame took. But a frame's work grows with the time that it covers, so at 400,000 a second it ran to its limit on an idle machine: local
+views had a p99 of 315 to 337 ms, no better than before. The interval now follows the time that the thread waited for a core, which is its
+wall time less its CPU time.
+
+**The trade.** A whole coast at four frames a second takes more bytes than at one, and the earlier aim of 1 MB/s is given up for the wait.
+Large JSON views stay at one frame a second, as they take 15 times as much.
+
+## Reads that give way
+
+Eight clients with snapshots and playbacks took the p99 of observations from 0.07 to 0.86 s. Snapshots were written on the event loops that
+take observations, and a playback of 20 MB was copied and encrypted there in one piece.
+
+| option | why not |
+| --- | --- |
+| Threads of low priority | They hold history's lock, which the shard's thread needs, and every collection waits for them. Not tried. |
+| A fixed share of a core | It slows an idle node's replies for nothing. Not tried. |
+| **Rest for six times as long as the task waited for a core** | Chosen. It needs no signal from the workers, and costs nothing while there is room. |
