@@ -131,3 +131,51 @@ third way, for bursts beside a second sender. The old gateway saved everything i
 refusing for too long after a real overload, and starved nodes broke the promise with either. So both problems above stand. Only the rehearsed handshake was kept.
 
 Another attempt should start from this rule: a refusal must never count as evidence of overload. It needs tests with bursty senders and slow uploads.
+
+## One controller, at the worker
+
+Commit 9940ab4 replaced the gateway's throttle and the worker's backlog, shedding and tick. A worker serves senders by fair queueing on measured time, refuses
+only rows that have really waited, and gives gateways a credit by Little's law. The three ways of latching above are seeded tests in `OverloadTest`.
+
+| choice | other option | why |
+| --- | --- | --- |
+| Refuse by real waiting | by forecast, on arrival | Cold code and a new crowd make any forecast too gloomy, just when the work could be absorbed. |
+| Learn each sender's cost from whole steps | time each sender's rows apart | The tracker sorts a step's reports by time, and knows no clock. |
+| Two lengths of queue, as in CoDel | one | A flush needs 2 s. A flood at that length would miss a p99 of 1.5 s. |
+| The gateway refuses only whole bodies | also the rows for one full shard | A repeat must count as saved, and only the worker knows it for one. |
+| Share among senders only | also among a sender's sensors | A 429 never told sensors apart. This is a loss: one stuck sensor now costs its sender's others. |
+
+**The seeded tests passed, and real nodes collapsed.** `harbor-watch faults overload --objects 12000 --no-score` gives each node one core. Each row adds to
+the last, and is one run on AMD EPYC virtual machines unless it gives two. Seeds and machines differ, so only large differences count.
+
+| version | p99, s | flood saved, millions | ordinary reports unsaved, % |
+| --- | --- | --- | --- |
+| 9940ab4 | 22.5 | 0.85 | 2.5 |
+| A first credit of 30,000 rows, for 100,000. Rows beyond credit are refused at once. In overload the client gives up old resends | 2.3 | 1.6 | 2.8 |
+| A pause is not charged to the sender in whose step it fell | 2.4, 2.5 | 1.9, 1.5 | 0.7, 1.5 |
+| **A step takes 1,000 rows if that needs under 150 ms. A new worker allows the long queue** | 2.5 | 2.9 | 0.2 |
+
+The 22 s were spent in the client. Nodes fell silent for half a second as the flood began, most likely in collections. That put rows in doubt, and the queue
+of resends had no limit in time. The last row came from logging each step. Upkeep of 50 ms a step was taken for the cost of its rows, so the next step took
+fewer, each of which then looked dearer: 1.5 ms a row, and 32 rows a step. The test's tracker had no upkeep.
+
+**Refusing reports hardly relieves the tracker.** A used cluster still saves less the more it is offered. We had blamed the throttle, and it is not the
+cause. One tracker ran `tessaly` with 15,000 objects for 30 s, on a random share of the packets, and was timed from second 10:
+
+| share of reports kept | 100% | 50% | 20% | 10% |
+| --- | --- | --- | --- | --- |
+| µs a report | 6.4 | 13.9 | 25.2 | 38.5 |
+| the tracker's time, against the whole load | 1 | 1.09 | 0.79 | 0.60 |
+
+Its time goes by the objects that it follows, and hardly by their reports. So a worker with 60% of the time that it needs saves a tenth of the reports.
+Refusing whole areas would keep the rate up, but would blank them on the officers' screens, where thinning keeps every ship there. It was not built. The other
+cure is a tracker whose upkeep and births cost little.
+
+## Using all the cores
+
+A worker is one thread. Commit 8551a2c had the controller add shards when the workers stayed 65% busy and cores were idle. On three 8-core machines it went from
+6 shards to 15 about 6 s after the load began. It was taken out, for two reasons. Readers that shared the stream with `?shards=` silently missed the new shards,
+which the checker reported as millions of observations never published. And a cold start set it off, adding 264 moves of cells to the worst seconds.
+
+Several trackers behind one log would have neither fault, and would spare the 4 to 5 ms of CPU that each append costs. It was not built. A neighbour's parcel is
+opaque and can be for any of them, so each would need an address that all shards know. `shards_per_node` is therefore still the user's choice.
