@@ -8,9 +8,9 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from audit import record, verdict
+from audit import links, record, verdict
 from audit.api import Api
-from audit.faults import FAULTS, Faults
+from audit.faults import FAULTS, SUITES, Faults
 from audit.local_cluster import COMMAND, LocalCluster
 from audit.log import Log
 from audit.recording import recording
@@ -23,7 +23,8 @@ def parse() -> Namespace:
     local.set_defaults(run=audit_local)
     local.add_argument("--nodes", type=int, default=3)
     local.add_argument("--base-port", type=int, default=8400)
-    local.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS))
+    local.add_argument("--faults", nargs="+", choices=[*SUITES, *FAULTS], default=["crashes"])
+    local.add_argument("--upgrade-from", metavar="PROGRAM", help="begin with this older harbor-watch, and upgrade first")
     remote = modes.add_parser("remote", help="watch a running cluster, which you hurt yourself")
     remote.set_defaults(run=audit_remote)
     remote.add_argument("--url", required=True, help="every node, with commas between")
@@ -42,8 +43,11 @@ def parse() -> Namespace:
         mode.add_argument(
             "--outage", nargs=2, type=float, action="append", metavar=("FROM", "TO"), help="no majority; Unix times"
         )
-    parser.set_defaults(outage=None)
-    return parser.parse_args()
+        mode.add_argument("--slow", nargs=3, type=float, action="append", metavar=("FROM", "TO", "NODE"), help="a slow node")
+    parser.set_defaults(outage=None, slow=None, faults=[], upgrade_from=None)
+    options = parser.parse_args()
+    options.faults = [name for given in options.faults for name in SUITES.get(given, [given])]
+    return options
 
 
 @contextmanager
@@ -52,8 +56,9 @@ def storm(options: Namespace, *access: str) -> Iterator[None]:
         yield
         return
     load = ["--scenario", "tessaly-storm", "--at", "35,18", "--objects", str(options.storm), "--seed", str(options.seed)]
+    program = options.upgrade_from or COMMAND
     with (options.folder / "storm.log").open("wb") as output:
-        simulator = subprocess.Popen([COMMAND, "simulate", *load, *access], stdout=output, stderr=output)
+        simulator = subprocess.Popen([program, "simulate", *load, *access], stdout=output, stderr=output)
     try:
         yield
         if simulator.poll() is not None:
@@ -64,11 +69,13 @@ def storm(options: Namespace, *access: str) -> Iterator[None]:
 
 
 def audit_local(options: Namespace) -> None:
-    cluster = LocalCluster(options.folder, options.nodes, options.base_port)
+    cluster = LocalCluster(options.folder, options.nodes, options.base_port, options.upgrade_from or COMMAND)
     try:
         cluster.start()
+        faults = Faults(cluster, Log(options.folder, "faults"), options.seed)
         with recording(cluster.api(), options.folder, options.seed), storm(options, "--data", str(cluster.data)):
-            Faults(cluster, Log(options.folder, "faults"), options.seed).run(options.faults)
+            faults.run(["upgrade"] * bool(options.upgrade_from) + options.faults)
+        faults.restore()
     finally:
         cluster.stop()
 
@@ -82,6 +89,8 @@ def audit_remote(options: Namespace) -> None:
 
 def main() -> int:
     options = parse()
+    if any(name.endswith("-link") for name in options.faults):
+        links.isolate()
     if options.run:
         if options.folder.exists():
             sys.exit(f"{options.folder} exists already; name a new folder")
@@ -90,6 +99,7 @@ def main() -> int:
         options.run(options)
     kept = record.load(options.folder)
     kept.outages += [(began, ended) for began, ended in options.outage or []]
+    kept.slowdowns += [(began, ended, [int(node)]) for began, ended, node in options.slow or []]
     return 0 if verdict.report(kept) else 1
 
 

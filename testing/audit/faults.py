@@ -4,23 +4,37 @@ import shutil
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
+from dataclasses import replace
 from random import Random
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM, Signals
 
+from audit import links
+from audit.clients.archivist import Archivist
 from audit.geo import s2_token
-from audit.local_cluster import LocalCluster
+from audit.local_cluster import COMMAND, LocalCluster
 from audit.log import Log
 from audit.scenes import SCENES
 
 CALM_S = 6
 RECOVERY_S = 15
 """How long after a majority is back the picture may take to be timely again."""
+HOLD_S = 20
+FINAL_MINUTE_S = 110
+"""After so long, the trails have a final minute."""
+FAKETIME = {
+    "LD_PRELOAD": "/usr/$LIB/faketime/libfaketimeMT.so.1",
+    "FAKETIME_CACHE_DURATION": "1",
+    "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+    "FAKETIME_FORCE_MONOTONIC_FIX": "0",
+}
 
 
 class Faults:
     def __init__(self, cluster: LocalCluster, log: Log, seed: int) -> None:
         self._cluster, self._log, self._random = cluster, log, Random(seed)
+        self._archivist, self._began = Archivist(cluster.api(), log), time.time()
+        self._backup, self._backed_up = str(cluster.folder / "backup"), 0.0
 
     def run(self, names: list[str]) -> None:
         for name in names:
@@ -119,6 +133,102 @@ class Faults:
             self.pause(victims, 2)
             self._log.write("moves", done=list(moves).count(0))
 
+    def impair(self, victims: list[int], action: str, *kinds: int) -> None:
+        """Drops or limits the victims' packets on some kinds of link."""
+        with self._down(victims, SIGTERM, group=links.GROUP):
+            pass
+        self._cluster.wait_until_whole()
+        time.sleep(CALM_S)
+        with self._slowdown(victims), ExitStack() as rules:
+            for kind in kinds:
+                rules.enter_context(links.impaired(self._cluster.base_port + kind, self._cluster.nodes, victims, action))
+            time.sleep(HOLD_S)
+
+    def slow_cpu(self, victims: list[int]) -> None:
+        """Lets the victims run for a tenth of the time, in steps too short to look like a freeze."""
+        with self._slowdown(victims):
+            for _ in range(5 * HOLD_S):
+                self.pause(victims, 0.18)
+                time.sleep(0.02)
+
+    def wrong_clock(self, victims: list[int]) -> None:
+        """Starts the victims an hour ahead, then steps them an hour behind. Each time, another node freezes."""
+        others = [node for node in self._cluster.nodes if node not in victims]
+        self._fake_clocks(victims, "+1h")
+        for offset, other in zip(("-1h", "+0"), others):
+            time.sleep(CALM_S)
+            self.pause([other], 5)
+            self._cluster.wait_until_whole()
+            self._set_clocks(offset)
+
+    def most_clocks(self, victims: list[int]) -> None:
+        """Steps most clocks a month ahead, which is past the history's age, then behind, then right."""
+        for node in self._cluster.nodes:
+            if node not in victims:
+                self._fake_clocks([node], "+0")
+        for offset in ("+30d", "-1h", "+0"):
+            self._set_clocks(offset)
+            time.sleep(2 * CALM_S)
+
+    def upgrade(self, _: list[int]) -> None:
+        self._note_trails()
+        with self._outage():
+            self._cluster.stop()
+            self._log.write("upgraded")
+            self._cluster.program = COMMAND
+            self._cluster.start()
+        self._archivist.trails(self._cluster.api())
+
+    def back_up(self, _: list[int]) -> None:
+        self._note_trails()
+        self._backed_up = time.time()
+        if self._cluster.command("backup", "--mb-per-second", "400", self._backup):
+            self._log.write("failure", what="backup")
+
+    def restore(self) -> None:
+        """Loads the backup, if any, into a new cluster of another size, and reads it with the old cluster's token."""
+        if not self._backed_up:
+            return
+        old = self._cluster
+        self._archivist.trails(old.api())
+        old.stop()
+        (old.folder / "restored").mkdir()
+        new = LocalCluster(old.folder / "restored", len(old.nodes) + 1, old.base_port)
+        try:
+            new.start()
+            if new.command("restore", self._backup):
+                self._log.write("failure", what="restore")
+            api = replace(new.api(), token=old.api().token)
+            Archivist(api, self._log).everything(self._began, saved_by=self._backed_up)
+            self._archivist.trails(api)
+        finally:
+            new.stop()
+
+    def _note_trails(self) -> None:
+        time.sleep(max(0, self._began + FINAL_MINUTE_S - time.time()))
+        self._archivist.choose_trails(self._began)
+        self._archivist.trails(self._cluster.api())
+
+    def _fake_clocks(self, nodes: list[int], offset: str) -> None:
+        self._set_clocks(offset)
+        with self._down(nodes, SIGTERM, FAKETIME | {"FAKETIME_TIMESTAMP_FILE": str(self._cluster.folder / "clock")}):
+            pass
+        self._cluster.wait_until_whole()
+
+    def _set_clocks(self, offset: str) -> None:
+        self._log.write("clocks", offset=offset)
+        draft = self._cluster.folder / "clock.new"
+        draft.write_text(offset)
+        draft.rename(draft.with_suffix(""))
+
+    @contextmanager
+    def _slowdown(self, victims: list[int]) -> Iterator[None]:
+        began = time.time()
+        yield
+        self._cluster.wait_until_whole()
+        time.sleep(CALM_S)
+        self._log.write("slowdown", began=began, ended=time.time(), nodes=victims)
+
     def _wipe(self, victims: list[int]) -> None:
         for node in victims:
             shutil.rmtree(self._cluster.data / f"node-{node}")
@@ -131,12 +241,14 @@ class Faults:
         time.sleep(RECOVERY_S)
 
     @contextmanager
-    def _down(self, victims: list[int], how: Signals = SIGKILL) -> Iterator[None]:
+    def _down(
+        self, victims: list[int], how: Signals = SIGKILL, environment: dict[str, str] | None = None, group: int | None = None
+    ) -> Iterator[None]:
         for node in victims:
             self._cluster.kill(node, how)
         yield
         for node in victims:
-            self._cluster.restart(node)
+            self._cluster.restart(node, environment, group)
 
 
 FAULTS: dict[str, Callable[[Faults, list[int]], None]] = {
@@ -155,4 +267,19 @@ FAULTS: dict[str, Callable[[Faults, list[int]], None]] = {
     "pause-all": Faults.pause_all,
     "kill-all": Faults.kill_all,
     "kill-all-and-wipe": lambda faults, victims: faults.kill_all(victims, wipe=True),
+}
+CRASHES = list(FAULTS)
+FAULTS |= {
+    "backup": Faults.back_up,
+    "peer-link": lambda faults, victims: faults.impair(victims, "drop", links.PEER_PORTS),
+    "log-link": lambda faults, victims: faults.impair(victims, "drop", links.LOG_PORTS),
+    "slow-link": lambda faults, victims: faults.impair(victims, links.TRICKLE, links.PEER_PORTS, links.LOG_PORTS),
+    "slow-cpu": Faults.slow_cpu,
+    "wrong-clock": Faults.wrong_clock,
+    "most-clocks": Faults.most_clocks,
+    "upgrade": Faults.upgrade,
+}
+SUITES = {
+    "crashes": CRASHES,
+    "ailments": ["backup", "peer-link", "log-link", "slow-link", "slow-cpu", "wrong-clock", "most-clocks", "backup"],
 }

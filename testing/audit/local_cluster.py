@@ -24,23 +24,23 @@ def wait_until(what: str, condition: Callable[[], bool]) -> None:
 
 
 class LocalCluster:
-    def __init__(self, folder: Path, size: int, base_port: int) -> None:
+    def __init__(self, folder: Path, size: int, base_port: int, program: str = COMMAND) -> None:
         self.data = folder / "cluster"
         self.nodes = range(1, size + 1)
-        self._folder, self._base_port = folder, base_port
+        self.folder, self.base_port, self.program = folder, base_port, program
         self._processes: list[subprocess.Popen[bytes]] = []
         self._log = Log(folder, "processes")
 
     def api(self) -> Api:
-        urls = tuple(f"http://127.0.0.1:{self._base_port + node}" for node in self.nodes)
+        urls = tuple(f"http://127.0.0.1:{self.base_port + node}" for node in self.nodes)
         return Api(urls, (self.data / "admin.token").read_text().strip())
 
     def start(self) -> None:
-        log = self._spawn("cluster", "--nodes", len(self.nodes), "--data", self.data, "--base-port", self._base_port)
+        log = self._spawn("cluster", "--nodes", len(self.nodes), "--data", self.data, "--base-port", self.base_port)
         wait_until(f"'ready' in {log}", lambda: "ready" in log.read_text().splitlines())
 
-    def restart(self, node: int) -> None:
-        self._spawn("node", self.data / f"node-{node}.yaml")
+    def restart(self, node: int, environment: dict[str, str] | None = None, group: int | None = None) -> None:
+        self._spawn("node", self.data / f"node-{node}.yaml", environment=environment, group=group)
 
     def send(self, node: int, number: signal.Signals) -> None:
         pid = self._pid(node)
@@ -49,7 +49,7 @@ class LocalCluster:
             os.kill(pid, number)
         except ProcessLookupError:
             self._reap()
-            where = f"processes.jsonl and cluster-*.log in {self._folder}"
+            where = f"processes.jsonl and cluster-*.log in {self.folder}"
             raise RuntimeError(f"node {node}, process {pid}, was gone before {number.name}; see {where}") from None
 
     def kill(self, node: int, number: signal.Signals = signal.SIGKILL) -> None:
@@ -73,7 +73,7 @@ class LocalCluster:
         self._reap()
 
     def command(self, *arguments: str) -> int:
-        return subprocess.run([COMMAND, *arguments, "--data", self.data], check=False, stdout=subprocess.DEVNULL).returncode
+        return subprocess.run([self.program, *arguments, "--data", self.data], check=False, stdout=subprocess.DEVNULL).returncode
 
     def wait_until_whole(self) -> None:
         api = self.api()
@@ -95,9 +95,10 @@ class LocalCluster:
             self._processes.remove(process)
             self._log.write("exit", pid=process.pid, status=process.returncode)
 
-    def _spawn(self, *arguments: object) -> Path:
-        log = self._folder / f"{arguments[0]}-{time.time_ns()}.log"
+    def _spawn(self, *arguments: object, environment: dict[str, str] | None = None, group: int | None = None) -> Path:
+        log = self.folder / f"{arguments[0]}-{time.time_ns()}.log"
         with log.open("wb") as output:
-            self._processes.append(subprocess.Popen([COMMAND, *map(str, arguments)], stdout=output, stderr=output))
+            command, variables = [self.program, *map(str, arguments)], os.environ | (environment or {})
+            self._processes.append(subprocess.Popen(command, stdout=output, stderr=output, env=variables, group=group))
         self._log.write("spawn", pid=self._processes[-1].pid, command=[*map(str, arguments)], log=log.name)
         return log

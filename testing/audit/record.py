@@ -67,6 +67,27 @@ class Picture(NamedTuple):
     complete: bool
 
 
+class Lookup(NamedTuple):
+    """A read by id of a track that a snapshot had shown."""
+
+    track: str
+    asked: float
+    answered: float
+    found: Update | None
+
+
+class ReadBack(NamedTuple):
+    """All pages of one query for observations, which must hold those acknowledged before `saved_by`."""
+
+    saved_by: float
+    box: Box
+    span: tuple[int, int]
+    lines: list[Json]
+
+    def covers(self, report: Json) -> bool:
+        return self.span[0] <= report["time"] <= self.span[1] and self.box.holds(report["lat"], report["lon"])
+
+
 @dataclass
 class Record:
     posts: list[Post] = field(default_factory=list)
@@ -77,6 +98,15 @@ class Record:
     """Each shard, epoch and node that the cluster named together."""
     expired_ages_s: list[float] = field(default_factory=list)
     outages: list[tuple[float, float]] = field(default_factory=list)
+    slowdowns: list[tuple[float, float, list[int]]] = field(default_factory=list)
+    """From when to when which nodes were slow."""
+    reports: dict[ObservationId, Json] = field(default_factory=dict)
+    lookups: list[Lookup] = field(default_factory=list)
+    read_backs: list[ReadBack] = field(default_factory=list)
+    trails: dict[str, list[Json]] = field(default_factory=dict)
+    """The replies to each request, in order."""
+    failures: list[str] = field(default_factory=list)
+    upgraded: float = 0
     resumes: int = 0
     faults: int = 0
     cell_moves: int = 0
@@ -114,6 +144,21 @@ def load(folder: Path) -> Record:
                 record.workers |= {(s["id"], s["epoch"], s["worker"]) for s in event["lines"][0] if s.get("worker")}
             case "outage":
                 record.outages.append((event["began"], event["ended"]))
+            case "slowdown":
+                record.slowdowns.append((event["began"], event["ended"], event["nodes"]))
+            case "reports":
+                record.reports |= {(line["sensor"], line["seq"]): line for line in event["lines"]}
+            case "lookup":
+                found = next(map(_update, event["lines"]), None)
+                record.lookups.append(Lookup(event["track"], event["asked"], event["at"], found))
+            case "observations":
+                record.read_backs.append(ReadBack(event["saved_by"], Box(*event["box"]), event["span"], event["lines"]))
+            case "trail":
+                record.trails.setdefault(event["path"], []).append(event["lines"][0])
+            case "failure":
+                record.failures.append(event["what"])
+            case "upgraded":
+                record.upgraded = event["at"]
             case "fault":
                 record.faults += 1
             case "moves":

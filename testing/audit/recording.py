@@ -7,6 +7,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from audit.api import Api
+from audit.clients.archivist import Archivist
 from audit.clients.officer import Officer
 from audit.clients.reader import Reader
 from audit.clients.sender import Sender
@@ -33,6 +34,8 @@ def recording(api: Api, folder: Path, seed: int) -> Iterator[None]:
     for node in range(len(api.urls)):
         readers.append(start("pinned", Reader(api, Log(folder, f"stream-node-{node + 1}")).pinned, stop_reading, node))
         readers.append(start("officer", Officer(api, Log(folder, f"officer-{node + 1}"), node).run, stop_reading))
+    archivist, began = Archivist(api, Log(folder, "archivist")), time.time()
+    readers.append(start("archivist", archivist.run, stop_reading))
     time.sleep(HEAD_START_S)
     sender = start("sender", Sender(api, Log(folder, "sender"), seed).run, stop_sending)
     yield
@@ -44,3 +47,4 @@ def recording(api: Api, folder: Path, seed: int) -> Iterator[None]:
         client.join()
         if client.exitcode:
             raise RuntimeError(f"the {client.name} client failed, so the record is incomplete")
+    archivist.everything(began)

@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from audit.geo import Box
 from audit.judges.evidence import Evidence
-from audit.record import Picture, Post, Record, Row, Stream, Update
+from audit.record import Json, Lookup, Picture, Post, ReadBack, Record, Row, Stream, Update
 from audit.verdict import PROMISES
 
 SECONDS = 30
@@ -22,6 +22,10 @@ def post(second: int, sent: float | None = None, refused: str | None = None) -> 
     return Post(at, at + 0.1, 200, [row], 0 if refused else 1, {1: refused} if refused else {})
 
 
+def report(second: int) -> Json:
+    return {"sensor": "radar", "seq": second, "time": second * 1000, "lat": 0.5, "lon": 0.5, "err_m": 7.3}
+
+
 def sound_record() -> Record:
     """One ship, reported each second, with a change of worker at 20 s."""
     updates = [(second + 0.2, update(second)) for second in range(SECONDS)]
@@ -32,6 +36,11 @@ def sound_record() -> Record:
         views=[[update(10), update(12)]],
         workers={(0, 1, 1), (0, 2, 2)},
         expired_ages_s=[95],
+        reports={("radar", second): report(second) for second in (*range(SECONDS), 40)},
+        lookups=[Lookup("a", 10.5, 10.6, update(11)._replace(applied=()))],
+        read_backs=[ReadBack(9.5, HERE, (5000, 40_000), [report(second) | {"track": "a"} for second in range(5, 10)])],
+        trails={"a": [{"trail": [[1, 2]]}, {"trail": [[1, 2]]}]},
+        upgraded=-1,
     )
 
 
@@ -55,6 +64,17 @@ def double(record: Record, seconds: int = 11) -> None:
         stream.updates += [(12.2, Update("b", 1, "live", 1, 1, applied=(row.id,)))]
         stream.updates += [(12.7 + seconds, Update("b", 2, "merged", 1, 1, into="a"))]
         stream.updates.sort(key=lambda seen: seen[0])
+
+
+def look_up(record: Record, found: Update | None) -> None:
+    record.lookups.append(Lookup("a", 10.7, 10.8, found and found._replace(applied=())))
+
+
+def slow_node(record: Record, slow: int) -> None:
+    """Only the reader at node 1 lags."""
+    updates = record.streams[0].updates
+    record.streams += [Stream("stream-node-1", -1, [(at + 4, u) for at, u in updates]), Stream("stream-node-3", -1, updates)]
+    record.slowdowns.append((5, 8, [slow]))
 
 
 def wake_old_worker(record: Record) -> None:
@@ -90,6 +110,19 @@ PLANTS: dict[str, Callable[[Record], object]] = {
     "two updates with one version": lambda r: rewrite(r, 5, update(5)._replace(lat=0.1), streams=1),
     "two workers in one epoch": lambda r: r.workers.add((0, 2, 3)),
     "replaced worker published": wake_old_worker,
+    "read by id went back": lambda r: look_up(r, update(10)),
+    "read by id differs": lambda r: look_up(r, update(11)._replace(lat=0.1)),
+    "shown track not found": lambda r: look_up(r, None),
+    "not read back": lambda r: r.read_backs[0].lines.pop(),
+    "read back twice": lambda r: r.read_backs[0].lines.append(report(9)),
+    "read back out of order": lambda r: r.read_backs[0].lines.reverse(),
+    "read back but never sent": lambda r: r.read_backs[0].lines.append(report(39)),
+    "read back but not saved": lambda r: r.read_backs[0].lines.append(report(40)),
+    "read back but not asked for": lambda r: r.read_backs[0].lines.insert(0, report(4)),
+    "read back with another track": lambda r: r.read_backs[0].lines[0].update(track="b"),
+    "read back changed": lambda r: r.read_backs[0].lines[0].update(err_m=7.31),
+    "trail changed": lambda r: r.trails["a"].append({"trail": []}),
+    "step failed": lambda r: r.failures.append("restore"),
 }
 
 
@@ -106,6 +139,12 @@ class PlantedBreachTest(unittest.TestCase):
         record = sound_record()
         double(record, seconds=9)
         self.assertEqual(set(), breaches(record))
+
+    def test_only_the_reader_at_a_slow_node_may_lag(self) -> None:
+        for slow, expected in ((1, set()), (2, {"slow"})):
+            record = sound_record()
+            slow_node(record, slow)
+            self.assertEqual(expected, breaches(record))
 
     def test_each_planted_breach_is_named(self) -> None:
         for kind, plant in PLANTS.items():

@@ -78,6 +78,13 @@ class Traffic:
             "identity": {"identity": identities.get(fleet.kind, f"uas:AUDIT{serial}")},
             "motion": {"speed_mps": fleet.speed_mps, "course_deg": round(course, 1)},
             "alt": {"alt_m": fleet.alt_m},
+            "ellipse": {"err_minor_m": sensor.sigma_m - 0.0625 * (scan % 7), "err_axis_deg": course - 180, "err_alt_m": 2.37},
+            "state": {
+                "identity": f"mmsi:{240_000_000 + serial}",
+                "heading_deg": int(course) % 360,
+                "nav_status": ("under_way", "fishing", "towing")[member % 3],
+                **({"emergency": "distress"} if member == 0 else {}),
+            },
         }
         fields: Fields = {"time": round((self._start + seconds) * 1000), "lat": seen.lat, "lon": seen.lon}
         for name in sensor.fields.split():

@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 
-from audit.judges import duplicates, exactly_once, fencing, reads, timeliness, versions
+from audit.judges import duplicates, exactly_once, fencing, lookups, reads, stored, timeliness, versions
 from audit.judges.evidence import Breach, Evidence, verdicts
 from audit.record import Record
 from audit.scenes import SCENES
@@ -13,8 +13,10 @@ SETTLE_S = 30
 
 PROMISES: dict[str, Callable[[Evidence], Iterator[Breach]]] = {
     "1. applied exactly once": exactly_once.judge,
+    "1. what is stored comes back": stored.judge,
     "2. versions rise": versions.judge,
     "2. reads are never older": reads.judge,
+    "2. reads by id never go back": lookups.judge,
     "3. timely, or truly refused": timeliness.judge,
     "4. one track an object": duplicates.judge,
     "5. a replaced worker is silent": fencing.judge,
@@ -47,6 +49,9 @@ def _print_counts(evidence: Evidence) -> None:
         "read": f"{sum(len(s.updates) for s in record.streams)} on {len(record.streams)} streams",
         "resumes": record.resumes,
         "reads": f"{len(record.pictures)}, with {len(record.views)} views",
+        "by id": f"{len(record.lookups)}, of {dict(Counter(look.found and look.found.status for look in record.lookups))}",
+        "read back": f"{sum(len(read.lines) for read in record.read_backs)} observations in {len(record.read_backs)} queries",
+        "trails": f"{len(record.trails)}, with {sum(len(t[0].get('trail', [])) for t in record.trails.values())} points",
         "faults": f"{record.faults}, with {record.cell_moves} cell moves",
         "workers": len({(update.shard, update.epoch) for update in evidence.first_seen}),
         "latency": f"p50 {waits[len(waits) // 2]:.2f} s, p99 {waits[len(waits) * 99 // 100]:.2f} s, max {waits[-1]:.2f} s",

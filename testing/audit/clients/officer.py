@@ -1,4 +1,4 @@
-"""An officer at one node, who takes snapshots, opens views and asks for the cluster's state."""
+"""An officer at one node, who takes snapshots, opens views, reads tracks by id and asks for the cluster's state."""
 
 import json
 import time
@@ -19,6 +19,8 @@ class Officer:
     def __init__(self, api: Api, log: Log, node: int) -> None:
         self._api, self._log, self._node = api, log, node
         self._random = Random(node)
+        self._shown: dict[Box, set[str]] = {}
+        self._gone: list[str] = []
 
     def run(self, stop: Event) -> None:
         views = Thread(target=self._keep_viewing, args=(stop,))
@@ -35,8 +37,21 @@ class Officer:
         asked = time.time()
         status, reply = self._api.ask(self._node, f"/v1/tracks?{box.query()}", 15)
         if status == 200:
-            tracks = [json.dumps(feature["properties"]).encode() for feature in json.loads(reply)["features"]]
-            self._log.write("snapshot", tracks, asked=asked, box=box)
+            tracks = [feature["properties"] for feature in json.loads(reply)["features"]]
+            self._log.write("snapshot", [json.dumps(track).encode() for track in tracks], asked=asked, box=box)
+            shown = {track["track"] for track in tracks}
+            self._gone += self._shown.get(box, set()) - shown
+            self._shown[box] = shown
+            for ids in (sorted(shown), sorted(shown), self._gone[-20:], self._gone):
+                if ids:
+                    Thread(target=self._look_up, args=(self._random.choice(ids),)).start()
+
+    def _look_up(self, track: str) -> None:
+        asked = time.time()
+        status, reply = self._api.ask(self._node, f"/v1/tracks/{track}", 15)
+        if status in (200, 404):
+            found = [json.dumps(json.loads(reply) | {"trail": None}).encode()] if status == 200 else []
+            self._log.write("lookup", found, asked=asked, track=track)
 
     def _keep_viewing(self, stop: Event) -> None:
         while not stop.wait(0.2):

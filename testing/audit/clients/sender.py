@@ -32,6 +32,7 @@ class Sender:
             while not stop.wait(TICK_S):
                 now = time.time()
                 reports = traffic.due(now)
+                self._log.write("reports", [json.dumps(report.fields).encode() for report in reports])
                 if self._random.random() < 0.3:
                     self._random.shuffle(reports)
                 if self._random.random() < REPEAT_SHARE:

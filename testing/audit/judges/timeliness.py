@@ -4,7 +4,7 @@ import math
 from collections.abc import Iterator
 
 from audit.judges.evidence import SAVED, UNKNOWN, Breach, Evidence, Fate, verdicts
-from audit.record import Post, Row
+from audit.record import ObservationId, Post, Row
 
 DEADLINE_S = 3
 LATE_S = 30
@@ -14,9 +14,21 @@ CLOCK_SLACK_S = 1
 
 
 def latencies(evidence: Evidence) -> list[float]:
-    """Sorted times from an observation's first send until the steady reader had it, outages aside."""
+    """Sorted times from an observation's first send until the steady reader had it, outages aside.
+
+    A client must leave a slow node, which the steady reader does not. So while one is slow, the time is that of
+    the last of the readers at the other nodes.
+    """
     record = evidence.record
     seen = {id: at for at, update in record.steady() for id in update.applied}
+    for began, ended, nodes in record.slowdowns:
+        due = {id for id, fate in evidence.fates.items() if began <= fate.first_sent <= ended}
+        at_nodes: dict[str, dict[ObservationId, float]] = {}
+        for stream in record.streams:
+            if stream.reader.startswith("stream-node-") and int(stream.reader.split("-")[-1]) not in nodes:
+                times = at_nodes.setdefault(stream.reader, {})
+                times |= {id: at for at, update in stream.updates for id in update.applied if id in due}
+        seen |= {id: max((times.get(id, math.inf) for times in at_nodes.values()), default=math.inf) for id in due}
     return sorted(
         seen.get(id, math.inf) - fate.first_sent
         for id, fate in evidence.fates.items()

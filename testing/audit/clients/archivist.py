@@ -1,0 +1,84 @@
+"""Reads saved observations and trails back."""
+
+import json
+import time
+from concurrent.futures import ThreadPoolExecutor
+from itertools import count, pairwise, product
+from multiprocessing.synchronize import Event
+from random import Random
+from urllib.parse import quote
+
+from audit.api import Api
+from audit.geo import Box
+from audit.log import Log
+from audit.scenes import SCENES
+
+BESIDE_STORM = (Box(-180, -90, 180, 30), Box(-180, 40, 180, 90))
+FUTURE_S = 7200
+FINAL_AFTER_S = 40
+"""By then the watermark has passed a minute."""
+TRAILS_A_SCENE = 10
+
+
+class Archivist:
+    def __init__(self, api: Api, log: Log) -> None:
+        self._api, self._log = api, log
+        self._trail_paths: list[str] = []
+
+    def run(self, stop: Event) -> None:
+        """Asks each node in turn for a short span, mostly one that is still being written."""
+        random = Random(0)
+        for node in count():
+            if stop.wait(0.5):
+                return
+            start_ms = round((time.time() - random.choice((0.3, 0.6, 2, 20, 70))) * 1000)
+            self._observations(node, random.choice(BESIDE_STORM), start_ms, start_ms + 600, tries=1, limit=250)
+
+    def everything(self, began: float, saved_by: float | None = None) -> None:
+        """`saved_by` is when the backup began, if this cluster was restored from one."""
+        edges = [0, *range(round(began * 1000), round(time.time() * 1000), 30_000), round((time.time() + FUTURE_S) * 1000)]
+        with ThreadPoolExecutor(6) as pool:
+            reads = [
+                pool.submit(self._observations, node // 2, box, start, end - 1, 5, 10_000, saved_by)
+                for node, ((start, end), box) in enumerate(product(pairwise(edges), BESIDE_STORM))
+            ]
+        if not all(read.result() for read in reads):
+            self._log.write("failure", what="the observations could not be read back")
+
+    def choose_trails(self, began: float) -> None:
+        """Picks tracks of each scene, and the minutes that are final by now."""
+        span = f"from={round(began * 1000)}&to={int((time.time() - FINAL_AFTER_S) // 60) * 60_000 - 1}"
+        for node, scene in enumerate(SCENES):
+            features = json.loads(self._insist(node, f"/v1/tracks?{scene.box().query()}", 5) or "{}").get("features", [])
+            self._trail_paths += [f"/v1/tracks/{f['properties']['track']}?{span}" for f in features[:TRAILS_A_SCENE]]
+
+    def trails(self, api: Api) -> None:
+        """Reads the chosen trails, from this cluster or another."""
+        reader = Archivist(api, self._log)
+        with ThreadPoolExecutor(6) as pool:
+            replies = pool.map(lambda node, path: reader._insist(node, path, 3), count(), self._trail_paths)
+            for path, reply in zip(self._trail_paths, replies):
+                self._log.write("trail", [(reply or b"{}").strip()], path=path)
+
+    def _observations(
+        self, node: int, box: Box, start_ms: int, end_ms: int, tries: int, limit: int, saved_by: float | None = None
+    ) -> bool:
+        asked, after = time.time(), ""
+        lines: list[bytes] = []
+        path = f"/v1/observations?from={start_ms}&to={end_ms}&{box.query()}&limit={limit}"
+        while reply := self._insist(node, path + after, tries):
+            *page, last = reply.splitlines()
+            lines += page
+            if "next" not in json.loads(last):
+                self._log.write("observations", lines, saved_by=saved_by or asked, box=box, span=(start_ms, end_ms))
+                return True
+            after = "&after=" + quote(json.loads(last)["next"], safe="")
+        return False
+
+    def _insist(self, node: int, path: str, tries: int) -> bytes | None:
+        for attempt in range(tries):
+            time.sleep(attempt / 2)
+            status, reply = self._api.ask(node + attempt, path, 2 if tries == 1 else 60)
+            if status == 200:
+                return reply
+        return None

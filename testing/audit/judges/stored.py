@@ -1,0 +1,67 @@
+"""What is stored comes back as it was: each saved observation once, field by field, and each final trail."""
+
+import math
+from bisect import bisect_left
+from collections import Counter
+from collections.abc import Iterator
+
+from audit.judges.evidence import Breach, Evidence
+from audit.record import Json, ObservationId, ReadBack
+
+DEGREES_KEPT = 1e-7
+FLOAT32 = 1.2e-7
+
+
+def judge(evidence: Evidence) -> Iterator[Breach]:
+    record = evidence.record
+    yield from (Breach("step failed", what) for what in record.failures)
+    tracks = {id: update.track for update in evidence.first_seen for id in update.applied}
+    # Releases before 0.5.0 kept no observations.
+    kept = sorted(
+        (record.reports[id]["time"], id)
+        for id, fate in evidence.fates.items()
+        if fate.saved and fate.first_sent > record.upgraded and id in record.reports
+    )
+    for read in record.read_backs:
+        given = Counter((line["sensor"], line["seq"]) for line in read.lines)
+        yield from (Breach("read back twice", str(id)) for id, times in given.items() if times > 1)
+        if read.lines != sorted(read.lines, key=lambda line: (line["time"], line["sensor"], line["seq"])):
+            yield Breach("read back out of order", f"span {read.span}")
+        first, last = bisect_left(kept, (read.span[0],)), bisect_left(kept, (read.span[1] + 1,))
+        for _, id in kept[first:last]:
+            saved_at = evidence.fates[id].saved_at
+            if id not in given and saved_at < read.saved_by and read.covers(record.reports[id]):
+                yield Breach("not read back", f"{id}, saved at {saved_at:.3f}, is not in a read as of {read.saved_by:.3f}")
+        for line in read.lines:
+            if kind := _fault_in(line, read, evidence, tracks):
+                id = line["sensor"], line["seq"]
+                yield Breach(kind, f"{line}, sent as {record.reports.get(id)} and applied to {tracks.get(id)}")
+    for path, (before, *later) in record.trails.items():
+        for after in later:
+            # A later merge may fill a trail's gaps.
+            same_sources = before.get("merged_from") == after.get("merged_from")
+            if before and (not after or (same_sources and before["trail"] != after["trail"])):
+                yield Breach("trail changed", f"{path}: {len(before['trail'])} points, then {len(after.get('trail', []))}")
+
+
+def _fault_in(line: Json, read: ReadBack, evidence: Evidence, tracks: dict[ObservationId, str]) -> str | None:
+    id = line["sensor"], line["seq"]
+    if id not in evidence.record.reports:
+        return "read back but never sent"
+    if id not in tracks and not evidence.fates[id].saved:
+        return "read back but not saved"
+    if not read.covers(line):
+        return "read back but not asked for"
+    if "track" in line and line["track"] != tracks.get(id):
+        return "read back with another track"
+    sent = evidence.record.reports[id]
+    if sent.get("identity", "").startswith("mmsi:970"):
+        sent = {"emergency": line.get("emergency") and "sart"} | sent
+    names = (sent.keys() | line.keys()) - {"track"}
+    return None if all(_same(name, sent.get(name), line.get(name)) for name in names) else "read back changed"
+
+
+def _same(name: str, sent: object, given: object) -> bool:
+    if isinstance(sent, float) and isinstance(given, (int, float)):
+        return abs(sent - given) <= DEGREES_KEPT if name in ("lat", "lon") else math.isclose(sent, given, rel_tol=FLOAT32)
+    return sent == given
