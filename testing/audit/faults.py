@@ -4,7 +4,7 @@ import shutil
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, nullcontext
 from dataclasses import replace
 from random import Random
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM, Signals
@@ -139,7 +139,7 @@ class Faults:
             pass
         self._cluster.wait_until_whole()
         time.sleep(CALM_S)
-        with self._slowdown(victims), ExitStack() as rules:
+        with self._slowdown(victims) if action == links.TRICKLE else nullcontext(), ExitStack() as rules:
             for kind in kinds:
                 rules.enter_context(links.impaired(self._cluster.base_port + kind, self._cluster.nodes, victims, action))
             time.sleep(HOLD_S)
