@@ -69,7 +69,7 @@ class Traffic:
         truth, fleet = scene.place(member, seconds), scene.fleet
         seen = truth.moved(self._random.gauss(0, sensor.sigma_m), self._random.gauss(0, sensor.sigma_m))
         serial = SCENES.index(scene) * 1000 + member
-        identities = {"vessel": f"mmsi:{970_000_000 + serial}", "aircraft": f"icao:{0xE00000 + serial:06x}"}
+        identities = {"vessel": f"mmsi:{240_000_000 + serial}", "aircraft": f"icao:{0xE00000 + serial:06x}"}
         course = truth.course_to(scene.place(member, seconds + 0.1))
         optional: dict[str, Fields] = {
             "scan": {"scan": scan},
@@ -80,7 +80,6 @@ class Traffic:
             "alt": {"alt_m": fleet.alt_m},
             "ellipse": {"err_minor_m": sensor.sigma_m - 0.0625 * (scan % 7), "err_axis_deg": course - 180, "err_alt_m": 2.37},
             "state": {
-                "identity": f"mmsi:{240_000_000 + serial}",
                 "heading_deg": int(course) % 360,
                 "nav_status": ("under_way", "fishing", "towing")[member % 3],
                 **({"emergency": "distress"} if member == 0 else {}),

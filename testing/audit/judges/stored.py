@@ -55,8 +55,6 @@ def _fault_in(line: Json, read: ReadBack, evidence: Evidence, tracks: dict[Obser
     if "track" in line and line["track"] != tracks.get(id):
         return "read back with another track"
     sent = evidence.record.reports[id]
-    if sent.get("identity", "").startswith("mmsi:970"):
-        sent = {"emergency": line.get("emergency") and "sart"} | sent
     names = (sent.keys() | line.keys()) - {"track"}
     return None if all(_same(name, sent.get(name), line.get(name)) for name in names) else "read back changed"
 
