@@ -26,6 +26,12 @@ public final class Balancer {
     private static final int STRAINED_ROUNDS = 3;
     private static final double STRAINED_OVER_MEAN = 1.2;
     private static final double UNEVEN_OVER_MEAN = 1.25;
+    private static final double VERY_UNEVEN_OVER_MEAN = 1.5;
+    /** Below this, being busier than others delays little, so more unevenness is let be. */
+    private static final double DELAYING_BUSY_FRACTION = 0.3;
+    /** Moved cells cost their new worker another share of its time than their old one, which takes a while to show. */
+    private static final long REST_AFTER_MOVE_MS = 12_000;
+
     private static final double IDLE_OF_MEAN = 0.6;
     private static final double LEAST_RATE_TO_LEVEL = 2_000;
     private static final long JOIN_EVERY_MS = 20_000;
@@ -34,6 +40,7 @@ public final class Balancer {
     private final Heat lasting = new Heat(24, 64);
     private final Gathering gathering = new Gathering();
     private final Map<Integer, Integer> strainedRounds = new HashMap<>();
+    private final Map<Integer, Long> restsUntilMs = new HashMap<>();
     private long movedAtMs;
 
     /**
@@ -71,7 +78,11 @@ public final class Balancer {
         if (moves.isEmpty() && lasting.isWarm()) {
             moves = level(new Layout(lasting.profile(), expected, workers), now, free, nowMs);
         }
-        movedAtMs = moves.isEmpty() ? movedAtMs : nowMs;
+        for (Move move : moves) {
+            movedAtMs = nowMs;
+            restsUntilMs.put(move.from(), nowMs + REST_AFTER_MOVE_MS);
+            restsUntilMs.put(move.to(), nowMs + REST_AFTER_MOVE_MS);
+        }
         return moves;
     }
 
@@ -93,17 +104,19 @@ public final class Balancer {
     }
 
     private List<Move> level(Layout layout, Layout now, Set<Integer> free, long nowMs) {
-        double mean = layout.meanCost();
+        double mean = Math.max(0, layout.meanCost());
         double meanNow = now.meanCost();
-        IntPredicate takes = shard -> free.contains(shard) && !isStrained(shard);
-        IntPredicate gives = shard -> (layout.costOf(shard) > UNEVEN_OVER_MEAN * mean
-                        || (layout.costOf(shard) > mean
-                                && layout.costOf(layout.coldestFirst().getFirst()) < IDLE_OF_MEAN * mean))
-                && now.costOf(shard) > meanNow
-                && layout.rateOf(shard) > LEAST_RATE_TO_LEVEL;
-        for (int shard : layout.coldestFirst().reversed()) {
-            if (free.contains(shard)) {
-                Levelling.relieve(layout, shard, gives, takes, mean);
+        IntPredicate takes = shard ->
+                free.contains(shard) && !isStrained(shard) && nowMs >= restsUntilMs.getOrDefault(shard, Long.MIN_VALUE);
+        double uneven = Math.clamp(DELAYING_BUSY_FRACTION, UNEVEN_OVER_MEAN * mean, VERY_UNEVEN_OVER_MEAN * mean);
+        IntPredicate takesAsIdle = shard -> takes.test(shard) && layout.costOf(shard) < IDLE_OF_MEAN * mean;
+        for (int giver : layout.coldestFirst().reversed()) {
+            if (nowMs >= restsUntilMs.getOrDefault(giver, Long.MIN_VALUE)
+                    && free.contains(giver)
+                    && now.costOf(giver) > meanNow
+                    && layout.rateOf(giver) > LEAST_RATE_TO_LEVEL) {
+                Levelling.relieve(layout, giver, shard -> layout.costOf(shard) > uneven, takes, mean);
+                Levelling.relieve(layout, giver, shard -> layout.costOf(shard) > mean, takesAsIdle, mean);
             }
         }
         if (layout.moves().isEmpty() && nowMs - movedAtMs >= JOIN_EVERY_MS) {
