@@ -1,5 +1,6 @@
 """Audits a cluster from outside. Exits with 1 if a promise is broken."""
 
+import gc
 import subprocess
 import sys
 import time
@@ -97,6 +98,7 @@ def main() -> int:
         options.folder.mkdir(parents=True)
         print(f"seed {options.seed}", flush=True)
         options.run(options)
+    gc.disable()  # The record is millions of objects without cycles, which are slow to scan.
     kept = record.load(options.folder)
     kept.outages += [(began, ended) for began, ended in options.outage or []]
     kept.slowdowns += [(began, ended, [int(node)]) for began, ended, node in options.slow or []]

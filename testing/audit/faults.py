@@ -135,8 +135,9 @@ class Faults:
 
     def impair(self, victims: list[int], action: str, *kinds: int) -> None:
         """Drops or limits the victims' packets on some kinds of link."""
-        with self._down(victims, SIGTERM, group=links.GROUP):
-            pass
+        for node in victims:
+            self._cluster.kill(node, SIGTERM)
+            self._cluster.restart(node, group=links.GROUP + node)
         self._cluster.wait_until_whole()
         time.sleep(CALM_S)
         with self._slowdown(victims) if action == links.TRICKLE else nullcontext(), ExitStack() as rules:
@@ -211,8 +212,9 @@ class Faults:
 
     def _fake_clocks(self, nodes: list[int], offset: str) -> None:
         self._set_clocks(offset)
-        with self._down(nodes, SIGTERM, FAKETIME | {"FAKETIME_TIMESTAMP_FILE": str(self._cluster.folder / "clock")}):
-            pass
+        for node in nodes:
+            self._cluster.kill(node, SIGTERM)
+            self._cluster.restart(node, FAKETIME | {"FAKETIME_TIMESTAMP_FILE": str(self._cluster.folder / "clock")})
         self._cluster.wait_until_whole()
 
     def _set_clocks(self, offset: str) -> None:
@@ -241,14 +243,12 @@ class Faults:
         time.sleep(RECOVERY_S)
 
     @contextmanager
-    def _down(
-        self, victims: list[int], how: Signals = SIGKILL, environment: dict[str, str] | None = None, group: int | None = None
-    ) -> Iterator[None]:
+    def _down(self, victims: list[int], how: Signals = SIGKILL) -> Iterator[None]:
         for node in victims:
             self._cluster.kill(node, how)
         yield
         for node in victims:
-            self._cluster.restart(node, environment, group)
+            self._cluster.restart(node)
 
 
 FAULTS: dict[str, Callable[[Faults, list[int]], None]] = {

@@ -3,12 +3,12 @@
 import os
 import subprocess
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 
 PEER_PORTS, LOG_PORTS = 300, 600
 GROUP = 61_000
-"""The victims run under this group id, so that a rule can tell their packets."""
+"""A victim runs under this group id plus its number, so that a rule can tell its packets."""
 TRICKLE = "limit rate over 1 mbytes/second drop"
 ISOLATED = "AUDIT_ISOLATED"
 
@@ -23,10 +23,9 @@ def isolate() -> None:
 @contextmanager
 def impaired(first_port: int, nodes: range, victims: list[int], action: str) -> Iterator[None]:
     """Applies `action` to the victims' packets, both ways, on one kind of link. Node K listens on `first_port` + K."""
-    everyone, own = ("{" + ",".join(str(first_port + node) for node in some) + "}" for some in (nodes, victims))
     rules = [
-        f"meta skgid {GROUP} tcp dport {everyone} ct mark set 1",
-        f"tcp dport {own} ct mark set 1",
+        f"meta skgid {_set(GROUP, victims)} tcp dport {_set(first_port, nodes)} ct mark set 1",
+        f"tcp dport {_set(first_port, victims)} ct mark set 1",
         f"ct mark 1 {action}",
     ]
     table = f"table inet audit{first_port}"
@@ -34,3 +33,7 @@ def impaired(first_port: int, nodes: range, victims: list[int], action: str) -> 
     subprocess.run(["nft", f"add {table} {{ {chain}; }}"], check=True)
     yield
     subprocess.run(["nft", f"delete {table}"], check=True)
+
+
+def _set(base: int, nodes: Iterable[int]) -> str:
+    return "{" + ",".join(str(base + node) for node in nodes) + "}"
