@@ -44,7 +44,8 @@ final class ReviewOrder {
             if (next % VISITS_AT_ONCE == 0) {
                 tracks.prefetch.forReview(slots, next, Math.min(next + VISITS_AT_ONCE, slots.size()));
             }
-            Track track = tracks.at(slots.getInt(next++));
+            int slot = slots.getInt(next++);
+            Track track = tracks.takeTurn(slot) ? tracks.at(slot) : null;
             goOn = track == null || action.test(track);
         }
     }

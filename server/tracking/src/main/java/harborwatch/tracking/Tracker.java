@@ -188,12 +188,13 @@ public final class Tracker implements Tracking {
         boolean dormant = TrackIndex.isLost(track, clock.nowMs() - REVIEW_MS)
                 || (track.neighbours.length == 0
                         && (rests || (quietMs > REVIEW_MS && lifecycle.isBeyondRivals(track))));
-        if (track.reviews++ % DORMANT_REVIEWS != 0 && dormant && !track.isGhost()) {
-            return;
+        if (dormant && !track.isGhost()) {
+            tracks.skipReviews(track, DORMANT_REVIEWS - 1);
         }
+        track.reviews++;
         tracks.index.follow(track);
         tracks.census.review(track);
-        if (track.reviews % TrackIndex.TRAIL_REVIEWS == 1) {
+        if (dormant || track.reviews % TrackIndex.TRAIL_REVIEWS == 1) {
             tracks.index.followTrail(track);
         }
         if (track.isGhost()) {

@@ -26,7 +26,7 @@ public final class Borders {
     private static final long FORESIGHT_MS = 4_000;
 
     /** How finely a tile of each level is sampled for its owners. */
-    private static final int[] SURVEY_STEPS = {1, 4, 8};
+    private static final int[] SURVEY_STEPS = {1, 8, 8};
 
     private static final int MOST_CACHED_TILES = 500_000;
 
@@ -101,6 +101,14 @@ public final class Borders {
 
     private void addNeighbours(Sweep region) {
         int level = region.bound(box, position);
+        // Most tracks are far from any edge, which one coarse tile shows.
+        if (level > 0 || addNeighbours(1, new IntArraySet())) {
+            addNeighbours(level, found);
+        }
+    }
+
+    /** Returns true if the tiles of a level that the box touches have any. */
+    private boolean addNeighbours(int level, IntSet into) {
         Tiling tiling = Sweep.tiling(level);
         tiling.cover(box, tiles);
         for (int i = 0; i < tiles.size(); i++) {
@@ -112,9 +120,10 @@ public final class Borders {
                 neighboursByTile.put(key, neighbours);
             }
             for (int neighbour : neighbours) {
-                found.add(neighbour);
+                into.add(neighbour);
             }
         }
+        return !into.isEmpty();
     }
 
     private int[] survey(Tiling tiling, long tile, int steps) {

@@ -60,6 +60,7 @@ public final class Changes {
             if (track.isCandidate()) {
                 tracks.name(track, newTrackIds.getAsLong());
             }
+            tracks.skipReviews(track, 0);
             track.version++;
             track.row = rows.add(track.id);
             changed.add(track);

@@ -63,7 +63,7 @@ public final class Prefetch {
         int sum = 0;
         for (int i = from; i < to; i++) {
             int slot = slots.getInt(i);
-            Track track = tracks.at(slot);
+            Track track = tracks.reviewsToSkip(slot) > 0 ? null : tracks.at(slot);
             sum += track == null
                     ? 0
                     : track.fetch()
