@@ -73,3 +73,59 @@ cutting its deadline to 1.3 s. We lifted both for a worker's first 10 s. In two 
 41%, and 36% against 14%, so it was dropped.
 
 **Still cold:** the HTTP server, and the client's own JVM. The first seconds of a heavy load take up to 1.6 s.
+
+## The ahead-of-time cache
+
+Earlier trials were lost in the noise of a busy machine. This time four clusters ran side by side on a quiet 32-core AMD EPYC virtual
+machine, each node held to 2 cores, for 56 s at 250,000 a second from `ready`. CPU is in seconds over three nodes, from their start. The first
+round of the first table met a host that was short of CPU.
+
+| three runs each | ready after, s | CPU to `ready` | CPU in all | of it compilers | unsaved, % |
+| --- | --- | --- | --- | --- | --- |
+| rehearsal | 8.8, 8.3, 8.0 | 48, 46, 45 | 342, 296, 307 | 74, 67, 69 | 19.7, 6.5, 6.0 |
+| neither | 6.5, 5.7, 5.9 | 32, 27, 28 | 312, 289, 296 | 69, 64, 64 | 32.3, 11.3, 7.8 |
+| cache | 4.4, 4.0, 4.2 | 23, 21, 21 | 296, 262, 268 | 58, 51, 51 | 24.9, 6.9, 6.7 |
+| **cache and rehearsal** | 7.4, 7.1, 7.2 | 42, 41, 41 | 310, 268, 275 | 57, 53, 52 | 7.4, 2.0, 2.5 |
+
+Both pay, and they add up. The rehearsal costs about 10 CPU seconds net, since most of its compiling would come later anyway.
+
+The cache fits only one build on one JDK, so it cannot be shipped, and its training takes a minute. Before a first start that would spoil
+the quick start, and in an upgrade it would lengthen the outage. So it is a step of the installation, `harbor-watch precompile`, and not automatic.
+
+| the same, without the cache | CPU in all | workers once warm, cores | largest node, MiB | unsaved, % |
+| --- | --- | --- | --- | --- |
+| **G1** | 318, 318, 305 | 2.04, 2.03, 1.95 | 2,330, 2,238, 2,240 | 5.7, 9.6, 7.0 |
+| Serial | 314, 310, 294 | 2.00, 1.93, 1.88 | 2,083, 1,880, 1,944 | 8.9, 3.0, 4.3 |
+| Parallel | 313, 313, 299 | 2.04, 1.99, 1.91 | 2,548, 2,621, 2,595 | 8.0, 8.0, 5.1 |
+| Fewer loop optimisations, and still less inlining | 312, 312, 296 | 2.15, 2.12, 2.01 | 2,347, 2,607, 2,407 | 5.5, 5.9, 3.8 |
+
+Collecting is 2% of the CPU with any of them. Serial saves 1 to 4% in all, but a full collection at 150,000 a second took 390 and 600 ms on a busy machine, and 500 ms of silence starts an election. So G1 stays.
+The last row saves 14 s of compiling once and costs the workers 4% for good. Ten times higher thresholds halved the optimising compiler's
+time, but cost as much in slow code. On two cores the JVM already picks one thread for each compiler and two for the collector, so we set no thread counts.
+
+**Whose fault are the first seconds?** In a profile of the first 10 s at 400,000 a second, 83% of the workers' time was already in fully
+compiled code, and 12% in colder code. The compilers took 14 of 46 CPU seconds. With cores to spare, the workers together used less CPU
+than they did later, while refusing a tenth: that points to the busiest shard's one thread, on a coast of new tracks, and not to the compiler. A second
+coast sent to a warm cluster was refused too, though that trial was muddied by the first coast's tracks. The compiler's work is flat: 4,400
+methods at 5 ms each, a fifth of the time in the tracker and a seventh in the logs.
+
+## Where that leaves the targets
+
+Both are missed. Three clusters ran side by side, each with its checker on 10 cores of that machine, with seeds 70 to 72:
+`harbor-watch check --scenario tessaly-storm --format json --seconds 120 --scrutiny stream --no-score`. CPU counts from the nodes' start.
+
+| whole life | observations sent for each CPU second | cores in the last 20 s: shards' threads | all others | unsaved, % |
+| --- | --- | --- | --- | --- |
+| 0.4.0, which stores no observations | 39,300, 40,200, 38,000 | 1.06, 1.12, 1.27 | 1.51, 1.62, 1.85 | 0.05, 0, 0 |
+| 0.5.0 | 38,200, 38,500, 36,100 | 1.34, 1.42, 1.66 | 1.31, 1.41, 1.64 | 0.35, 0, 0.17 |
+| 0.5.0 after `precompile` | 40,400, 40,200, 38,600 | 1.35, 1.45, 1.68 | 1.38, 1.58, 1.73 | 0, 0, 0 |
+
+The target of 100,000 allows 185 CPU seconds in all. The start takes 65, and the shards' threads alone about 170.
+
+| the first 10 s at `--rate 400000`, on 12 cores | worst second's p99, ms | warm p99, ms | unsaved in 32 s, % |
+| --- | --- | --- | --- |
+| 0.5.0 | 2,015, 1,119, 2,639 | 230, 114, 126 | 3.9, 0, 0.27 |
+| after `precompile` | 3,039, 1,119, 1,735 | 167, 117, 117 | 1.7, 0, 0 |
+
+We did not time a restarted cluster at that rate. An idle cluster was not made cheaper: its CPU is heartbeats, a third of it the logs' own, and those are the
+margin against needless elections.

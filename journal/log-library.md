@@ -83,6 +83,9 @@ made zero-filling look like 18%. It is 7%, and about half of that is finding pag
 Of an idle cluster's 0.34 cores, the logs take 0.15, the compiler 0.07, polling timers and the threads they wake 0.07, and
 links between nodes 0.03.
 
+`FastChecksum` and `ReplyPool` have since gone with Ratis's file layer, and two rows of that table were built after all: see
+[our own files](log-files.md).
+
 ## Traps in Ratis 3.3.0
 
 We hit the first three; the others are from reading its source. Each has a workaround beside the code that it concerns.
