@@ -40,16 +40,17 @@ class DistressTest {
     }
 
     @Test
-    void aBeaconOnAShipIsMergedWithNothing() {
+    void theRadarTrackOfABoatThatCarriesABeaconIsUnconfirmedAndNotMerged() {
         desk.play(0, 120, second -> {
             desk.report("radar", 4 * second, 0);
             if (second > 20 && second % 10 == 0) {
                 desk.fix("ais", "mmsi:970000001", 4 * second, 0, 4, 90);
             }
+            assertThat(desk.liveRows().size()).isLessThanOrEqualTo(second >= 30 && second < 35 ? 2 : 1);
         });
 
-        assertThat(desk.everLive).hasSize(2);
-        assertThat(desk.liveRows()).hasSize(2);
+        assertThat(desk.liveRows()).isEqualTo(inDistress());
+        assertThat(desk.unconfirmedRows()).hasSize(1);
     }
 
     @Test

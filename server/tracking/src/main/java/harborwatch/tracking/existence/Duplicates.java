@@ -144,6 +144,20 @@ final class Duplicates {
         return mayStay;
     }
 
+    /** A nameless track that keeps with a beacon is most likely the raft or boat that carries it. */
+    void doubtCarriers(Track beacon) {
+        IntArrayList around = neighbours(beacon, 0);
+        for (int i = 0; i < around.size(); i++) {
+            Track other = tracks.at(around.getInt(i));
+            if (other != null && other.isLive() && !other.hasIdentity()) {
+                compare(beacon, other, Math.max(beacon.timeMs, other.timeMs));
+                if (isClose()) {
+                    other.doubtedAwakeMs = clock.awakeMs();
+                }
+            }
+        }
+    }
+
     boolean hasSharpTrackWithinError(Track track) {
         double variance = square(ERRORS_OF_REACH * track.errM);
         IntArrayList slots = tracks.index.near(

@@ -38,6 +38,9 @@ public final class Lifecycle {
 
     private static final int ROUTINE_REVIEWS = 5;
     private static final double SURE_OF_ITS_PLOTS = 0.95;
+    /** A lone fix that is surer than this has stated its velocity. */
+    private static final double STATED_SPEED_ERROR_MPS = 2;
+
     private static final long OUTAGE_MS = 5_000;
     /** Time enough for a ship at rest to get under way, which its filter does not foresee. */
     private static final long LONG_OUTAGE_MS = 30_000;
@@ -195,6 +198,11 @@ public final class Lifecycle {
     private void reviewDistress(Track track, long quietMs) {
         if (!track.isLive()) {
             showDistress(track);
+        }
+        if (track.isBeacon()
+                && (track.hits > 1 || track.errMps < STATED_SPEED_ERROR_MPS)
+                && Identities.isFresh(track, clock.nowMs())) {
+            duplicates.doubtCarriers(track);
         }
         if (!duplicates.yieldsToNamesake(track)) {
             flag(track, quietMs);
