@@ -81,3 +81,35 @@ heartbeat and kept its workers, which no router could reach: every request of th
 would stop a shard for good when it has the only complete log. So it may win, and then hands over to the first follower that says it is fit;
 if none is, stepping down would gain nothing. The slowest request then took 1.5 s, the time to notice the silence, and none failed.
 `faults peer-port` alone would not have shown the bug so plainly, since the Java client sends straight to the worker's node.
+
+**Gossip with a few peers.** Heartbeats between all pairs cost each of 500 nodes 2,495 messages a second.
+
+| design | why not |
+| --- | --- |
+| SWIM: probe one node, and spread suspicions | After a split, nodes with no watcher on this side stay "up" for long. A revoked token's fate rests on noticing a split within 2.5 s. |
+| Pass on each node's age | Time in transit goes uncounted, so a held-up message brings a dead node back. |
+| **Eight neighbours; a counter for every node in each message; six nodes' news in turn; real changes straight to all** | chosen |
+
+A node is up while its counter rises, however many hops away it is. Each beat also goes to one stranger, who answers, so a node whose neighbours
+have all died stays in touch. `testing/benchmarks/run gossip.GossipCost`, on one busy AMD EPYC core, for each node and second:
+
+| | messages at 50 and 500 nodes | KB | CPU, with no network under it |
+| --- | --- | --- | --- |
+| all pairs (0.4.0) | 245 and 2,495 | 16 and 170 | 0.54 to 0.75 and 13 ms |
+| neighbours (c951e32) | 48 and 50 | 32 and 124 | 0.24 to 0.35 and 1.2 to 1.3 ms |
+
+The counters are four bytes a node, so bytes and CPU still grow, and the aim of 1.5 times is met only for messages. Each node also still keeps three
+connections to every other, with a ping a second on idle ones. Dialling on demand would drop the first message to a new neighbour.
+
+**Slow nodes.** A node that is slow must be recognised while it has no workers, or it is given them back at once.
+
+| signal | why not |
+| --- | --- |
+| Its workers' lag | Gone with the workers. A hot shard looks the same. |
+| Its own fsync time, round trips and scheduling delay | Three probes with three thresholds, and it cannot tell its own slow link from a peer's. |
+| **How long it takes to store an append, as its leaders see it, against their other followers** | chosen: one signal for disk, link and CPU |
+
+The node itself counts the verdicts and hands over, by the path for a lost link, so no controller is needed. On three real processes, 15% packet loss
+moved its workers in 2.6 s, and being stopped for 75 of each 100 ms in 2.9 s. They came back 12 s after the fault ended. The first version
+passed workers back and forth between saturated nodes, each time with a tracker to restore, so a node whose own workers are over half busy now accuses nobody.
+A node that is held to one of its four cores still answers appends promptly. It is not found slow, and the balancer halves its water instead.
