@@ -1,0 +1,46 @@
+# Hashed cells, or ranges of the curve
+
+**The problem.** With base cells hashed over all shards, a coast touches most of the cluster, and the slowest worker sets everyone's tail.
+[Scaling out](scale-out.md) named contiguous ranges as the way out. We expected them to save tracker CPU too, by having fewer edges.
+
+| design | what happens to a new coast | verdict |
+| --- | --- | --- |
+| All hashed, balanced by reports a second (441c851) | spread at once | kept for new water, and now balanced by time |
+| The whole curve cut into ranges from the start | lands on one worker, which refuses until it is split | not built: a hashed start has no such moment |
+| Hashed, then busy regions gathered into ranges in every cluster (8d38850) | spread at once, then nearly all of it moves | hurt small clusters |
+| **The same from twelve nodes up** | | chosen |
+
+One map holds both: ranges override the hash. So a new cluster, a new coast and an upgraded cluster take the same path. It is still written as a
+list of cells, which older clients read.
+
+**Fewer edges saved nothing on one coast.** Offline, with 30,000 objects on six trackers and seeds 1 to 3, ranges sent 683 to 721 KB of ghosts a second, and
+hashed cells 641 to 654. The coast is a strip one cell wide, so there were few edges to remove, and level cuts run through the crowds. Tracker time differed by less than the
+machine's noise. That was our main wrong guess.
+
+**Three nodes** of 4 cores, new for each run of 85 to 95 s, two runs hashed and three with ranges. The p99 is from second 20.
+
+| traffic | p99, hashed | p99, ranges | cores a node, hashed | ranges |
+| --- | --- | --- | --- | --- |
+| `tessaly` | 158, 208 ms | 124, 185, 192 ms | 1.24, 1.32 | 1.18 to 1.39 |
+| `tessaly-storm` | 217, 313 | 171, 193, 299 | 0.91, 1.02 | 0.96 to 1.03 |
+| `hot-spot-jumps`, 400,000 a second | 222, 259 | 177, 186, 190 | 1.23, 1.28 | 1.21 to 1.24 |
+| `hot-spot-moves`, 400,000 a second | 199, 269 | 265, 283, 285 | 1.25, 1.31 | 1.18 to 1.37 |
+
+Settled, they are level. But gathering in second 6 fell on cold code: `tessaly` had 53,000 to 316,000 reports refused, against 0 and 4,000, and 80 to 185 short doubles against
+42 and 58. Offline, gathering in second 6 added a fifth to the short doubles, and in second 20 none: it is young tracks that suffer. On six nodes, at 500,000 a second,
+gathering doubled the refusals of the start (1,070,000 against 547,000; one run each). Twelve is a judgement between that and the 24 nodes below, and was not measured.
+
+**24 nodes**, `hot-spot-jumps` on 16 unequal coasts, 2,000,000 a second, one run each. Over seconds 55 to 75, the middle coast's worst second in each five had a p99 of 281 to 399 ms
+hashed, and 217 to 337 ms with ranges.
+
+**What went wrong on the way.**
+
+- Gathering waited until no other move was under way. In an overloaded start there always was one, so it came after 30 s, moved 500,000 settled tracks at once, and delayed reports by up to 15 s.
+  It now goes first, after 2 s, and by reports a second, since a saturated worker's time says nothing. Each worker gives away 5,000 tracks a second at most.
+- Each move carried all that the tracker knew of its sensors, up to 256 KB, and a gathering makes some twenty moves for each shard. Only the moved tiles' sensors go now.
+- Levelling by time never stopped on machines of unequal speed, because a moved range costs its new worker another share than its old one. Shards now rest for 12 s after a move.
+  About one move a second remains on 48 nodes.
+- Joining idle ranges would have left a coast that fell silent on one shard when it came back. Only idle parts of split base cells are joined.
+
+**Dependencies between logs do not expire.** They are written sparsely. To drop one is safe only when no reader can still be before that commit, and a log that is down does not age, so no
+time limit proves it. A stream narrowed to the first and third shard of a track's path would then show an old version. At 96 shards all of a record's counters are under 2 KB.
