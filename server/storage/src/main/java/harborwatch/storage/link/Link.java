@@ -38,6 +38,7 @@ public final class Link implements Closeable {
 
     private final SocketChannel channel;
     private volatile long deadlineNs;
+    private volatile boolean timedOut;
     private volatile boolean callerWaits;
     private volatile long nextSignNs;
     private volatile long lastSignNs;
@@ -178,8 +179,13 @@ public final class Link implements Closeable {
 
     void closeIfOverdue(long nowNs) {
         if (nowNs - deadlineNs > 0) {
+            timedOut = true;
             close();
         }
+    }
+
+    boolean hasTimedOut() {
+        return timedOut;
     }
 
     public boolean isOpen() {

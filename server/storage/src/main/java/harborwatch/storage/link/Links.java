@@ -135,9 +135,14 @@ public final class Links implements Closeable {
             throw e;
         } catch (IOException | RuntimeException e) {
             link.close();
+            boolean timedOut = link.hasTimedOut();
             // The node has probably restarted or been cut off, and each idle link would find that out in turn.
             while (!Thread.currentThread().isInterrupted() && (link = pool.pollFirst()) != null) {
                 link.close();
+            }
+            if (timedOut) {
+                // TLS reports a socket that was closed beneath it as a garbled message.
+                throw new IOException("node " + node + " did not answer in time", e);
             }
             throw e;
         }
