@@ -77,3 +77,6 @@ from `/v1/history` over those seconds, in one run of each:
 | Without, backlog before its next report | 53 m | 5.8 m | 5.2 m |
 | ... after it | 57 m | 6.2 m | |
 | Seen only by the backlog, with and without an MMSI | one point, and live | 2.7 and 10.9 m, never live | |
+
+At full size, `quality --trails --seed 8101 --seeds 3` gives 0.93, and 0.96 at worst: 4.7 m against 5.0. The tracker of 0.4.0 gives 1.55 on
+the first of those seeds. With every feed silent and the oldest reports first, the ratio is the least sure: 0.85 to 1.17 at sea.
