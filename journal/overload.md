@@ -171,6 +171,19 @@ Its time goes by the objects that it follows, and hardly by their reports. So a 
 Refusing whole areas would keep the rate up, but would blank them on the officers' screens, where thinning keeps every ship there. It was not built. The other
 cure is a tracker whose upkeep and births cost little.
 
+**Where it stands.** Commit 87c2799, on 8-core AMD EPYC virtual machines with the checkers on others, one run each. Each line is one cluster, given
+`harbor-watch check --scrutiny stream --no-score --coasts N --rate R --at LAT,LON` three times for 30 to 35 s, at new places. p99 is the worst checker's, from second 10 on.
+
+| cluster | offered, thousands a second | saved | p99, s |
+| --- | --- | --- | --- |
+| three machines | 800, 1,200, 2,000 | 485, 130, 76 | 1.9, 2.0, 1.7 |
+| the same with 0.4.0, on other machines | the same | 656, 181, 100 | 1.3, 1.7, 2.5 for one checker |
+| three nodes on four cores | 300, 900, 1,500 | 100, 79, 44 | 2.2, 2.1, 5.1 |
+
+So the collapse is not cured, and less is saved than by 0.4.0, which stored no observations. With the first seconds counted, the nodes on four cores broke the 3 s promise
+each time. Three nodes on one core gave no verdict, as a request timed out. What is cured, at 8551a2c: beside a sensor stuck at 100,000 a second, an ordinary feed of
+150,000 lost nothing, and 2,000 jammed aircraft delayed no report elsewhere. Both also owe to the tracker's bounds.
+
 ## Using all the cores
 
 A worker is one thread. Commit 8551a2c had the controller add shards when the workers stayed 65% busy and cores were idle. On three 8-core machines it went from
@@ -179,3 +192,7 @@ which the checker reported as millions of observations never published. And a co
 
 Several trackers behind one log would have neither fault, and would spare the 4 to 5 ms of CPU that each append costs. It was not built. A neighbour's parcel is
 opaque and can be for any of them, so each would need an address that all shards know. `shards_per_node` is therefore still the user's choice.
+
+The highest steady rate was not found. Runs of 110 s at 1,000,000 a second, and at 1,600,000 with five shards a node, were cut off before their checkers had
+finished, about a minute after the load. A storm with 200 officers on three such machines had a p99 of 149 ms at 8551a2c and 196 ms at 87c2799. Its quietest seconds have
+70 to 100 ms, so the tail seems to come from stalls and not from the tick, which was left as it was. In binary, HTTP and routing are 7% of a busy node's CPU.
