@@ -29,6 +29,8 @@ On a cluster it still hid 47. Plots that fell in a neighbouring shard, which had
 - A cell that moved lost the map, and phantoms came back: 30 to 39. One bit now goes with the sensor's model, and the first surge is then believed.
 - A crowd that appears looks like rain. Acting on the first such scan cost `crowd-appears` 2.5 points, so without a history of tracked ships it takes five.
 
+On a cluster of three nodes, two runs of the rain alone ended with 92 and 93 ships, and 2 and 4 phantoms. Two beside other traffic, before the last change, ended with 83 and 90 ships.
+
 A true plot is worth only about 0.7 nats at this density, so a ship that is lost is not found again for a long time. That is not solved.
 
 ## A radar knocked by 0.7 degrees

@@ -45,3 +45,18 @@ where it had been over 105.
 ## The batches
 
 The first, with the old weights, was those 84 storms. None had a spell over 10 s; the longest was 9 s. One of the 96 small runs had one of 13 s, in a convoy.
+
+The last was on c95d7b9, with the new weights: 300 storms offline and 20 on clusters. The figures are in [the manual](../docs/tracking.md#quality). The target of no long
+spell was **missed**: 4 of 300 offline, against 8 of 154 with 0.4.0, and none of 20 on clusters. None of 84 and 4 of 300 are too few to say whether the new weights helped in the loop.
+Nothing was tuned afterwards. These are read from the scorer's description of each spell, and were not traced further:
+
+| seed | spell | the second track |
+| --- | --- | --- |
+| 400032 | 11 s, from second 62 | In the harbor, nameless, 44 m off, with no plot for 6 s |
+| 400191 | 15 s, from 68 | At sea, nameless, 51 m off, with no plot for 9 s, beside a new track on its ship |
+| 400261 | 11 s, from 51 | Named, 3.3 km off and being fed. It may be a wild fix on a phantom, which would be a plain bug. |
+| 400293 | 12 s, from 55 | In the harbor, 39 m off, fed mostly by a neighbour |
+
+All four began while feeds were silent, before the flush. Two were coasting, so demoting a coasting track that has a fed one within 50 m is the next thing to try.
+
+On seeds 21 to 24, every scenario of `ScenariosTest` kept the promise. `convoys` on seed 23 was under its floors, with 98.8% on the screen and 92.7% live; the test plays 21 and 22.
