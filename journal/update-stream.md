@@ -89,7 +89,7 @@ day-old cursor at 503 for as long as a node is dead, so a cursor carries its tim
 ## The compact form, and leaving a node
 
 Rows are differences from the row before in the same commit, so a commit is still encoded once for all readers, and any reader can start
-anywhere. Differences from a track's last update would be smaller, but need state for each reader, and were not built. JSON went from about 290
+anywhere. On Tessaly they take 19.3 bytes, and 21.6 with lineage, against 88. Differences from a track's last update would be smaller, but need state for each reader, and were not built. JSON went from about 290
 to 235 ns an update, by a polynomial for the course and no division by a variable; what is left is spread over its twenty fields.
 
 The client used to bear 0.7 s of silence when sending and 1 s when reading. It now bears 0.25 and 0.3 s, and twice as long each time that this runs out again

@@ -60,7 +60,18 @@ frame took. But a frame's work grows with the time that it covers, so at 400,000
 views had a p99 of 315 to 337 ms, no better than before. The interval now follows the time that the thread waited for a core, which is its
 wall time less its CPU time.
 
-**The trade.** A whole coast at four frames a second takes more bytes than at one, and the earlier aim of 1 MB/s is given up for the wait.
+| 400,000 a second, 200 officers, 20 quiet cores, three alternating runs | 0.4.0 | af52981 |
+| --- | --- | --- |
+| p99 of a local view, ms | 359, 347, 343 | 170, 166, 171 |
+| p99 of a whole coast, ms | 1,119, 1,119, 1,111 | 377, 375, 381 |
+| p99 of the update stream, ms | 145, 109, 110 | 120, 120, 125 |
+| the views' threads, cores | 0.64, 0.59, 0.62 | 0.75, 0.74, 0.78 |
+| a whole coast, MB/s | 0.87 | 2.6 |
+
+So the officers cost a little more CPU, not less, and the local target of 150 ms is missed. Of its 170 ms, 120 are the stream's, where a
+forwarded report pays two ticks of 50 ms. Frames every 25 ms might just reach it, and were not tried.
+
+**The trade.** A whole coast at four frames a second takes three times the bytes, and the earlier aim of 1 MB/s is given up for the wait.
 Large JSON views stay at one frame a second, as they take 15 times as much.
 
 ## Reads that give way
@@ -73,3 +84,7 @@ take observations, and a playback of 20 MB was copied and encrypted there in one
 | Threads of low priority | They hold history's lock, which the shard's thread needs, and every collection waits for them. Not tried. |
 | A fixed share of a core | It slows an idle node's replies for nothing. Not tried. |
 | **Rest for six times as long as the task waited for a core** | Chosen. It needs no signal from the workers, and costs nothing while there is room. |
+
+With eight such clients at 150,000 a second on six cores, the p99 was 683, 263 and 305 ms in 0.4.0, and 114, 175 and 248 ms at af52981. They
+got 33 to 41 playbacks in place of 70 to 172. The new runs refused 1.7, 0.06 and 0.45% and the old 3.3, 0 and 0%; we did not separate the cold
+start from the reads. The copy for a snapshot and the joining of a playback's answers do not rest yet.

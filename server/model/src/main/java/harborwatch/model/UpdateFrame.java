@@ -9,7 +9,7 @@ import java.nio.ByteBuffer;
 public sealed interface UpdateFrame {
     /** Rows of 88 bytes, and cursors without a time. */
     int FIXED_ROWS = 1;
-    /** Rows of about 24 bytes. */
+    /** Rows of under 30 bytes. */
     int COMPACT = 2;
 
     /** The updates of one commit. The lineage is empty unless it was asked for. */
