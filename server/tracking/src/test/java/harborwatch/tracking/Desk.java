@@ -109,6 +109,10 @@ final class Desk {
     }
 
     void step() {
+        step(STEP_MS);
+    }
+
+    void step(int lengthMs) {
         List<Runnable> arriving = inTransit;
         inTransit = new ArrayList<>();
         arriving.forEach(Runnable::run);
@@ -123,7 +127,7 @@ final class Desk {
             publish(number, trackers.get(number).finishStep(nowMs));
         }
         pending.clear();
-        nowMs += STEP_MS;
+        nowMs += lengthMs;
     }
 
     void failOver(long outageMs) {

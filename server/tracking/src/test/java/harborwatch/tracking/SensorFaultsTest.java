@@ -1,9 +1,13 @@
 package harborwatch.tracking;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.Resources;
 import harborwatch.model.Observations;
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BiConsumer;
@@ -113,6 +117,39 @@ class SensorFaultsTest {
         }));
 
         assertThat(shownShips(100)).isGreaterThanOrEqualTo(98);
+    }
+
+    /**
+     * The audit's 16 ships on a 500 m grid, through a freeze of 22 s. A report meets its neighbour's track while its own is
+     * stale or beyond the edge, which looks like a bias of one ship.
+     */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 8_000, 16_000, 24_000})
+    void aShuffledBacklogTeachesNoBiasOfOneStepOfARegularFleet(int edgeE7) throws IOException {
+        var fleet = new Desk(0, 0, 2, (_, lonE7) -> lonE7 > edgeE7 ? 0 : 1);
+        List<String> lines = Resources.readLines(Resources.getResource(Desk.class, "backlog-at-an-edge.csv"), UTF_8);
+        int tracksOnceSettled = 0;
+        for (String line : lines.subList(1, lines.size())) {
+            int[] cells = Arrays.stream(line.split(",", -1))
+                    .mapToInt(Integer::parseInt)
+                    .toArray();
+            long arrivalMs = Desk.START_MS + cells[0];
+            fleet.nowMs = arrivalMs - fleet.nowMs > 3_000 ? arrivalMs : fleet.nowMs;
+            while (fleet.nowMs < arrivalMs) {
+                fleet.ghostsArrive = Math.abs(fleet.nowMs - Desk.START_MS - 53_000) > 1_500;
+                fleet.step(40);
+            }
+            Observations batch = fleet.report("unscanned" + cells[2], 0, 0);
+            int row = batch.size() - 1;
+            batch.time[row] = Desk.START_MS + cells[1];
+            batch.errM[row] = cells[2];
+            batch.latE7[row] = cells[3] * 10;
+            batch.lonE7[row] = cells[4] * 10;
+            tracksOnceSettled = cells[0] < 60_000 ? fleet.everLive.size() : tracksOnceSettled;
+        }
+
+        assertThat(fleet.liveRows()).hasSize(16);
+        assertThat(fleet.everLive).hasSize(tracksOnceSettled);
     }
 
     @ParameterizedTest

@@ -89,6 +89,8 @@ public final class Calibration {
                 || plot.isCoarse()
                 || plot.isInHeavyClutter()
                 || plot.isLate()
+                // After a downtime, ships have crossed edges whose tracks and ghosts have yet to follow.
+                || clock.downtimeSince(clock.awakeMs() - ESTABLISHED_MS) > 0
                 || plot.sensor.watchedMs < ESTABLISHED_MS
                 || Earth.isPolar(plot.position.latE7)
                 || !model.jump().wants(fitsWell, plot.sensor.radar != null, known, clock.awakeMs())) {
@@ -121,14 +123,16 @@ public final class Calibration {
         // A search that was cut short may lack the plot's own track.
         for (int i = 0; i < slots.size() && slots.size() < Search.MOST_FOUND; i++) {
             Track track = tracks.at(slots.getInt(i));
-            if (track != null
-                    && track.wasEverLive
-                    && !track.isFlying()
-                    && track.spanMs() > ESTABLISHED_MS
-                    && Math.abs(plot.timeMs - track.timeMs) < FRESH_MS) {
+            if (track != null && track.wasEverLive && !track.isFlying() && track.spanMs() > ESTABLISHED_MS) {
                 strayGate.compare(track, plot);
                 Measurement residual = strayGate.residual;
-                if (jumpReach.weigh(residual.east, residual.north, residual.east, residual.north) < 1) {
+                if (Math.abs(plot.timeMs - track.timeMs) >= FRESH_MS) {
+                    // The plot may be this track's, and without it a neighbour would seem the best match.
+                    if (strayGate.distanceSquared < square(Gate.SEARCH_SIGMAS)) {
+                        residuals.clear();
+                        break;
+                    }
+                } else if (jumpReach.weigh(residual.east, residual.north, residual.east, residual.north) < 1) {
                     nearestId = residual.length() < nearestM ? track.id : nearestId;
                     nearestM = Math.min(nearestM, residual.length());
                     residuals.add(new Measurement()
