@@ -15,7 +15,7 @@ class Sensor:
     period_s: float
     sigma_m: float
     fields: str
-    """The optional fields that it fills in, of: scan err kind identity motion alt ellipse state."""
+    """The optional fields that it fills in, of: scan err kind identity motion alt ellipse state beacon."""
     late_share: float = 0.0
     late_s: tuple[float, float] = (1, 25)
     hears_every: int = 1
@@ -90,6 +90,7 @@ SCENES = (
     Scene("delayed", Place(12, -135), SHIPS, (RADAR, replace(OTHER_RADAR, late_share=1, late_s=(15, 15)))),
     Scene("delayed-planes", Place(-12, -135), PLANES, (AIR_RADAR, replace(ADSB, late_share=0.5))),
     Scene("every-field", Place(-40, 135), SHIPS, (Sensor(2, 10, "scan err ellipse alt"), Sensor(3, 6, "identity motion state"))),
+    Scene("rafts", Place(-45, 135), Fleet("vessel", 9, 500, 1, 3000), (RADAR, Sensor(5, 6, "err kind motion beacon"))),
     Scene(
         "harbor",
         Place(0, -90),

@@ -79,6 +79,7 @@ class Traffic:
             "motion": {"speed_mps": fleet.speed_mps, "course_deg": round(course, 1)},
             "alt": {"alt_m": fleet.alt_m},
             "ellipse": {"err_minor_m": sensor.sigma_m - 0.0625 * (scan % 7), "err_axis_deg": course - 180, "err_alt_m": 2.37},
+            "beacon": {"identity": f"mmsi:{970_000_000 + serial}", "emergency": "sart"},
             "state": {
                 "heading_deg": int(course) % 360,
                 "nav_status": ("under_way", "fishing", "towing")[member % 3],
