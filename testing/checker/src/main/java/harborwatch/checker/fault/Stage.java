@@ -210,7 +210,7 @@ final class Stage {
     }
 
     void fail(String evidence) {
-        trial.clerk().breach(Breach.NO_SERVICE, evidence);
+        trial.recorder().breach(Breach.NO_SERVICE, evidence);
     }
 
     boolean isHealthy(int second) {

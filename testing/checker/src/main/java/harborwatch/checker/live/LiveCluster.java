@@ -3,8 +3,8 @@ package harborwatch.checker.live;
 import harborwatch.checker.promise.Breach;
 import harborwatch.checker.promise.ReadBack;
 import harborwatch.checker.promise.Witness;
-import harborwatch.checker.run.Clerk;
 import harborwatch.checker.run.Inlet;
+import harborwatch.checker.run.Recorder;
 import harborwatch.checker.run.Subject;
 import harborwatch.client.Follower;
 import harborwatch.client.Format;
@@ -71,22 +71,22 @@ public final class LiveCluster implements Subject {
     }
 
     @Override
-    public void watch(Clerk clerk) throws IOException {
-        follow(List.of(), clerk, clerk.swearIn("any node", Clerk.Role.FREE)::heard);
+    public void watch(Recorder recorder) throws IOException {
+        follow(List.of(), recorder, recorder.swearIn("any node", Recorder.Role.FREE)::heard);
         int watched = audience.scrutiny() == Scrutiny.STREAM
                 ? 0
                 : Math.min(access.nodes().size(), Witness.MOST - 2);
         for (int index = 0; index < watched; index++) {
             String name = nameOf(index + 1);
-            watchers.start(name, clerk, new TiedStream(name, lineTo(index), clerk));
+            watchers.start(name, recorder, new TiedStream(name, lineTo(index), recorder));
             if (audience.scrutiny() == Scrutiny.FULL) {
-                watchers.start("reader", clerk, new Reader(name, lineTo(index), audience.checkedView(), clerk));
+                watchers.start("reader", recorder, new Reader(name, lineTo(index), audience.checkedView(), recorder));
             }
         }
         if (audience.scrutiny() == Scrutiny.FULL) {
-            watchers.start("roving", clerk, new RovingStream(access, clerk));
+            watchers.start("roving", recorder, new RovingStream(access, recorder));
         }
-        seatOfficers(clerk);
+        seatOfficers(recorder);
     }
 
     @Override
@@ -118,20 +118,20 @@ public final class LiveCluster implements Subject {
     }
 
     /** Reads some shards' updates, or all if none is named, through whichever node answers. */
-    void follow(List<Integer> shards, Clerk clerk, Consumer<List<Updates>> batches) throws IOException {
+    void follow(List<Integer> shards, Recorder recorder, Consumer<List<Updates>> batches) throws IOException {
         HarborClient own = access.clientFrom(shards.isEmpty() ? 0 : shards.getFirst());
         closers.push(own::close);
         var query = new UpdateQuery(audience.format(), true, shards, null);
         UpdateReader reader = own.updates(query, batch -> batches.accept(batch.updates()));
         closers.push(reader::close);
         var _ = reader.done().exceptionally(failure -> {
-            clerk.breach(Breach.NO_SERVICE, "the update stream ended: " + failure);
+            recorder.breach(Breach.NO_SERVICE, "the update stream ended: " + failure);
             return null;
         });
     }
 
     /** Each starts on the next node, and moves as the console does. */
-    void seatOfficers(Clerk clerk) {
+    void seatOfficers(Recorder recorder) {
         List<HarborClient> clients = IntStream.range(
                         0, Math.min(audience.officers().size(), access.nodes().size()))
                 .mapToObj(access::clientFrom)
@@ -140,8 +140,8 @@ public final class LiveCluster implements Subject {
         for (int officer = 0; officer < audience.officers().size(); officer++) {
             HarborClient client = clients.get(officer % clients.size());
             Bbox box = audience.officers().get(officer);
-            ViewListener screen = clerk.newScreen(Officers.watchesWholeCoast(officer));
-            watchers.start("officer", clerk, () -> {
+            ViewListener screen = recorder.newScreen(Officers.watchesWholeCoast(officer));
+            watchers.start("officer", recorder, () -> {
                 try (Follower view = client.view(box, screen)) {
                     view.done().get();
                 } catch (ExecutionException e) {

@@ -2,7 +2,7 @@ package harborwatch.checker.live;
 
 import harborwatch.checker.promise.Breach;
 import harborwatch.checker.promise.Extent;
-import harborwatch.checker.run.Clerk;
+import harborwatch.checker.run.Recorder;
 import harborwatch.model.Bbox;
 import harborwatch.model.TrackRows;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -24,7 +24,7 @@ final class Reader implements Watchers.Round {
     private final String name;
     private final Line line;
     private final Bbox box;
-    private final Clerk clerk;
+    private final Recorder recorder;
 
     /** The fields of one JSON object that matter here; -1 where absent. */
     private static final class Fields {
@@ -34,11 +34,11 @@ final class Reader implements Watchers.Round {
         boolean someAreStale;
     }
 
-    Reader(String name, Line line, Bbox box, Clerk clerk) {
+    Reader(String name, Line line, Bbox box, Recorder recorder) {
         this.name = name;
         this.line = line;
         this.box = box;
-        this.clerk = clerk;
+        this.recorder = recorder;
     }
 
     static String viewPath(Bbox box) {
@@ -50,7 +50,7 @@ final class Reader implements Watchers.Round {
         try {
             view();
             snapshot();
-            for (Long2LongMap.Entry seen : clerk.pickTracks(READS_BY_ID).long2LongEntrySet()) {
+            for (Long2LongMap.Entry seen : recorder.pickTracks(READS_BY_ID).long2LongEntrySet()) {
                 readById(TrackRows.idText(seen.getLongKey()), seen.getLongValue());
             }
         } catch (JacksonIOException | UnexpectedEndOfInputException cutShort) {
@@ -59,7 +59,7 @@ final class Reader implements Watchers.Round {
     }
 
     private void snapshot() throws IOException, InterruptedException {
-        Long2LongMap seenBefore = clerk.seenSoFar();
+        Long2LongMap seenBefore = recorder.seenSoFar();
         var shown = new Long2LongOpenHashMap();
         try (InputStream body = line.open("/v1/tracks");
                 JsonParser json = JsonMapper.shared().createParser(body)) {
@@ -67,21 +67,21 @@ final class Reader implements Watchers.Round {
                 if (json.hasToken(JsonToken.START_OBJECT) && "properties".equals(json.currentName())) {
                     Fields fields = readFields(json);
                     if (shown.put(fields.track, fields.version) != 0) {
-                        clerk.breach(
+                        recorder.breach(
                                 Breach.SHOWN_TWICE,
                                 name + " listed track " + TrackRows.idText(fields.track) + " twice");
                     }
                 }
             }
         }
-        clerk.read("a snapshot from " + name, seenBefore, shown, Extent.WORLD);
+        recorder.read("a snapshot from " + name, seenBefore, shown, Extent.WORLD);
     }
 
     private void readById(String id, long seenVersion) throws IOException, InterruptedException {
         try (InputStream body = line.open("/v1/tracks/" + id)) {
             long version = JsonMapper.shared().readTree(body).path("version").asLong();
             if (version < seenVersion) {
-                clerk.breach(
+                recorder.breach(
                         Breach.STALE_READ,
                         "%s gave track %s at version %d; version %d had been seen"
                                 .formatted(name, id, version, seenVersion));
@@ -90,15 +90,16 @@ final class Reader implements Watchers.Round {
             if (declined.status != NOT_FOUND) {
                 throw declined;
             }
-            clerk.breach(Breach.STALE_READ, "%s does not know track %s, which had been seen live".formatted(name, id));
+            recorder.breach(
+                    Breach.STALE_READ, "%s does not know track %s, which had been seen live".formatted(name, id));
         }
     }
 
     /** The first frame must be no older than what was seen before, and so must any frame dated after that. */
     private void view() throws IOException, InterruptedException {
-        Long2LongMap seenBefore = clerk.seenSoFar();
+        Long2LongMap seenBefore = recorder.seenSoFar();
         long dueByFrame = 0;
-        long endMs = clerk.nowMs() + VIEW_MS;
+        long endMs = recorder.nowMs() + VIEW_MS;
         var shown = new Long2LongOpenHashMap();
         var highest = new Long2LongOpenHashMap();
         try (InputStream body = line.open(viewPath(box));
@@ -109,12 +110,12 @@ final class Reader implements Watchers.Round {
                     apply(fields, shown, highest);
                 } else if (fields.frame >= dueByFrame) {
                     Extent extent = fields.someAreStale ? Extent.SOME : Extent.HARBOR;
-                    clerk.read("a view on " + name, seenBefore, shown.clone(), extent);
-                    if (clerk.nowMs() > endMs) {
+                    recorder.read("a view on " + name, seenBefore, shown.clone(), extent);
+                    if (recorder.nowMs() > endMs) {
                         return;
                     }
-                    seenBefore = clerk.seenSoFar();
-                    dueByFrame = clerk.nowMs() + VIEW_MS / 3;
+                    seenBefore = recorder.seenSoFar();
+                    dueByFrame = recorder.nowMs() + VIEW_MS / 3;
                 }
             }
         }
@@ -127,7 +128,7 @@ final class Reader implements Watchers.Round {
         }
         long before = highest.getOrDefault(update.track, -1);
         if (update.version <= before) {
-            clerk.breach(
+            recorder.breach(
                     Breach.VERSION_NOT_HIGHER,
                     "a view on %s gave track %s version %d after %d"
                             .formatted(name, TrackRows.idText(update.track), update.version, before));

@@ -1,7 +1,7 @@
 package harborwatch.checker.live;
 
 import harborwatch.checker.promise.Breach;
-import harborwatch.checker.run.Clerk;
+import harborwatch.checker.run.Recorder;
 import harborwatch.client.Format;
 import harborwatch.client.HarborClient;
 import harborwatch.client.RefusedException;
@@ -16,15 +16,15 @@ final class RovingStream implements Watchers.Round {
     private static final int JSON_EVERY = 4;
 
     private final Access access;
-    private final Clerk clerk;
-    private final Clerk.Testimony testimony;
+    private final Recorder recorder;
+    private final Recorder.Testimony testimony;
     private volatile String cursor = "";
     private int round;
 
-    RovingStream(Access access, Clerk clerk) {
+    RovingStream(Access access, Recorder recorder) {
         this.access = access;
-        this.clerk = clerk;
-        testimony = clerk.swearIn("roving", Clerk.Role.FREE);
+        this.recorder = recorder;
+        testimony = recorder.swearIn("roving", Recorder.Role.FREE);
     }
 
     @Override
@@ -42,7 +42,7 @@ final class RovingStream implements Watchers.Round {
             Thread.sleep(STAY_MS);
         } catch (RefusedException refusal) {
             if (refusal.status() != TiedStream.CURSOR_GONE || testimony.silentMs() < TiedStream.CURSOR_HELD_MS) {
-                clerk.breach(Breach.CURSOR_NOT_HELD, "the roving stream was told: " + refusal.getMessage());
+                recorder.breach(Breach.CURSOR_NOT_HELD, "the roving stream was told: " + refusal.getMessage());
             }
             cursor = "";
         }

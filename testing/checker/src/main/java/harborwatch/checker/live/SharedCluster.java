@@ -2,7 +2,7 @@ package harborwatch.checker.live;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import harborwatch.checker.promise.ReadBack;
-import harborwatch.checker.run.Clerk;
+import harborwatch.checker.run.Recorder;
 import harborwatch.checker.run.Subject;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackedObservations;
@@ -68,12 +68,12 @@ public final class SharedCluster implements Subject {
     }
 
     @Override
-    public void watch(Clerk clerk) throws IOException {
-        Clerk.Testimony relayed = clerk.swearIn("relayed", Clerk.Role.RELAYED);
-        Clerk.Testimony narrowed = clerk.swearIn("own shards", Clerk.Role.NARROWED);
+    public void watch(Recorder recorder) throws IOException {
+        Recorder.Testimony relayed = recorder.swearIn("relayed", Recorder.Role.RELAYED);
+        Recorder.Testimony narrowed = recorder.swearIn("own shards", Recorder.Role.NARROWED);
         for (Socket socket : inbound) {
             InputStream stream = new BufferedInputStream(socket.getInputStream(), 1 << 16);
-            watchers.start("relay", clerk, () -> receive(stream, relayed));
+            watchers.start("relay", recorder, () -> receive(stream, relayed));
         }
 
         List<Integer> own = IntStream.range(0, cluster.shards())
@@ -81,12 +81,12 @@ public final class SharedCluster implements Subject {
                 .boxed()
                 .toList();
         if (!own.isEmpty()) {
-            cluster.follow(own, clerk, batch -> {
+            cluster.follow(own, recorder, batch -> {
                 narrowed.heard(batch);
                 batch.forEach(updates -> splitter.split(updates, this::relay));
             });
         }
-        cluster.seatOfficers(clerk);
+        cluster.seatOfficers(recorder);
     }
 
     @Override
@@ -122,7 +122,7 @@ public final class SharedCluster implements Subject {
         watchers.close();
     }
 
-    private void receive(InputStream stream, Clerk.Testimony relayed) throws IOException {
+    private void receive(InputStream stream, Recorder.Testimony relayed) throws IOException {
         switch (UpdateFrame.read(stream)) {
             case Updates updates -> relayed.heard(List.of(updates));
             case UpdateFrame.Cursor _ -> othersDone.countDown();

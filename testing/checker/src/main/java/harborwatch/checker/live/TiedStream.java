@@ -3,7 +3,7 @@ package harborwatch.checker.live;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import harborwatch.checker.promise.Breach;
-import harborwatch.checker.run.Clerk;
+import harborwatch.checker.run.Recorder;
 import harborwatch.model.UpdateFrame;
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,17 +21,17 @@ final class TiedStream implements Watchers.Round {
 
     private final String name;
     private final Line line;
-    private final Clerk clerk;
-    private final Clerk.Testimony testimony;
+    private final Recorder recorder;
+    private final Recorder.Testimony testimony;
     private @Nullable String cursor;
     /** A waking node may hand out an old cursor, so its age is taken from the updates that it covers. */
     private long newestUpdateMs;
 
-    TiedStream(String name, Line line, Clerk clerk) {
+    TiedStream(String name, Line line, Recorder recorder) {
         this.name = name;
         this.line = line;
-        this.clerk = clerk;
-        testimony = clerk.swearIn(name, Clerk.Role.TIED);
+        this.recorder = recorder;
+        testimony = recorder.swearIn(name, Recorder.Role.TIED);
     }
 
     @Override
@@ -45,9 +45,9 @@ final class TiedStream implements Watchers.Round {
             if (declined.status != CURSOR_GONE) {
                 throw declined;
             }
-            long ageMs = clerk.nowMs() - newestUpdateMs;
+            long ageMs = recorder.nowMs() - newestUpdateMs;
             if (ageMs < CURSOR_HELD_MS - SENSOR_CLOCK_ERROR_MS) {
-                clerk.breach(Breach.CURSOR_NOT_HELD, name + " turned down a cursor " + ageMs + " ms old");
+                recorder.breach(Breach.CURSOR_NOT_HELD, name + " turned down a cursor " + ageMs + " ms old");
             }
             cursor = null;
         }

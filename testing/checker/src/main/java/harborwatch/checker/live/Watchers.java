@@ -2,7 +2,7 @@ package harborwatch.checker.live;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import harborwatch.checker.promise.Breach;
-import harborwatch.checker.run.Clerk;
+import harborwatch.checker.run.Recorder;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +19,7 @@ final class Watchers implements AutoCloseable {
         void run() throws IOException, InterruptedException;
     }
 
-    void start(String name, Clerk clerk, Round round) {
+    void start(String name, Recorder recorder, Round round) {
         threads.add(Thread.ofPlatform().name(name).daemon().start(() -> {
             try {
                 while (!closed) {
@@ -29,7 +29,7 @@ final class Watchers implements AutoCloseable {
                 Thread.currentThread().interrupt();
             } catch (RuntimeException e) {
                 if (!closed) {
-                    clerk.breach(Breach.NO_SERVICE, name + " could not make sense of a reply: " + e);
+                    recorder.breach(Breach.NO_SERVICE, name + " could not make sense of a reply: " + e);
                 }
             }
         }));

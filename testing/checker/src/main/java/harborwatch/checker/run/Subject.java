@@ -9,8 +9,8 @@ import java.util.function.Consumer;
 
 /** A system on trial, as its clients meet it. */
 public interface Subject extends Inlet, AutoCloseable {
-    /** Connects the clients that read, which tell the clerk what they get. Returns when they would miss nothing. */
-    void watch(Clerk clerk) throws IOException;
+    /** Connects the clients that read, which tell the recorder what they get. Returns when they would miss nothing. */
+    void watch(Recorder recorder) throws IOException;
 
     /** Reads stored observations back. Returns the time from which they are kept, or nothing if the subject keeps none. */
     default OptionalLong readBack(List<ReadBack.Span> spans, Consumer<TrackedObservations> pages)

@@ -36,7 +36,7 @@ public final class Trial implements AutoCloseable {
     private final InstantSource clock;
     private final long startMs;
     private final Desk<Judge> judge;
-    private final Clerk clerk;
+    private final Recorder recorder;
     private final Tally tally = new Tally();
     private final List<Scoring> scorings = new ArrayList<>();
     private final List<LiveSimulation> coasts = new ArrayList<>();
@@ -53,8 +53,8 @@ public final class Trial implements AutoCloseable {
         if (scored) {
             scenarios.forEach(scenario -> scorings.add(new Scoring(scenario, startMs)));
         }
-        clerk = new Clerk(judge, clock, List.copyOf(scorings));
-        subject.watch(clerk);
+        recorder = new Recorder(judge, clock, List.copyOf(scorings));
+        subject.watch(recorder);
         for (int coast = 0; coast < scenarios.size(); coast++) {
             coasts.add(play(
                     scenarios.get(coast), startMs, subject, tally, scored ? List.of(scorings.get(coast)) : List.of()));
@@ -82,8 +82,8 @@ public final class Trial implements AutoCloseable {
         return clock.millis() - startMs;
     }
 
-    public Clerk clerk() {
-        return clerk;
+    public Recorder recorder() {
+        return recorder;
     }
 
     /**
@@ -101,19 +101,19 @@ public final class Trial implements AutoCloseable {
         coasts.forEach(LiveSimulation::close);
         long lengthMs = elapsedMs();
         if (!await(() -> unanswered.get() == 0, ANSWERS_DUE_MS)) {
-            clerk.breach(Breach.NO_SERVICE, unanswered + " packets were never answered");
+            recorder.breach(Breach.NO_SERVICE, unanswered + " packets were never answered");
         }
         await(() -> judge.ask(Judge::allSavedAreSeen), drainMs);
         // An observation that is applied twice, or despite its refusal, needs time to show.
         Thread.sleep(1_500);
-        clerk.excuseTiedStreamsSilentFor(UPDATES_DUE_MS / 2);
+        recorder.excuseTiedStreamsSilentFor(UPDATES_DUE_MS / 2);
         subject.leave();
         subject.close();
         readBack();
         List<Score> scores = scorings.stream().map(Scoring::score).toList();
         scores.forEach(this::reportLongDoubles);
         if (judge.ask(_ -> tally.count(Verdict.SAVED)) == 0) {
-            clerk.breach(Breach.NO_SERVICE, "nothing was saved");
+            recorder.breach(Breach.NO_SERVICE, "nothing was saved");
         }
         long lagMs = coasts.stream().mapToLong(LiveSimulation::worstLagMs).max().orElse(0);
         return judge.ask(judged -> new Report(
@@ -122,7 +122,7 @@ public final class Trial implements AutoCloseable {
                 tally,
                 judged.witnesses(),
                 judged.screens(),
-                clerk.reads(),
+                recorder.reads(),
                 judged.readBack().compared(),
                 scores,
                 lagMs));
@@ -155,7 +155,7 @@ public final class Trial implements AutoCloseable {
         var _ = inlet.send(rows).whenComplete((verdicts, failure) -> {
             long nowMs = clock.millis();
             if (failure != null) {
-                clerk.breach(Breach.NO_SERVICE, "sending failed: " + failure.getMessage());
+                recorder.breach(Breach.NO_SERVICE, "sending failed: " + failure.getMessage());
             }
             judge.post(judged -> judged.answered(rows, failure == null ? verdicts : _ -> null, dueMs, nowMs, itsTally));
             unanswered.decrementAndGet();
@@ -170,13 +170,13 @@ public final class Trial implements AutoCloseable {
                     .ifPresent(oldestMs -> judge.post(judged -> judged.readBack()
                             .finishedReading(Math.min(oldestMs, clock.millis() - STORED_AT_LEAST_MS))));
         } catch (IOException e) {
-            clerk.breach(Breach.NO_SERVICE, "observations could not be read back: " + e.getMessage());
+            recorder.breach(Breach.NO_SERVICE, "observations could not be read back: " + e.getMessage());
         }
     }
 
     private void tidy(Scenario scenario) {
         long nowMs = clock.millis();
-        clerk.excuseTiedStreamsSilentFor(CURSOR_HELD_MS);
+        recorder.excuseTiedStreamsSilentFor(CURSOR_HELD_MS);
         judge.post(judged -> judged.tidy(nowMs));
         if (nowMs > startMs) {
             sendStrays(scenario, nowMs);

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
 import harborwatch.checker.promise.Breach;
-import harborwatch.checker.run.Clerk;
+import harborwatch.checker.run.Recorder;
 import harborwatch.checker.run.Subject;
 import harborwatch.checker.run.Trial;
 import harborwatch.model.Bbox;
@@ -36,12 +36,12 @@ class ReaderTest {
     /** It is never sent anything, as its trial ends before the start. */
     private static final class Idle implements Subject {
         @Override
-        public void watch(Clerk clerk) {
+        public void watch(Recorder recorder) {
             var rows = new TrackRows();
             rows.setHead(rows.add(0xb2), 3, Status.LIVE, Kind.VESSEL, 0);
             TrackRows ended = rows.copy();
             ended.setHead(0, 4, Status.ENDED, Kind.VESSEL, 0);
-            clerk.swearIn("idle", Clerk.Role.FREE)
+            recorder.swearIn("idle", Recorder.Role.FREE)
                     .heard(List.of(new Updates(0, 1, rows, new Lineage()), new Updates(1, 1, ended, new Lineage())));
         }
 
@@ -95,7 +95,7 @@ class ReaderTest {
         long startMs = clock.millis() + 3_600_000;
         try (var line = new Line(new Access(List.of(address), "token", SSLContext.getDefault()), 0);
                 var trial = new Trial(List.of(Scenarios.named("tessaly", 10)), new Idle(), false, startMs, clock)) {
-            new Reader("node 1", line, Bbox.WORLD, trial.clerk()).run();
+            new Reader("node 1", line, Bbox.WORLD, trial.recorder()).run();
             var breaches = new HashSet<>(trial.finish(_ -> true).findings().breaches());
             assertThat(breaches.remove(Breach.NO_SERVICE))
                     .as("nothing was saved")

@@ -1,7 +1,7 @@
 package harborwatch.peer.kafka;
 
 import harborwatch.checker.promise.Breach;
-import harborwatch.checker.run.Clerk;
+import harborwatch.checker.run.Recorder;
 import harborwatch.checker.run.Subject;
 import harborwatch.model.CellMap;
 import harborwatch.model.Observations;
@@ -60,8 +60,8 @@ final class KafkaClients implements Subject {
 
     /** Partitions are read in no common order, so the peer is not held to rising versions across a handoff. */
     @Override
-    public void watch(Clerk clerk) {
-        Clerk.Testimony testimony = clerk.swearIn("consumer", Clerk.Role.RELAYED);
+    public void watch(Recorder recorder) {
+        Recorder.Testimony testimony = recorder.swearIn("consumer", Recorder.Role.RELAYED);
         Thread.ofPlatform().name("consumer").daemon().start(() -> {
             try (consumer) {
                 while (true) {
@@ -70,7 +70,7 @@ final class KafkaClients implements Subject {
             } catch (WakeupException closed) {
                 return;
             } catch (KafkaException e) {
-                clerk.breach(Breach.NO_SERVICE, "the consumer failed: " + e);
+                recorder.breach(Breach.NO_SERVICE, "the consumer failed: " + e);
             }
         });
     }

@@ -13,7 +13,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Takes what the clients receive, on any thread, stamps the time on it, and passes it to the judge. */
-public final class Clerk {
+public final class Recorder {
     private final Desk<Judge> judge;
     private final InstantSource clock;
     private final List<Scoring> scorings;
@@ -74,7 +74,7 @@ public final class Clerk {
         }
     }
 
-    Clerk(Desk<Judge> judge, InstantSource clock, List<Scoring> scorings) {
+    Recorder(Desk<Judge> judge, InstantSource clock, List<Scoring> scorings) {
         this.judge = judge;
         this.clock = clock;
         this.scorings = scorings;
