@@ -71,6 +71,9 @@ public final class BackupCommand implements Callable<Integer> {
     }
 
     private BackupFolder open() throws IOException {
+        if (Files.isRegularFile(path)) {
+            throw new UserError(path + " is not a folder");
+        }
         var folder = new BackupFolder(path);
         if (Files.exists(path)
                 && !Files.exists(path.resolve("lock"))

@@ -84,14 +84,15 @@ final class InterfaceTest {
         cluster.awaitReady();
         try (HarborClient client = cluster.connect();
                 Sender sender = client.sender(Format.JSON)) {
+            // A track lists only the sensors that fed it once it was shown, so the last report comes after that.
             for (long seq = 0; track.isEmpty(); seq++) {
+                track = json(client.get("/v1/tracks"))
+                        .at("/features/0/properties/track")
+                        .asString("");
                 var report = new Observations();
                 report.setIdentity(
                         report.add("ais", seq, System.currentTimeMillis(), 391_000_000, 232_000_000), "mmsi:240000123");
                 sender.send(report).join();
-                track = json(client.get("/v1/tracks"))
-                        .at("/features/0/properties/track")
-                        .asString("");
             }
         }
     }
@@ -165,6 +166,12 @@ final class InterfaceTest {
                             && sensor.path("rate").asDouble() > 0);
             assertThatThrownBy(() -> client.get("/v1/tracks/fffff")).hasMessageContaining("404");
         }
+    }
+
+    @Test
+    void noTrackHasTheIdZero() throws Exception {
+        assertThat(call("GET", "/v1/observations?track=00", admin, "").statusCode())
+                .isEqualTo(400);
     }
 
     @Test

@@ -102,6 +102,7 @@ final class BackupTest {
             }
             assertThat(run("restore", fresh, 1)).contains("already holds");
             assertThat(run("backup", fresh, 1)).contains("another cluster");
+            assertThat(run("backup", fresh, backup.resolve("manifest"), 1)).contains("is not a folder");
         } finally {
             fresh.delete();
         }
@@ -145,11 +146,15 @@ final class BackupTest {
     }
 
     private String run(String command, ClusterFolder cluster, int status) {
+        return run(command, cluster, backup, status);
+    }
+
+    private static String run(String command, ClusterFolder cluster, Path folder, int status) {
         var output = new StringWriter();
         int found = Main.commandLine()
                 .setOut(new PrintWriter(output))
                 .setErr(new PrintWriter(output))
-                .execute(command, "--data", cluster.path().toString(), backup.toString());
+                .execute(command, "--data", cluster.path().toString(), folder.toString());
         assertThat(found).as(output::toString).isEqualTo(status);
         return output.toString();
     }

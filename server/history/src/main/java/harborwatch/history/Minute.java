@@ -87,11 +87,16 @@ final class Minute {
 
     /** Takes what {@link #slotOf} gave, and returns the track's slot. */
     int record(int slot, TrackRows updates, int row, long epoch) {
+        boolean isMeasured = isMeasured(updates, row);
         if (slot == TrackTable.ABSENT) {
             newest.put(updates, row);
             slot = slotOf(updates.id(row));
             slots.addElements(slots.size(), EMPTY_SLOT, 0, rows().size() * EMPTY_SLOT.length - slots.size());
         } else {
+            // A track that falls silent keeps its last reported position, though that was not due.
+            if (!isMeasured && isNewestUnkept(slot)) {
+                keep(slot * EMPTY_SLOT.length, Point.of(rows(), slot));
+            }
             if (rows().identity(slot) != updates.identity(row)) {
                 formerIdentities.add(rows(), slot);
             }
@@ -99,7 +104,7 @@ final class Minute {
         }
         int at = slot * EMPTY_SLOT.length;
         slots.elements()[at + EPOCH] = Math.toIntExact(epoch);
-        if (isMeasured(updates, row) && isDue(at, updates, row)) {
+        if (isMeasured && isDue(at, updates, row)) {
             keep(at, Point.of(updates, row));
         }
         return slot;
@@ -118,7 +123,7 @@ final class Minute {
     Chunk chunk(int slot) {
         int at = slot * EMPTY_SLOT.length;
         var trail = new ArrayList<Point>();
-        if (isMeasured(rows(), slot) && offset(rows().time(slot)) > slots.getInt(at + KEPT_OFFSET)) {
+        if (isNewestUnkept(slot)) {
             trail.add(Point.of(rows(), slot));
         }
         var revised = new TreeMap<Long, Point>();
@@ -183,6 +188,11 @@ final class Minute {
         return updates.isOnScreen(row)
                 && (updates.flags(row) & TrackRows.FLAG_COASTING) == 0
                 && of(updates.time(row)) == number;
+    }
+
+    private boolean isNewestUnkept(int slot) {
+        return isMeasured(rows(), slot)
+                && offset(rows().time(slot)) > slots.getInt(slot * EMPTY_SLOT.length + KEPT_OFFSET);
     }
 
     private boolean isDue(int at, TrackRows updates, int row) {

@@ -65,6 +65,18 @@ class HistoryTest {
     }
 
     @Test
+    void theTrailOfAShipThatFallsSilentEndsWhereItWasLastReported() {
+        run(12, now -> sail(0, 7, now));
+        run(1, now -> update(0, 7, Status.LIVE, 11, 23.0011, TrackRows.FLAG_COASTING));
+        run(1, now -> update(0, 7, Status.ENDED, 11, 23.0011, TrackRows.FLAG_COASTING));
+
+        for (int wait : new int[] {0, 120}) {
+            run(wait, now -> {});
+            assertThat(seconds(trail(7).orElseThrow().track())).containsExactly(0, 3, 6, 9, 11);
+        }
+    }
+
+    @Test
     void revisionsFillAGapAndReplaceThePointsNearThem() {
         run(51, now -> sail(0, 7, now));
         run(19, now -> {});

@@ -25,6 +25,8 @@ class CensusTest {
     private static final double ACROSS_M = 28;
     private static final int RADARS = 6;
     private static final int PERIOD_S = 2;
+    /** In these a boat once took the named ship's track with it. */
+    private static final List<Integer> CARRIED_OFF_LAYOUTS = List.of(2, 22, 26);
 
     private final Desk desk = new Desk();
     private final List<Ship> ships = new ArrayList<>();
@@ -64,8 +66,8 @@ class CensusTest {
 
         watch(40, 50, _ -> {});
 
-        assertThat(tracksOn(gone, 20)).isEmpty();
-        assertThat(desk.liveRows().size() + desk.unconfirmedRows().size()).isGreaterThanOrEqualTo(SHIPS - 3);
+        assertThat(isOnScreen(gone, 20)).isFalse();
+        assertThat(desk.liveRows().size() + desk.unconfirmedRows().size()).isBetween(SHIPS - 3, SHIPS - 1);
         assertThat(desk.liveRows()).hasSizeBetween(SHIPS - 6, SHIPS - 1);
     }
 
@@ -86,7 +88,7 @@ class CensusTest {
 
         assertThat(tracksOn(boat, 30)).hasSize(1).isEqualTo(track);
         assertThat(shownAs).filteredOn(track::contains).hasSizeGreaterThan(170);
-        assertThat(desk.liveRows().size() + desk.unconfirmedRows().size()).isGreaterThanOrEqualTo(SHIPS + 1);
+        assertThat(desk.liveRows().size() + desk.unconfirmedRows().size()).isEqualTo(SHIPS + 1);
         assertThat(desk.liveRows()).hasSizeBetween(SHIPS - 4, SHIPS + 1);
     }
 
@@ -111,7 +113,7 @@ class CensusTest {
         assertThat(tracksOn(leaver, 30)).hasSize(1).isEqualTo(track);
         assertThat(onScreenAs).filteredOn(track::contains).hasSizeGreaterThan(105);
         assertThat(shownAs).filteredOn(track::contains).hasSizeGreaterThan(90);
-        assertThat(desk.liveRows().size() + desk.unconfirmedRows().size()).isGreaterThanOrEqualTo(SHIPS + 1);
+        assertThat(desk.liveRows().size() + desk.unconfirmedRows().size()).isEqualTo(SHIPS + 1);
         assertThat(desk.liveRows()).hasSizeBetween(SHIPS - 4, SHIPS + 1);
     }
 
@@ -175,6 +177,7 @@ class CensusTest {
         ships.addAll(boats);
         var farthestM = new DoubleSummaryStatistics();
         var onScreenS = new HashSet<Integer>();
+        var liveS = new ArrayList<Integer>();
 
         watch(0, 150, second -> {
             boats.forEach(boat -> boat.east += 3);
@@ -185,15 +188,16 @@ class CensusTest {
             for (int row = 0; row < rows.size(); row++) {
                 if (rows.isOnScreen(row) && rows.identity(row) != Identity.NONE) {
                     onScreenS.add(second);
+                    farthestM.accept(desk.missM(row, named.east, named.north));
                     if (!rows.isUnconfirmed(row)) {
-                        farthestM.accept(desk.missM(row, named.east, named.north));
+                        liveS.add(second);
                     }
                 }
             }
         });
 
         assertThat(onScreenS).hasSizeGreaterThan(135);
-        assertThat(farthestM.getCount()).as("seconds live").isGreaterThan(75);
+        assertThat(liveS).hasSizeGreaterThan(CARRIED_OFF_LAYOUTS.contains(seed) ? 100 : 75);
         assertThat(farthestM.getMax()).isLessThan(70);
     }
 

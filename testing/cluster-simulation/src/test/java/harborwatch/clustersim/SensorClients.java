@@ -183,7 +183,8 @@ final class SensorClients {
                 long ageMs = cluster.scheduler.nowMs() - batch.time[refusal.row()];
                 refused.add(refusal.row());
                 attemptsNotRefused.merge(id, -1, Integer::sum);
-                if (cluster.clocks.mayHaveMisledSince(sentAtMs)) {
+                boolean isByClock = refusal.verdict() == Verdict.LATE || refusal.verdict() == Verdict.FUTURE;
+                if (isByClock && cluster.clocks.mayHaveMisledSince(sentAtMs)) {
                     continue;
                 }
                 boolean isTrue = switch (refusal.verdict()) {

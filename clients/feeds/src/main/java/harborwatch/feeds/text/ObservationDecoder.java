@@ -2,6 +2,7 @@ package harborwatch.feeds.text;
 
 import harborwatch.feeds.decode.Decoding;
 import harborwatch.feeds.decode.Skip;
+import harborwatch.model.Correction;
 import harborwatch.model.FormatException;
 import harborwatch.model.JsonBytes;
 import harborwatch.model.ObservationJson;
@@ -10,6 +11,8 @@ import java.util.Arrays;
 /** Our own observation lines. They keep their sensors and numbers. */
 public final class ObservationDecoder extends LineDecoder {
     private static final Skip INVALID = Skip.damaged("not a valid observation");
+    private static final Skip CORRECTION = Skip.noPosition("a supervisor's correction, which is not replayed");
+    private static final byte[] START_OF_CORRECTION = JsonBytes.literal("{\"sensor\":\"" + Correction.SENSOR_PREFIX);
     /** How the last line of a reply to {@code GET /v1/observations} starts. */
     private static final byte[] END_OF_PAGE = JsonBytes.literal("{\"oldest\":");
 
@@ -22,7 +25,11 @@ public final class ObservationDecoder extends LineDecoder {
 
     @Override
     protected void onLine(byte[] bytes, int from, int to) {
-        if (Arrays.equals(bytes, from, Math.min(to, from + END_OF_PAGE.length), END_OF_PAGE, 0, END_OF_PAGE.length)) {
+        if (startsWith(END_OF_PAGE, bytes, from, to)) {
+            return;
+        }
+        if (startsWith(START_OF_CORRECTION, bytes, from, to)) {
+            out.skip(CORRECTION, () -> "line " + lineNumber());
             return;
         }
         try {
@@ -36,5 +43,9 @@ public final class ObservationDecoder extends LineDecoder {
             out.assume("time is in milliseconds, which puts reports in 1970; if these are seconds, multiply by 1000");
         }
         out.commit(place);
+    }
+
+    private static boolean startsWith(byte[] start, byte[] bytes, int from, int to) {
+        return Arrays.equals(bytes, from, Math.min(to, from + start.length), start, 0, start.length);
     }
 }

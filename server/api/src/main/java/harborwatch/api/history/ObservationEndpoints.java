@@ -60,7 +60,7 @@ public final class ObservationEndpoints implements Endpoints {
         String after = request.queryParams().get("after");
         Cursor start = after == null ? Cursor.before(from) : Cursor.parse(after);
         String track = text(request, "track");
-        if (!track.matches("\\p{XDigit}{0,16}")) {
+        if (!track.matches("\\p{XDigit}{0,16}") || track.matches("0+")) {
             throw new ApiException(400, "track must be a track's id, as in 7f3a01c2");
         }
         String identity = text(request, "identity");

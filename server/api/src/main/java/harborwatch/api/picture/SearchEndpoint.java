@@ -101,14 +101,18 @@ public final class SearchEndpoint implements Endpoints {
     private byte[] json(SearchText text, int limit, TrackList now, Optional<List<Chunk>> past) {
         var hits = new ArrayList<Hit>();
         var listed = new LongOpenHashSet();
+        var identities = new LongOpenHashSet();
         for (int i = 0; i < now.size(); i++) {
             int row = i;
             listed.add(now.rows().id(row));
+            identities.add(now.rows().identity(row));
             hits.add(new Hit(text.match(now.rows(), row, now.names()[row]), out -> now.openObject(out, row)));
         }
         for (Chunk track : past.orElse(List.of())) {
             TrackRows last = track.last();
-            if (!last.isOnScreen(0) && last.status(0) != Status.MERGED && listed.add(track.id())) {
+            // A merged track is the only way to its identity if the survivor has another.
+            boolean addsSomething = identities.add(last.identity(0)) || last.status(0) != Status.MERGED;
+            if (!last.isOnScreen(0) && addsSomething && listed.add(track.id())) {
                 Name name = names.find(last.identity(0));
                 hits.add(new Hit(
                         text.match(last, 0, name),

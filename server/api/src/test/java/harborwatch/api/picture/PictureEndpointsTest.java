@@ -193,11 +193,8 @@ class PictureEndpointsTest {
     @Test
     void searchAddsEndedTracksAndSaysSoIfItCannot() throws IOException {
         start(3);
-        var ended = new TrackRows();
-        ended.setHead(ended.add(0xabc), 9, Status.ENDED, Kind.VESSEL, 0);
-        ended.setIdentity(0, Identity.mmsi(299_000_001), null);
         past = identities -> identities.contains("mmsi:299000001")
-                ? CompletableFuture.completedFuture(List.of(new Chunk(0, 1, ended, List.of(), List.of())))
+                ? CompletableFuture.completedFuture(List.of(pastTrack(0xabc, Status.ENDED)))
                 : CompletableFuture.failedFuture(new IOException("no majority"));
 
         JsonNode found = json("/v1/search?q=299000001");
@@ -207,6 +204,24 @@ class PictureEndpointsTest {
         assertThat(found.has("missing_history")).isFalse();
         assertThat(partial.at("/tracks/0/track").asString()).isEqualTo("1");
         assertThat(partial.get("missing_history").asBoolean()).isTrue();
+    }
+
+    @Test
+    void searchListsAMergedTrackOnlyIfNoOtherHasItsIdentity() throws IOException {
+        start(3);
+        Chunk merged = pastTrack(0xabc, Status.MERGED);
+        past = _ -> CompletableFuture.completedFuture(List.of(merged));
+        assertThat(json("/v1/search?q=299000001").findValuesAsString("status")).containsExactly("merged");
+
+        past = _ -> CompletableFuture.completedFuture(List.of(pastTrack(0xdef, Status.ENDED), merged));
+        assertThat(json("/v1/search?q=299000001").findValuesAsString("status")).containsExactly("ended");
+    }
+
+    private static Chunk pastTrack(long id, Status status) {
+        var last = new TrackRows();
+        last.setHead(last.add(id), 9, status, Kind.VESSEL, 0);
+        last.setIdentity(0, Identity.mmsi(299_000_001), null);
+        return new Chunk(0, 1, last, List.of(), List.of());
     }
 
     private OneShard start(int tracks) throws IOException {

@@ -58,6 +58,11 @@ public final class QualityTable {
         double loss = 100 * (alone.screen().completeness() - shared.screen().completeness());
         figures.add(new Figure("completeness lost to partitioning, points", loss, false, LARGEST_PARTITION_LOSS));
         figures.add(new Figure(
+                "  of live tracks alone",
+                100 * (alone.completeness() - shared.completeness()),
+                false,
+                LARGEST_PARTITION_LOSS));
+        figures.add(new Figure(
                 "id switches added by partitioning, an hour",
                 shared.switchesPerHour() - alone.switchesPerHour(),
                 false,

@@ -98,6 +98,16 @@ class ScenariosTest {
     }
 
     @Test
+    void mostObjectsAreBackSoonAfterAnOutage() {
+        Score score =
+                new OfflineRun(scenario("outage", 500), SMALL_CELLS).play(80).score();
+
+        assertThat(score.screen().completeness()).as(score.table()).isGreaterThan(0.96);
+        assertThat(score.completeness()).as(score.table()).isGreaterThan(0.92);
+        assertThat(score.spurious()).as(score.table()).isLessThan(0.04);
+    }
+
+    @Test
     void failoversAndCellMovesCostLittle() {
         Scenario scenario = scenario("tessaly", 1_000);
         var run = new OfflineRun(scenario, SMALL_CELLS).play(35);
