@@ -40,3 +40,17 @@ after 62 minutes, with a peak of 718. The drift of some 50 MiB was not traced, a
 
 **Not fixed.** Panning the whole coast has frames of 15 ms at p99, and a cold page takes 2.4 s to its first picture. Neither
 has been profiled.
+
+## Figures from before 0.5.0
+
+One run of `npm --prefix clients/web run bench -- 0.2`: 60,000 objects at 400,000 observations a second, with three nodes and
+Chromium 156 on one 32-core AMD EPYC, drawing in software at 1600 by 950.
+
+| figure | target | measured |
+| --- | --- | --- |
+| first whole-coast picture | 2 s | 1.7 s from asking for it; 2.4 s from opening the page with an empty cache, a miss |
+| script a frame, whole coast | 8 ms | p50 0.3 ms, p99 3.5 ms |
+| script a frame, harbor mouth | 8 ms | p50 1.9 ms, p99 6.2 ms |
+| script a frame, panning the whole coast | 8 ms | p50 0.8 ms, p99 14.6 ms, a miss |
+| another node answers, after a kill or a freeze | 2 s | 0.4 s, 1.2 s |
+| warning after every node freezes | 3 s | 2.5 s |

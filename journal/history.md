@@ -71,3 +71,21 @@ small seeds, because a shard with under 128 tracks stores a minute in one step. 
 a ship whose name the cluster has forgotten is found only by its identity. A seventh element in each point would have broken clients that read points as
 numbers, so identities are given as spans beside them. For the ends of a playback, points made up at `from` and `to` would have reached exports, so the
 real neighbours are given as `before` and `after`.
+
+## What requests cost before 0.5.0
+
+One run on three local nodes, on a 32-core Xeon virtual machine that had other work. Each connection asks again as soon as
+it has its answer. Most of a small request's time is the wait for the next commit, 25 ms apart.
+
+| request | connections | a second | median ms | p99 ms |
+| --- | --- | --- | --- | --- |
+| 1 observation | 1 | 42 | 25 | 26 |
+| 1 observation | 1,000 | 17,400 | 64 | 83 |
+| 10,000 observations, as JSON | 1 | 22 | 41 | 48 |
+| an hour's trail | 1 | 35 | 25 | 148 |
+| an hour's trail | 50 | 970 | 50 | 78 |
+| playback of the harbor mouth, 10 minutes by 10 s | 1 | 10 | 102 | 136 |
+| playback of 60,000 tracks, a minute by 10 s | 1 | 3 | 293 | 362 |
+
+The first three rows are from `testing/benchmarks/run requests.Requests --data DIR`. For the others, stop the cluster, run
+`testing/benchmarks/run history.FillHistory --data DIR --gigabytes 0.7 --shards 0,1,2,3,4,5`, start it, and add `--history`.

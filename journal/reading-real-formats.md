@@ -81,3 +81,31 @@ for 30, and three common loggers lost their times. The decoders had been checked
 Of the 15 real recordings, 13 decode to the same positions and times as before (one latitude rounds the other way). The CAT062 file loses its
 extrapolations, and gpsd's test file is now dated by its base station. ASTERIX's flags were checked against the `asterix-specs` tables, and MLAT's
 line against `mlat-client`. The Mode S, MAVLink and CoT fields are from memory of the standards, and were tested only on frames that we made.
+
+## Figures from before 0.5.0
+
+These are from a busy 32-core Intel Xeon virtual machine, before the decoders honoured each format's flags. [Benchmarks](../docs/benchmarks.md#decoders) has today's.
+
+| Decoder | Messages/s, median of 7 | Worst run |
+| --- | --- | --- |
+| AIS | 2,000,000 | 1,820,000 |
+| CSV | 1,720,000 | 1,310,000 |
+| CAT048 | 3,390,000 | 3,350,000 |
+| CAT062, framed | 1,740,000 | 1,720,000 |
+| CAT048 in pcap | 2,200,000 | 2,200,000 |
+| BaseStation | 2,540,000 | 2,530,000 |
+| Raw ADS-B | 3,220,000 | 3,210,000 |
+| Cursor-on-Target | 450,000 | 450,000 |
+| MAVLink | 4,170,000 | 4,160,000 |
+| Observation lines | 1,180,000 | 1,180,000 |
+
+`decode` also writes JSON, and reads a 540 MB table of 3.9 million rows in 5.4 s within a 32 MB heap. `track` sorts the
+same file within 128 MB. A feed carried `transmit --objects 30000`, 61,000 reports/s, on 0.6 of a core, with none refused
+while one of three nodes was killed. A replay of 60,000 reports that was killed five times applied each exactly once.
+
+`decoders.Compare` found no difference from `gpsdecode` 3.22 and `tshark` 4.0 in these: gpsd's AIS test file (14 positions, 11 names), Los Angeles
+(7,326, 302), the Danish shore network (2,965, 882), one relayed ship (2,563, 2), Norway (743, 249), Croatia Control's capture (126 plots), JADE's
+CAT062 (34,957 reports), and 5,000 reports each from our own AIS, CAT048 and CAT062 encoders.
+
+`testing/benchmarks/fuzz-decoders` runs Jazzer on each decoder and on format detection, for 90 s each. Six million inputs gave no
+crash, none that took 5 s, and none that outgrew a 256 MB heap.

@@ -96,3 +96,16 @@ The client used to bear 0.7 s of silence when sending and 1 s when reading. It n
 soon. A send that is given up is left running, since breaking it costs a TLS handshake. A second stream beside the first was not built: moving
 costs one round trip, and cursors make it exact. With the reader's node frozen under 400,000 a second, the worst 10 s p99 was 1,019, 1,055 and 1,039 ms in
 0.4.0, and 611, 579 and 487 ms at b6c73e0, in alternating runs on 16 quiet cores.
+
+## What compression cost before 0.5.0
+
+These figures are for JSON with lineage from 60,000
+objects, over TLS, each from 8 s on a virtual machine with 8 AMD EPYC cores. Such machines differ in speed by up to a factor of 2.
+
+| reports a second | a reader, plain | compressed | the node's cores: no reader | one, plain | one, compressed | several, compressed |
+| --- | --- | --- | --- | --- | --- | --- |
+| 150,000 | 289 Mbit/s | 51 Mbit/s | 0.7 | 1.0 | 1.15 | 1.14 with eight |
+| 400,000 | 749 Mbit/s | 131 Mbit/s | 1.5 | 1.95 | 2.6 | 2.5 with four |
+
+A snapshot of all 60,000 tracks shrinks from 18.4 to 3.1 MB. A reader that is catching up, and most of a view, are compressed for that
+client alone, at 130 to 250 MB of JSON a CPU second.
