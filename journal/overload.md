@@ -59,7 +59,7 @@ each line in code that had never run. Clients took the node for dead and sent ag
 simulation found it in two of 200 seeds. It now applies only to rows that an earlier step had no room for.
 
 Of four fresh seeds, 732 lost 1.4%, nearly all [before the flood](cold-start.md#one-slow-core).
-[Testing](../docs/testing.md#overload) has the current results.
+[The last sections](#one-controller-at-the-worker) have the current results.
 
 ## A second gateway, which was taken out again
 
