@@ -223,6 +223,31 @@ class IdentityTest {
         assertThat(idOf(FIRST)).isEqualTo(id);
     }
 
+    @Test
+    void aShipThatCarriesOffAHelicoptersTrackKeepsNeitherItsKindNorItsHeight() {
+        String helicopter = "icao:468001";
+        desk.play(0, 70, second -> {
+            plot(8 * second, 5 * Math.max(0, second - 20));
+            if (second >= 38) {
+                plot(8 * second, 0);
+            }
+            if (second < 20 || second >= 45) {
+                aircraft("adsb", helicopter, 8 * second, 0, 8);
+            }
+        });
+
+        TrackRows rows = desk.picture.rows();
+        assertThat(rows.kind(rowOf(helicopter))).isEqualTo(Kind.AIRCRAFT);
+        assertThat(desk.liveRows())
+                .filteredOn(row -> rows.identity(row) == Identity.NONE)
+                .singleElement()
+                .satisfies(ship -> {
+                    assertThat(desk.missM(ship, 8 * 69, 5 * 49)).isLessThan(20);
+                    assertThat(rows.kind(ship)).isEqualTo(Kind.UNKNOWN);
+                    assertThat(rows.altM(ship)).isNaN();
+                });
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {49_000, 120_000})
     void afterAnOutageNoShipIsShownUnderANeighboursName(long outageMs) {

@@ -160,6 +160,9 @@ public final class Changes {
         holder.fixCourse = null;
         holder.identityIntervalS = 0;
         holder.condition = Condition.NONE;
+        // A ship left with an aircraft's kind or height could never be merged with its double.
+        holder.kind = Kind.UNKNOWN;
+        holder.altM = Float.NaN;
         holder.flags &= ~TrackRows.FLAG_IDENTITY_CONFLICT;
         holder.version = 0;
         touch(holder);
