@@ -48,15 +48,27 @@ The first, with the old weights, was those 84 storms. None had a spell over 10 s
 
 The last was on c95d7b9, with the new weights: 300 storms offline and 20 on clusters. The figures are in [the manual](../docs/tracking.md#quality). The target of no long
 spell was **missed**: 4 of 300 offline, against 8 of 154 with 0.4.0, and none of 20 on clusters. None of 84 and 4 of 300 are too few to say whether the new weights helped in the loop.
-Nothing was tuned afterwards. These are read from the scorer's description of each spell, and were not traced further:
+Nothing was tuned afterwards.
 
-| seed | spell | the second track |
-| --- | --- | --- |
-| 400032 | 11 s, from second 62 | In the harbor, nameless, 44 m off, with no plot for 6 s |
-| 400191 | 15 s, from 68 | At sea, nameless, 51 m off, with no plot for 9 s, beside a new track on its ship |
-| 400261 | 11 s, from 51 | Named, 3.3 km off and being fed. It may be a wild fix on a phantom, which would be a plain bug. |
-| 400293 | 12 s, from 55 | In the harbor, 39 m off, fed mostly by a neighbour |
+## The four long spells
 
-All four began while feeds were silent, before the flush. Two were coasting, so demoting a coasting track that has a fed one within 50 m is the next thing to try.
+Each was replayed on c95d7b9, with a log of its tracks' reports, their true sources, and every review. All four came back as in the batch.
+
+**400191, 15 s from second 68: a bug, fixed in 5b80929.** At the cold start, an aircraft's id went back to its fixes, and the track that lost it settled on a ship.
+`Changes.disown` had left it the aircraft's kind and height of 2,093 m. At second 65 a drone's camera reported a vessel there, which started a second track.
+The two were 35 m apart and no scan saw both, but an aircraft and a vessel are never rivals, so neither the merge nor the odds weighed the pair.
+With the fix, that seed's longest spell is 5 s. The batch was not run again.
+
+**400261, 11 s from 51: a wild fix, and then clutter.** One wild fix, heard by four receivers at second 30, started a hidden track 3.3 km off. Four false plots of one radar
+in 20 s made it live, and two more kept it so. It had no neighbour to be doubted against, and its namesake counted as a second transponder. A track with one fix keeps its name until it has
+a plot 27 s newer than that fix, so it ended only at second 62. Each rule did as designed. To try: keep such a track unconfirmed until its second fix.
+
+**400032, 11 s from 62: the track of a ship that had gone.** The ship left the simulation at second 59, in an anchorage with neighbours 45 m off. Its track took their stray
+plots until second 66. Both it and its neighbour were moored, which bars a merge, and its odds stayed under 0.04 until second 70. It was demoted at 72.
+
+**400293, 12 s from 55: the same, but not moored.** The ship left at second 46. With two or three radars still reporting, its track lived for 20 s on plots of at least six neighbours.
+Scans saw it together with the nearest track two times in three or more, which is how two ships look. Its odds stayed under 0.04 until second 65, and it was demoted at 66.
+
+**A wrong guess.** From the scorer's descriptions I took 400261 for the bug, and coasting for the cause of 400032 and 400191. Those two coasted only in the later part of their spells.
 
 On seeds 21 to 24, every scenario of `ScenariosTest` kept the promise. `convoys` on seed 23 was under its floors, with 98.8% on the screen and 92.7% live; the test plays 21 and 22.
