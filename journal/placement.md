@@ -33,6 +33,35 @@ gathering doubled the refusals of the start (1,070,000 against 547,000; one run 
 **24 nodes**, `hot-spot-jumps` on 16 unequal coasts, 2,000,000 a second, one run each. Over seconds 55 to 75, the middle coast's worst second in each five had a p99 of 281 to 399 ms
 hashed, and 217 to 337 ms with ranges.
 
+**48 nodes**, 4,000,000 a second on 18 unequal coasts, new clusters. The p99 is the range over the coasts, once the start is over.
+
+| build | cells | p99, ms | cores a node | refused | objects shown twice for over 10 s |
+| --- | --- | --- | --- | --- | --- |
+| 72c1ac9, 60 to 75 s | hashed | 615 to 1,247 | 1.95 | 8% | 96 |
+| | ranges | 467 to 1,511 | | 9% | 105 |
+| 72c1ac9, 180 s | ranges | 283 to 543 | 1.77 | 4% | 341 |
+| dff068f, 125 s | hashed | 583 to 1,759 | 1.91 | 8% | 6 |
+| | ranges | 433 to 679 | 1.86 | 7% | 661 |
+
+The hashed runs had `FEWEST_NODES_TO_GATHER` out of reach. Ranges take about a fifth off the tail and next to nothing off the CPU. **They also add long doubles**, which came out only in the last
+runs: once the overload control had improved, a hashed start had almost none. Those that the checker lists nearly all begin in the first 20 s, when young tracks are moved between overloaded workers. An upgraded
+cluster of six that gathered 6,000 settled tracks had none. So gathering at once was the wrong cure for gathering late. The next thing to try is to gather only after the workers
+have been easy for some time, with the pacing that now exists.
+
+**Against the aims.** Placement was not what held scale back. On the same machines at 1,330,000 a second, 16 nodes of 0.4.0 had a p99 of 389 to 619 ms and 1.68 cores each, and 16 hashed nodes of dff068f had
+325 to 445 ms and 1.71. The 123 ms once measured on 48 nodes was of warm nodes and equal coasts. A node at 83,000 a second spends a fifth of its time in the kernel, and its tail is set by collections
+that wait for memory, and by stalls of the host.
+
+| aim | result |
+| --- | --- |
+| 4,000,000 a second under 250 ms on 16 nodes | missed, also on 48 |
+| 12,000,000 on 48 | missed: 3,000,000 has 214 to 315 ms |
+| Each of 48 nodes carries 90% of what each of 6 does | missed: at most 75% (63,000 against 83,000, and with a longer tail) |
+| Areas that a slow node does not serve stay within 1.2 times | not shown: eight of twelve coasts did, and we did not record which it served |
+| A lost zone of 24 nodes costs 1 s | missed: 3.0 s, at a third of the load |
+| The load is carried 20 s from the start | missed: ready in 12 s, and all saved some 30 s later |
+| Doubling keeps p99 at 300 ms | missed: 1.6 s, from 4 nodes to 8 |
+
 **What went wrong on the way.**
 
 - Gathering waited until no other move was under way. In an overloaded start there always was one, so it came after 30 s, moved 500,000 settled tracks at once, and delayed reports by up to 15 s.
