@@ -57,7 +57,7 @@ that wait for memory, and by stalls of the host.
 | 4,000,000 a second under 250 ms on 16 nodes | missed, also on 48 |
 | 12,000,000 on 48 | missed: 3,000,000 has 214 to 315 ms |
 | Each of 48 nodes carries 90% of what each of 6 does | missed: at most 75% (63,000 against 83,000, and with a longer tail) |
-| Areas that a slow node does not serve stay within 1.2 times | not shown: eight of twelve coasts did, and we did not record which it served |
+| Areas that a slow node does not serve stay within 1.2 times | not shown: nine of twelve coasts did, and we did not record which it served |
 | A lost zone of 24 nodes costs 1 s | missed: 3.0 s, at a third of the load |
 | The load is carried 20 s from the start | missed: ready in 12 s, and all saved some 30 s later |
 | Doubling keeps p99 at 300 ms | missed: 1.6 s, from 4 nodes to 8 |
