@@ -56,6 +56,8 @@ final class Resumption {
         if (state.dependencies.get(query.fromShard()) > query.sequence()) {
             ShardSnapshot snapshot = state.snapshot(query.shard());
             addIds(snapshot.tracks(), ids);
+            // A track that came in the lost stretch may have ended here since, and must not come back there.
+            ids.addAll(state.recentlyFinished());
             snapshot.inTransit().stream()
                     .filter(transit -> transit.toShard() != query.fromShard())
                     .forEach(transit -> addIds(transit.tracks(), ids));

@@ -15,6 +15,8 @@ import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.commit.Transfer;
 import harborwatch.stream.shard.ShardSnapshot.InTransit;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Objects;
 
@@ -22,8 +24,13 @@ import java.util.Objects;
 final class ShardState {
     private static final int VERSION = 1;
 
+    private static final int MAX_RECENTLY_FINISHED = 1 << 16;
+
     private final TrackTable tracks = new TrackTable();
     private final CommitBatch unapplied = new CommitBatch(this::applyTracks);
+
+    /** In no checkpoint, so each replica knows only those that it has seen. */
+    private final LongArrayList recentlyFinished = new LongArrayList();
 
     final IdSet savedIds = new IdSet();
     final Outbox outbox = new Outbox();
@@ -61,6 +68,12 @@ final class ShardState {
     TrackRows tracks() {
         unapplied.flush();
         return tracks.rows();
+    }
+
+    /** The latest tracks to have ended or merged here. */
+    LongList recentlyFinished() {
+        unapplied.flush();
+        return recentlyFinished;
     }
 
     int liveTracks() {
@@ -111,7 +124,16 @@ final class ShardState {
     }
 
     private void applyTracks(Commit commit) {
-        tracks.apply(commit.tracks());
+        TrackRows rows = commit.tracks();
+        tracks.apply(rows);
+        for (int row = 0; row < rows.size(); row++) {
+            if (rows.status(row).isFinal()) {
+                recentlyFinished.add(rows.id(row));
+            }
+        }
+        if (recentlyFinished.size() > MAX_RECENTLY_FINISHED) {
+            recentlyFinished.removeElements(0, recentlyFinished.size() - MAX_RECENTLY_FINISHED / 2);
+        }
         for (long id : commit.released()) {
             tracks.remove(id);
         }
