@@ -73,3 +73,15 @@ that wait for memory, and by stalls of the host.
 
 **Dependencies between logs do not expire.** They are written sparsely. To drop one is safe only when no reader can still be before that commit, and a log that is down does not age, so no
 time limit proves it. A stream narrowed to the first and third shard of a track's path would then show an old version. At 96 shards all of a record's counters are under 2 KB.
+
+## Gathering is switched off
+
+Commit 61adde3 gathers on twelve nodes or more. On 48 nodes at 4,000,000 a second it had the better p99 (433 to 679 ms against 583 to 1,759), but showed 661 objects
+twice for over 10 s, against 6 with hashed cells, mostly in the first 20 s. The promise outranks the latency, so no cluster gathers now. The code and its tests stay,
+since the likely cure is small: gather only once the cluster is calm. That has not been tried on many machines. These rows were measured with ranges:
+
+| nodes | offered a second | for each node | cells | p99, ms | CPU a node, cores | refused, of the whole run | shown twice for over 10 s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 16 | 1,680,000 | 105,000 | ranges | 395 to 703 | 1.97 | 8% | 112 |
+| 48 | 3,000,000 | 63,000 | ranges | 214 to 315 | 1.56 | 2.9% | 49 |
+| 48 | 4,000,000 | 83,000 | ranges | 433 to 679 | 1.86 | 7% | 661 |
