@@ -24,7 +24,7 @@ shared 10 cores with the checker. The machine was busy with other work, and sing
 
 Compiling without speculation cost 6% more CPU once warm, and was no help on one core. The last row shows nothing in binary;
 with the huge pages it brought the JSON storm's first seconds from 1.5 s to 0.26 s. Less inlining might cost CPU for good, but over four pairs of runs
-the new version used less in three; [Performance](../docs/performance.md#a-cold-start) has them. Still less inlining gained
+the new version used less in three; [Performance](figures-to-0.4.0.md#a-cold-start) has them. Still less inlining gained
 nothing that we could tell from noise.
 
 The JDK's ahead-of-time cache was not tried. It holds profiles and no code, so the compiling would remain, and it needs a
