@@ -233,15 +233,14 @@ publishing.
 
 ## Version 0.5.0 against 0.4.0
 
-The Kafka comparison's Harbor Watch side, in turn, with seeds 8801 to 8803 on 16 cores. Only 0.5.0 (ea9d104) had `faults whole-brief` running on other cores beside it, and
-its first round met a host that was short of CPU, so this overstates the loss. An alternating series at b6c73e0 with nothing beside it gave 3.5 to 3.7 cores against 3.0, compilers left out.
+The Kafka comparison's Harbor Watch side, in turn, with seeds 8801 to 8803 on 16 cores of an idle machine, at about 405,000 a second.
 
-| | 0.4.0 | 0.5.0 |
+| | 0.4.0 | 0.5.0 (ea9d104) |
 | --- | --- | --- |
-| p99, ms | 101, 92, 94 | 184, 119, 107 |
-| observations a CPU second | 106,700, 121,900, 129,200 | 84,700, 96,700, 106,900 |
-| largest process, GiB | 1.6 | 2.3 to 2.4 |
+| p99, ms | 123, 92, 93 | 105, 105, 111 |
+| observations a CPU second | 112,600, 122,000, 126,000 | 108,500, 109,800, 93,600 |
+| largest process, GiB | 1.6 to 1.7 | 2.0 to 2.2 |
 
-So 0.5.0 costs about a fifth more CPU for each observation. It stores them, refilters late ones and has more rules; the savings in the log and the tracker did not cover that.
+So 0.5.0 costs about an eighth more CPU for each observation. It stores them, refilters late ones and has more rules; the savings in the log and the tracker did not cover that.
 A profile of e3cb1b1 at 400,000 a second: the tracker 36%, applying commits and history on three replicas 15%, encoding the record 5%, the logs' threads 12%, HTTP 8%, the compilers 7%, collecting 5%.
 No method had over 3% of its own.
