@@ -160,3 +160,45 @@ Grafana could not be installed, so the dashboard is still checked only against P
 
 The slowest reports, of 10 to 22 s, are those acknowledged just before every node goes down. These checks also found that a
 [new gateway could latch shut](overload.md#why-it-was-taken-out), which the audit itself cannot see: it does not judge whether a 429 was needed.
+
+**Auditing 0.5.0.** The audit now also judges reads by id, observations read back field by field, and trails across an upgrade and a restore.
+New faults cut one kind of link, slow a node's links or CPU, and set clocks wrong. Each run was made once, on three nodes. "Saved" counts the audit's own
+reports; a full storm adds 50 to 67 million. The one machine had 32 cores and other work, at a load of 20 to 90.
+
+| commit | run (seed) | storm | saved | p99 | broken |
+| --- | --- | --- | --- | --- | --- |
+| e3cb1b1 | `crashes` (178334) | 10,000 | 464,352 | 1.47 s | 4: 1,358 doubles, with ships as beacons |
+| 49cc6e1 | `ailments` (178502) | 3,000 | 354,917 | 1.32 s | 4: 464, the same |
+| 49cc6e1 | Upgrade and restore (178502) | 1,000 | 154,993 | 0.30 s | 4: 403, the same |
+| af52981 | Six faults, three of them outages (179074) | 3,000 | 154,690 | 1.01 s | 4: three doubles of 11 to 22 s, from a false bias |
+| 0fe0ef0 | The same, with two more outages | 3,000 | 231,844 | 0.20 s | 4: one raft |
+| 60271d4 | Upgrade and `ailments` (179522) | full | 364,380 | 0.74 s | None |
+| a92c6a7 | `crashes` (179945) | full | 457,228 | 2.99 s | 4: one raft |
+| 56674f5 | Upgrade and `ailments` (180970), beside the next run | full | 392,194 | 6.97 s | **3: 3.1% over 3 s** |
+| 56674f5 | `crashes` (180970) | full | 474,226 | 24.15 s | **3: 11.6% over 3 s.** 4: one raft |
+| 63157cb | Separate machines (180849) | full | 332,132 | 24.46 s | **3: 69% over 3 s.** 1: readers had not finished. 4: three ships and a raft |
+
+The separate machines were three of 4 cores and a client of 8, with TLS and gzip. The faults were a full and a one-way partition, each port blocked, a slow link,
+a clock an hour ahead beside a freeze, and power cuts of one node and of all, for which 28 s are left out. No run found a saved observation lost, applied twice or
+read back changed, a version or a read by id that went back, a changed trail, or a replaced worker that published.
+
+*Readers catch up too slowly.* On the separate machines, answers mostly took 0.1 to 0.3 s, but a reader that had once fallen behind stayed behind. 0.4.0 was
+then given the same machines, seed and first three faults. These are the steady reader's median lags, in steps of 10 s from the first partition:
+
+| version | lag in seconds |
+| --- | --- |
+| 0.4.0 | 0.2, 0.2, 0.2, 0.2, 0.2, 2.7, 3.1, 0.2, 0.2 |
+| 63157cb | 1.1, 9.6, 18.2, 22.1, 18.8, 19.1, 21.4, 21.6, 23.6 |
+
+The roaming reader ended 217 s behind. Four readers had not reached the end when the audit stopped, which the first judge counts as 198,166 reports missing from a stream.
+The other two had all of them, no stream skipped a version, and all were read back. The likely cause, not proven, is that catching up gives way to observations (03dd942).
+On one machine the slow stretches came mostly where nodes were restarted one after another, and readers then needed about 30 s to catch up.
+0.4.0 broke the third promise in its run too, with 11% over 3 s, and the new judge caught seven of its reads by id going back.
+
+*A false bias.* After a freeze of all nodes, one sensor's reports went to the track of the next ship, 500 m away, for over 80 s. ea9d104 fixed that, and no later run had a double in that scene.
+
+*Beacons.* The audit's ships had MMSIs that begin with 970, which 0.5.0 treats as beacons that take no radar plots. So each was shown twice. The ships now have ordinary numbers,
+and a scene of nine rafts keeps the case. Since 60271d4 hides a raft's radar track, four runs of five have had one raft doubled once.
+
+*Changes to the audit.* While a node is made slow, latency is that of the last reader at the other nodes, since a client must leave a slow one. In the first run of `ailments`, the slow link
+hit two nodes by mistake, and cut links were timed in that way too. Both were corrected before the full-size runs.
