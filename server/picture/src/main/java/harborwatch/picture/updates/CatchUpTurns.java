@@ -1,10 +1,8 @@
 package harborwatch.picture.updates;
 
-import harborwatch.model.SpareTime;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Lets a few streams at a time catch up. A stream that keeps up shares all its work and memory with the others, but one
@@ -14,23 +12,8 @@ final class CatchUpTurns {
     private static final int AT_ONCE = 4;
     private static final long TURN_MS = 500;
 
-    /** Short, since a reader that does not catch up at all is as good as cut off. */
-    private static final long LONGEST_REST_MS = 50;
-
     private final Map<UpdateStream, Long> heldSinceMs = new HashMap<>();
     private final LinkedHashSet<UpdateStream> waiting = new LinkedHashSet<>();
-
-    private long restUntilMs = Long.MIN_VALUE;
-
-    /** Catching up gives way to observations, as {@link SpareTime} does. */
-    void onWaitedForCore(long waitedNanos, long nowMs) {
-        restUntilMs =
-                nowMs + Math.min(LONGEST_REST_MS, TimeUnit.NANOSECONDS.toMillis(SpareTime.restNanos(waitedNanos)));
-    }
-
-    boolean isResting(long nowMs) {
-        return nowMs < restUntilMs;
-    }
 
     /** True while it is the stream's turn. Only a stream with room to send waits for one. */
     boolean take(UpdateStream stream, boolean hasRoom, long nowMs) {

@@ -10,7 +10,6 @@ import harborwatch.picture.port.Subscriber;
 import harborwatch.stream.commit.Commit;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One subscriber's update stream. Its whole state is a cursor, so a slow subscriber only falls behind. */
@@ -98,14 +97,8 @@ final class UpdateStream {
         if (!hasSent || room <= 0) {
             return;
         }
-        if (hasTurn && !turns.isResting(nowMs)) {
-            LongSupplier waitedNanos = feeds.loop().context().waitedNanos();
-            long before = waitedNanos.getAsLong();
-            sendBatch(merge, room, nowMs);
-            turns.onWaitedForCore(waitedNanos.getAsLong() - before, feeds.loop().nowMs());
-        } else {
-            sendBatch(merge, isBehind ? 0 : room, nowMs);
-        }
+        // Catching up does not give way to observations: a reader that is held back never gets into the 3 s again.
+        sendBatch(merge, mayRead ? room : 0, nowMs);
     }
 
     /** True once every shard is known to go on from the cursor. */
