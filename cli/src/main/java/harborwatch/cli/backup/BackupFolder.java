@@ -27,7 +27,10 @@ import java.util.stream.Stream;
 record BackupFolder(Path path) {
     static final int FORMAT = 1;
 
+    /** Nothing can be restored without the manifest, so it is kept twice. The copy is written first. */
     private static final String MANIFEST = "manifest";
+
+    private static final String MANIFEST_COPY = "manifest.copy";
     private static final int CHECKSUM_BYTES = 66;
 
     /**
@@ -45,10 +48,12 @@ record BackupFolder(Path path) {
     /** Empty if no backup has been finished here. */
     Optional<Manifest> manifest() throws IOException {
         Path file = path.resolve(MANIFEST);
-        if (!Files.exists(file)) {
+        Path copy = path.resolve(MANIFEST_COPY);
+        if (!Files.exists(file) && !Files.exists(copy)) {
             return Optional.empty();
         }
-        byte[] json = read(file).orElseThrow(() -> new UserError(file + " is damaged: its checksum is wrong"));
+        Optional<byte[]> spare = read(copy);
+        byte[] json = read(file).or(() -> spare).orElseThrow(() -> new UserError(file + " and its copy are damaged"));
         int format = Replies.JSON.readTree(json).path("format").asInt(0);
         if (format != FORMAT) {
             throw new UserError("the backup has format %d; this program reads format %d".formatted(format, FORMAT));
@@ -58,7 +63,9 @@ record BackupFolder(Path path) {
 
     /** Then deletes the parts that it does not name. */
     void save(Manifest manifest) throws IOException {
-        write(path.resolve(MANIFEST), Replies.JSON.writeValueAsBytes(manifest));
+        byte[] json = Replies.JSON.writeValueAsBytes(manifest);
+        write(path.resolve(MANIFEST_COPY), json);
+        write(path.resolve(MANIFEST), json);
         Set<Path> needed = manifest.items().stream().flatMap(this::filesOf).collect(Collectors.toSet());
         try (Stream<Path> files = Files.list(parts())) {
             for (Path file : files.filter(file -> !needed.contains(file)).toList()) {

@@ -78,6 +78,7 @@ final class BackupTest {
             cluster.startAll();
             cluster.awaitReady();
             damageIsFoundBeforeAnythingIsLoaded(fresh);
+            Files.writeString(backup.resolve("manifest"), "damaged, so that its copy has to serve");
             run("restore", fresh, 0);
 
             try (var client = new HarborClient(fresh.urls(), officer)) {
