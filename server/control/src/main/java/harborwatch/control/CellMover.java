@@ -22,8 +22,8 @@ import org.slf4j.LoggerFactory;
 final class CellMover {
     private static final Logger log = LoggerFactory.getLogger(CellMover.class);
     private static final long FORGET_MOVE_AFTER_MS = 20_000;
-    /** No cluster gathers yet: in an overloaded start, the moves showed hundreds of objects twice (journal/placement.md). */
-    private static final int FEWEST_NODES_TO_GATHER = Integer.MAX_VALUE;
+    /** A smaller cluster gains nothing, since a coast reaches all of its shards anyway (journal/placement.md). */
+    private static final int FEWEST_NODES_TO_GATHER = 12;
 
     private final Workers workers;
     private final Supplier<Health> health;

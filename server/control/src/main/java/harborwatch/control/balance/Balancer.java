@@ -1,5 +1,6 @@
 package harborwatch.control.balance;
 
+import com.google.common.collect.Sets;
 import harborwatch.model.CellMap;
 import harborwatch.model.CellSet;
 import harborwatch.stream.shard.ShardReport;
@@ -35,6 +36,7 @@ public final class Balancer {
     private static final double IDLE_OF_MEAN = 0.6;
     private static final double LEAST_RATE_TO_LEVEL = 2_000;
     private static final long JOIN_EVERY_MS = 20_000;
+    private static final double MOST_STRAINED_TO_GATHER = 0.1;
 
     private final Heat recent = new Heat(3, 256);
     private final Heat lasting = new Heat(24, 64);
@@ -69,14 +71,19 @@ public final class Balancer {
             expected = expected.assign(move.cells(), move.to());
             free.removeAll(List.of(move.from(), move.to()));
         }
-        List<Move> moves =
-                gathers ? gather(new Layout(recent.profileByRate(), expected, workers), free, nowMs) : List.of();
         var now = new Layout(recent.profile(), expected, workers);
-        if (moves.isEmpty()) {
-            moves = relieveStrained(now, free);
-        }
+        List<Move> moves = relieveStrained(now, free);
+        moves.forEach(move -> gathering.spare(move.from()));
         if (moves.isEmpty() && lasting.isWarm()) {
-            moves = level(new Layout(lasting.profile(), expected, workers), now, free, nowMs);
+            var usual = new Layout(lasting.profile(), expected, workers);
+            if (gathers
+                    && workers.stream().filter(this::isStrained).count() <= MOST_STRAINED_TO_GATHER * workers.size()) {
+                moves = gathering.advance(
+                        usual, Sets.filter(free, shard -> strainedRounds.getOrDefault(shard, 0) == 0), nowMs);
+            }
+            if (moves.isEmpty() && !(gathers && gathering.isUnderWay())) {
+                moves = level(usual, now, free, nowMs);
+            }
         }
         for (Move move : moves) {
             movedAtMs = nowMs;
@@ -84,11 +91,6 @@ public final class Balancer {
             restsUntilMs.put(move.to(), nowMs + REST_AFTER_MOVE_MS);
         }
         return moves;
-    }
-
-    private List<Move> gather(Layout layout, Set<Integer> free, long nowMs) {
-        gathering.plan(layout, free, nowMs);
-        return layout.moves();
     }
 
     private List<Move> relieveStrained(Layout layout, Set<Integer> free) {

@@ -1,30 +1,72 @@
 package harborwatch.control.balance;
 
+import harborwatch.control.balance.Balancer.Move;
 import harborwatch.model.CellMap.Run;
 import harborwatch.model.CellSet;
 import harborwatch.model.CellSet.Range;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Turns hashed regions that have lasting traffic into a few ranges, cut so that the shards end up level. */
+/**
+ * Turns hashed regions that have lasting traffic into a few ranges, cut so that the shards end up level. Nearly every
+ * track moves, so this waits until the tracks have settled and the workers have time, and then goes a little at a time.
+ */
 final class Gathering {
     /** A region has 64 base cells. */
     private static final int LEVELS_ABOVE_BASE = 3;
 
     private static final double LEAST_RATE = 500;
-    /** The sooner new traffic is gathered, the fewer tracks and ids there are to move. */
-    private static final long LASTING_MS = 1_000;
+    /** A young track that changes worker is often started a second time. */
+    private static final long LASTING_MS = 20_000;
     /** Fewer and larger ranges are worth leaving their shards this far above the mean. */
     private static final double FULLEST_OVER_MEAN = 1.1;
 
-    private final Map<Range, Long> busySinceMs = new HashMap<>();
+    private static final double MOST_OF_MEAN_A_ROUND = 0.1;
+    /** What has not moved by then is planned afresh. */
+    private static final long PLAN_LASTS_MS = 60_000;
 
-    /** Leaves alone the regions in which a shard that is not {@code free} has anything. */
-    void plan(Layout layout, Set<Integer> free, long nowMs) {
+    private final Map<Range, Long> busySinceMs = new HashMap<>();
+    /** The shards are level only when all of these are made. */
+    private final List<Move> planned = new ArrayList<>();
+
+    private long plannedAtMs;
+
+    boolean isUnderWay() {
+        return !planned.isEmpty();
+    }
+
+    /** The plan is older than the shard's trouble, and would give back what it has been relieved of. */
+    void spare(int shard) {
+        planned.removeIf(move -> move.to() == shard);
+    }
+
+    /**
+     * The moves to start in this round. It may edit {@code layout} while a plan is under way.
+     *
+     * @param ready the shards that have time for a move
+     */
+    List<Move> advance(Layout layout, Set<Integer> ready, long nowMs) {
+        if (isUnderWay()) {
+            planned.removeIf(move ->
+                    nowMs - plannedAtMs > PLAN_LASTS_MS || !layout.cells().belongsTo(move.cells(), move.from()));
+            return next(layout, ready);
+        }
+        List<Range> regions = lastingRegions(layout, nowMs);
+        if (!regions.isEmpty()) {
+            deal(layout, regions);
+            planned.addAll(layout.moves());
+            plannedAtMs = nowMs;
+        }
+        return List.of();
+    }
+
+    /** Regions that began together come together, or the first would be cut into a sliver for each shard. */
+    private List<Range> lastingRegions(Layout layout, long nowMs) {
         List<Range> busy =
                 layout.profile.loadedCells(Math.max(0, layout.cells().baseLevel() - LEVELS_ABOVE_BASE)).stream()
                         .filter(region -> layout.profile.rate(region) >= LEAST_RATE
@@ -32,12 +74,37 @@ final class Gathering {
                         .toList();
         busySinceMs.keySet().retainAll(Set.copyOf(busy));
         busy.forEach(region -> busySinceMs.putIfAbsent(region, nowMs));
-        List<Range> still = busy.stream()
-                .filter(region -> layout.cells().runsIn(region).stream().allMatch(run -> free.contains(run.owner())))
-                .toList();
-        if (still.stream().anyMatch(region -> nowMs - busySinceMs.getOrDefault(region, nowMs) >= LASTING_MS)) {
-            deal(layout, CellSet.of(still).ranges());
+        if (busySinceMs.values().stream().allMatch(sinceMs -> nowMs - sinceMs < LASTING_MS)) {
+            return List.of();
         }
+        return CellSet.of(busy.stream()
+                        .filter(region -> nowMs - busySinceMs.getOrDefault(region, nowMs) >= LASTING_MS / 2)
+                        .toList())
+                .ranges();
+    }
+
+    /** The fullest shards give first, and each gives and takes about as much, so they stay nearly level on the way. */
+    private List<Move> next(Layout layout, Set<Integer> ready) {
+        planned.sort(Comparator.comparingDouble(move -> layout.costOf(move.to()) - layout.costOf(move.from())));
+        var given = new HashMap<Integer, Double>();
+        var taken = new HashMap<Integer, Double>();
+        double most = MOST_OF_MEAN_A_ROUND * layout.meanCost();
+        var moves = new ArrayList<Move>();
+        for (Move move : planned) {
+            if (ready.contains(move.from())
+                    && ready.contains(move.to())
+                    && given.getOrDefault(move.from(), 0.0) <= most
+                    && taken.getOrDefault(move.to(), 0.0) <= most) {
+                double cost = move.cells().ranges().stream()
+                        .mapToDouble(layout.profile::cost)
+                        .sum();
+                given.merge(move.from(), cost, Double::sum);
+                taken.merge(move.to(), cost, Double::sum);
+                moves.add(move);
+            }
+        }
+        planned.removeAll(Set.copyOf(moves));
+        return moves;
     }
 
     private static void deal(Layout layout, List<Range> regions) {

@@ -10,7 +10,6 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.ToDoubleFunction;
 
 /**
  * Where the workers' time has gone lately. It is kept by place and not by shard, so a move changes the shards' totals at
@@ -40,15 +39,6 @@ final class Heat {
     }
 
     Profile profile() {
-        return profile(Load::busyFraction);
-    }
-
-    /** As if every observation cost the same. A worker that is cold or saturated says little about its cells' cost. */
-    Profile profileByRate() {
-        return profile(Load::observationsPerSecond);
-    }
-
-    private Profile profile(ToDoubleFunction<Load> cost) {
         var places = new LongArrayList();
         var costs = new DoubleArrayList();
         var rates = new DoubleArrayList();
@@ -58,7 +48,7 @@ final class Heat {
                 int taken = Math.min(leaves.length, samplesPerLoad);
                 for (int sample = 0; sample < taken; sample++) {
                     places.add(CellSet.placeOf(leaves[sample * leaves.length / taken]));
-                    costs.add(cost.applyAsDouble(load) / taken / rounds.size());
+                    costs.add((double) load.busyFraction() / taken / rounds.size());
                     rates.add((double) load.observationsPerSecond() / taken / rounds.size());
                 }
             }

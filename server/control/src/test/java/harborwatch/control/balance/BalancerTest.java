@@ -49,7 +49,7 @@ class BalancerTest {
     @ValueSource(longs = {1, 2, 3})
     void joinsFragmentsOnceTheHotSpotIsGone(long seed) {
         var random = new SplittableRandom(seed);
-        run(random, 30, 400_000, 0);
+        run(random, 60, 400_000, 0);
         int usual = cells.assigned().size();
         run(random, 30, 2_000_000, 0.5);
         int split = cells.assigned().size();
@@ -91,11 +91,26 @@ class BalancerTest {
         cells = new CellMap(9, shards);
         assertThat(ownersOnTheFirstCoast(random)).isGreaterThan(30);
 
-        run(random, 20, 5_000_000, 0);
+        run(random, 25, 5_000_000, 0);
+        assertThat(ownersOnTheFirstCoast(random)).as("while tracks are young").isGreaterThan(30);
+        for (int second = 0; second < 25; second++) {
+            run(random, 1, 5_000_000, 0);
+            assertThat(Arrays.stream(rates).max().orElseThrow()).isLessThan(2.0 * 5_000_000 / shards);
+        }
         assertThat(ownersOnTheFirstCoast(random)).isLessThan(10);
         assertThat(Arrays.stream(rates).max().orElseThrow()).isLessThan(1.4 * 5_000_000 / shards);
         assertThat(cells.assigned().stream().map(Run::owner).distinct()).hasSize(shards);
         assertThat(run(random, 40, 5_000_000, 0)).hasSizeLessThan(shards / 2);
+    }
+
+    @Test
+    void anOverloadedClusterDoesNotGather() {
+        var random = new SplittableRandom(1);
+        shards = 48;
+        coasts = 12;
+        cells = new CellMap(9, shards);
+        run(random, 60, 0.9 * WORKER_CAPACITY * shards, 0);
+        assertThat(ownersOnTheFirstCoast(random)).isGreaterThan(30);
     }
 
     @Test
