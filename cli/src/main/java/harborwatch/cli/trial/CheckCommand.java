@@ -53,6 +53,12 @@ final class CheckCommand implements Callable<Integer> {
     private int seconds = 120;
 
     @Option(
+            names = "--stagger",
+            paramLabel = "SECONDS",
+            description = "Start each coast this long after the one before, so that the load rises in steps.")
+    private int staggerS;
+
+    @Option(
             names = "--outage",
             paramLabel = "FROM-TO",
             split = ",",
@@ -91,6 +97,9 @@ final class CheckCommand implements Callable<Integer> {
         LoadOptions.require(seconds > 0, "--seconds must be at least 1");
         LoadOptions.require(part >= 1 && part <= parts, "--part must be the place of one of the --checkers");
         LoadOptions.require(parts <= all.size(), "each checker needs a coast; raise --coasts");
+        LoadOptions.require(
+                staggerS >= 0 && (long) staggerS * (all.size() - 1) < seconds,
+                "--stagger must let the last coast start within --seconds");
         Storms storms = all.getFirst().storms();
         LoadOptions.require(
                 atFlush == null || (!storms.equals(Storms.NONE) && storms.firstEndMs() < seconds * 1000L),
@@ -108,7 +117,7 @@ final class CheckCommand implements Callable<Integer> {
                 startMs = startAt.toEpochMilli();
             }
             Path folder = spec.findOption("--data").getValue();
-            try (var trial = new Trial(own, subject, watch.scored(), startMs, clock);
+            try (var trial = new Trial(own, subject, watch.scored(), startMs, staggerS * 1000L, clock);
                     var usage = folder == null ? null : new NodeUsage(folder, trial::elapsedMs)) {
                 trial.readBackAtMost(watch.readBack());
                 out.println("Sending for " + seconds + " s from " + Instant.ofEpochMilli(startMs));

@@ -20,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import java.util.function.ToLongFunction;
 
 /** Puts simulated coasts through a subject, in real time, while a judge listens. */
 public final class Trial implements AutoCloseable {
@@ -46,18 +47,32 @@ public final class Trial implements AutoCloseable {
     /** Sending starts at {@code startMs}, which should leave a few seconds for the subject's readers to connect. */
     public Trial(List<Scenario> scenarios, Subject subject, boolean scored, long startMs, InstantSource clock)
             throws IOException {
+        this(scenarios, subject, scored, startMs, 0, clock);
+    }
+
+    /** Each coast begins {@code staggerMs} after the one before it. */
+    public Trial(
+            List<Scenario> scenarios,
+            Subject subject,
+            boolean scored,
+            long startMs,
+            long staggerMs,
+            InstantSource clock)
+            throws IOException {
+        ToLongFunction<Scenario> startOf = scenario -> startMs + scenario.coast() * staggerMs;
         this.subject = subject;
         this.clock = clock;
         this.startMs = startMs;
         judge = new Desk<>("judge", new Judge(startMs, harborOf(scenarios.getFirst())));
         if (scored) {
-            scenarios.forEach(scenario -> scorings.add(new Scoring(scenario, startMs)));
+            scenarios.forEach(scenario -> scorings.add(new Scoring(scenario, startOf.applyAsLong(scenario))));
         }
         recorder = new Recorder(judge, clock, List.copyOf(scorings));
         subject.watch(recorder);
         for (int coast = 0; coast < scenarios.size(); coast++) {
-            coasts.add(play(
-                    scenarios.get(coast), startMs, subject, tally, scored ? List.of(scorings.get(coast)) : List.of()));
+            Scenario scenario = scenarios.get(coast);
+            List<Scoring> itsScoring = scored ? List.of(scorings.get(coast)) : List.of();
+            coasts.add(play(scenario, startOf.applyAsLong(scenario), subject, tally, itsScoring));
         }
         var _ = timer.scheduleWithFixedDelay(
                 () -> tidy(scenarios.getFirst()), TIDY_EVERY_S * 2, TIDY_EVERY_S, TimeUnit.SECONDS);
