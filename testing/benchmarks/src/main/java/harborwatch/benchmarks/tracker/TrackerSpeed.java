@@ -1,38 +1,117 @@
 package harborwatch.benchmarks.tracker;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import harborwatch.checker.offline.OfflineRun;
 import harborwatch.checker.offline.Partitioning;
-import harborwatch.simulator.scenario.Scenario;
+import harborwatch.checker.offline.TrackerGroup;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.Observations;
+import harborwatch.simulator.Simulation;
 import harborwatch.simulator.scenario.Scenarios;
 import harborwatch.simulator.scenario.Storms;
+import harborwatch.tracking.Step;
+import harborwatch.tracking.existence.DoubleOdds;
+import java.util.ArrayList;
+import java.util.List;
 
-/** Times six trackers on one thread through the phases of Tessaly's storm. The argument is a seed. */
+/**
+ * Times trackers on one thread through the phases of a recorded storm. The arguments are a seed and, optionally, the
+ * numbers of objects, trackers and rounds. Only the first round includes the compiler's start. Two builds that print one
+ * digest have published the same.
+ */
 public final class TrackerSpeed {
-    private final OfflineRun run;
+    private static final List<Phase> PHASES = List.of(
+            new Phase("new", 10),
+            new Phase("calm", 30),
+            new Phase("silence", 40),
+            new Phase("flush", 10),
+            new Phase("after", 10));
 
-    private TrackerSpeed(long seed) {
-        Scenario storm = Scenarios.named("tessaly-storm").with(Storms.USUAL.firstEndingAt(80_000));
-        run = new OfflineRun(storm.withSeed(seed), new Partitioning(6, 9));
+    /** Between a tracker's steps, a node's other work replaces what is in the core's own caches. */
+    private final long[] otherWork = new long[1 << 18];
+
+    private final TrackerGroup trackers;
+    private final Hasher digest = Hashing.murmur3_128().newHasher();
+    private long nowMs = OfflineRun.START_MS;
+
+    private record Phase(String name, int seconds) {
+        int steps() {
+            return (int) (seconds * 1000L / OfflineRun.STEP_MS);
+        }
+    }
+
+    private TrackerSpeed(int trackerCount) {
+        trackers = new TrackerGroup(new Partitioning(trackerCount, 9), DoubleOdds.FITTED);
     }
 
     public static void main(String[] args) {
-        var speed = new TrackerSpeed(Long.parseLong(args[0]));
-        speed.time("cold start", 10);
-        speed.time("calm", 30);
-        speed.time("silence", 40);
-        speed.time("flush", 10);
-        speed.time("after", 10);
-        print("whole run", speed.run.trackers().trackerNanos(), speed.run.observations());
+        List<Observations> steps = record(Long.parseLong(args[0]), argument(args, 1, Scenarios.TESSALY_OBJECTS));
+        for (int round = 0; round < argument(args, 3, 1); round++) {
+            new TrackerSpeed(argument(args, 2, 6)).replay(steps);
+        }
     }
 
-    private void time(String phase, int seconds) {
-        long nanos = run.trackers().trackerNanos();
-        long observations = run.observations();
-        run.play(seconds);
-        print(phase, run.trackers().trackerNanos() - nanos, run.observations() - observations);
+    private static int argument(String[] args, int index, int usual) {
+        return index < args.length ? Integer.parseInt(args[index]) : usual;
     }
 
-    private static void print(String phase, long nanos, long observations) {
-        System.out.printf("%-10s %.2f us an observation%n", phase, nanos * 1e-3 / (double) observations);
+    private static List<Observations> record(long seed, int objects) {
+        var storm = Scenarios.named("tessaly-storm", objects).with(Storms.USUAL.firstEndingAt(80_000));
+        var simulation = new Simulation(storm.withSeed(seed), OfflineRun.START_MS);
+        var steps = new ArrayList<Observations>();
+        while (steps.size() < PHASES.stream().mapToInt(Phase::steps).sum()) {
+            var admitted = new Observations();
+            steps.add(admitted);
+            simulation.advanceTo(
+                    OfflineRun.START_MS + steps.size() * OfflineRun.STEP_MS,
+                    packet -> {
+                        for (int row = 0; row < packet.rows().size(); row++) {
+                            if (OfflineRun.isAdmitted(packet, row)) {
+                                admitted.add(packet.rows(), row);
+                            }
+                        }
+                    },
+                    _ -> {});
+        }
+        return steps;
+    }
+
+    private void replay(List<Observations> steps) {
+        System.out.print("us an observation:");
+        int first = 0;
+        for (Phase phase : PHASES) {
+            long nanos = trackers.trackerNanos();
+            List<Observations> part = steps.subList(first, first + phase.steps());
+            part.forEach(this::play);
+            print(phase.name, trackers.trackerNanos() - nanos, part);
+            first += phase.steps();
+        }
+        print("all", trackers.trackerNanos(), steps);
+        System.out.printf(" digest %016x%n", digest.hash().asLong());
+    }
+
+    private void play(Observations batch) {
+        for (int row = 0; row < batch.size(); row++) {
+            trackers.route(batch, row);
+        }
+        nowMs += OfflineRun.STEP_MS;
+        trackers.step(nowMs, this::publish);
+    }
+
+    private void publish(Step step) {
+        var out = new ByteWriter();
+        step.changes().write(out);
+        step.lineage().write(out);
+        step.revisions().write(out);
+        digest.putBytes(out.view());
+        for (int word = 0; word < otherWork.length; word += 8) {
+            otherWork[word]++;
+        }
+    }
+
+    private static void print(String phase, long nanos, List<Observations> steps) {
+        long observations = steps.stream().mapToLong(Observations::size).sum();
+        System.out.printf(" %s %.2f,", phase, nanos * 1e-3 / (double) observations);
     }
 }

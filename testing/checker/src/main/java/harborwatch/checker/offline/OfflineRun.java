@@ -2,7 +2,6 @@ package harborwatch.checker.offline;
 
 import harborwatch.checker.score.PictureScorer;
 import harborwatch.checker.score.Score;
-import harborwatch.model.Observations;
 import harborwatch.simulator.Simulation;
 import harborwatch.simulator.scenario.Mishap;
 import harborwatch.simulator.scenario.Scenario;
@@ -15,8 +14,8 @@ import java.util.function.Consumer;
 
 /** A scenario played through trackers and scored, in simulated time and with no cluster. */
 public final class OfflineRun {
-    static final long START_MS = 1_800_000_000_000L;
-    private static final long STEP_MS = 40;
+    public static final long START_MS = 1_800_000_000_000L;
+    public static final long STEP_MS = 40;
     private static final long OLDEST_ADMITTED_MS = 30_000;
 
     private final Scenario scenario;
@@ -92,12 +91,15 @@ public final class OfflineRun {
     }
 
     /** A cluster drops repeats and refuses late reports before its trackers see them. */
+    public static boolean isAdmitted(Packet packet, int row) {
+        return !packet.repeat() && packet.sendMs() - packet.rows().time[row] <= OLDEST_ADMITTED_MS;
+    }
+
     private void admit(Packet packet) {
         scorer.sent(packet);
-        Observations batch = packet.rows();
-        for (int row = 0; row < batch.size() && !packet.repeat(); row++) {
-            if (packet.sendMs() - batch.time[row] <= OLDEST_ADMITTED_MS) {
-                trackers.route(batch, row);
+        for (int row = 0; row < packet.rows().size(); row++) {
+            if (isAdmitted(packet, row)) {
+                trackers.route(packet.rows(), row);
                 observations++;
             }
         }
