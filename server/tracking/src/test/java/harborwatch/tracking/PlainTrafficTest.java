@@ -160,6 +160,24 @@ class PlainTrafficTest {
     }
 
     @Test
+    void aWildFixThatAFewPlotsFollowIsUnconfirmedUntilASecondFix() {
+        IntConsumer ship = second -> {
+            desk.fix("ais", "mmsi:240000123", 8.0 * second, 0, 8, 90);
+            desk.report("radar", 8.0 * second, 0);
+        };
+        desk.play(0, 20, ship);
+        desk.fix("ais", "mmsi:240000123", 160, 3_000, 8, 90);
+        desk.play(20, 21, ship);
+        desk.play(21, 29, ship.andThen(second -> desk.report("radar", 8.0 * second, 3_000)));
+
+        assertThat(desk.everLive).hasSize(1);
+        assertThat(desk.unconfirmedRows()).hasSize(1);
+
+        desk.play(29, 32, ship.andThen(second -> desk.fix("ais", "mmsi:240000123", 8.0 * second, 3_000, 8, 90)));
+        assertThat(desk.liveRows()).hasSize(2);
+    }
+
+    @Test
     void oneFixDoesNotBringALostTrackBack() {
         desk.play(0, 6, second -> desk.report("radar", 8.0 * second, 0));
         desk.play(6, 30, _ -> {});

@@ -229,6 +229,7 @@ public final class Lifecycle {
         } else if (track.isLive()) {
             unconfirmed = suspicion.doubts(track)
                     || Pace.isDoubtfulFlight(track, clock.awakeMs())
+                    || wildFixes.mayHaveLedClutter(track)
                     || wasLostInAnOutage(track)
                     || isTooCoarseToTell(track);
         } else {

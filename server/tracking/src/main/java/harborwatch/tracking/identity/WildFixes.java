@@ -11,6 +11,9 @@ public final class WildFixes {
     /** A ship's gate is too narrow for wild fixes to fall in it twice. */
     private static final int HITS_TO_SHOW_NAMESAKE_SHIP = 3;
 
+    /** More false plots than this do not line up behind a wild fix. */
+    private static final int HITS_BEYOND_CLUTTER = 12;
+
     private final Tracks tracks;
 
     public WildFixes(Tracks tracks) {
@@ -30,6 +33,15 @@ public final class WildFixes {
             return true;
         }
         return !track.wasEverLive && mayBeTwoInARow(track, hasNamesake);
+    }
+
+    /** True if a track shares another's identity by one fix, and has since had only a few plots, which may be false. */
+    public boolean mayHaveLedClutter(Track track) {
+        if (!track.hasIdentity() || track.identityIntervalS > 0 || track.hits >= HITS_BEYOND_CLUTTER) {
+            return false;
+        }
+        Track namesake = tracks.holders.namesake(track);
+        return namesake != null && namesake.isLive() && (namesake.identityIntervalS > 0 || namesake.outranks(track));
     }
 
     /** Two can lie as if one object had made them. */
