@@ -14,11 +14,12 @@ import harborwatch.tracking.Step;
 import harborwatch.tracking.existence.DoubleOdds;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 
 /**
  * Times trackers on one thread through the phases of a recorded storm. The arguments are a seed and, optionally, the
- * numbers of objects, trackers and rounds. Only the first round includes the compiler's start. Two builds that print one
- * digest have published the same.
+ * numbers of objects, trackers and rounds, and the percentage of packets that an overloaded cluster keeps. Only the first
+ * round includes the compiler's start. Two builds that print one digest have published the same.
  */
 public final class TrackerSpeed {
     private static final List<Phase> PHASES = List.of(
@@ -46,7 +47,8 @@ public final class TrackerSpeed {
     }
 
     public static void main(String[] args) {
-        List<Observations> steps = record(Long.parseLong(args[0]), argument(args, 1, Scenarios.TESSALY_OBJECTS));
+        List<Observations> steps =
+                record(Long.parseLong(args[0]), argument(args, 1, Scenarios.TESSALY_OBJECTS), argument(args, 4, 100));
         for (int round = 0; round < argument(args, 3, 1); round++) {
             new TrackerSpeed(argument(args, 2, 6)).replay(steps);
         }
@@ -56,7 +58,8 @@ public final class TrackerSpeed {
         return index < args.length ? Integer.parseInt(args[index]) : usual;
     }
 
-    private static List<Observations> record(long seed, int objects) {
+    private static List<Observations> record(long seed, int objects, int keptPercent) {
+        var random = new SplittableRandom(seed);
         var storm = Scenarios.named("tessaly-storm", objects).with(Storms.USUAL.firstEndingAt(80_000));
         var simulation = new Simulation(storm.withSeed(seed), OfflineRun.START_MS);
         var steps = new ArrayList<Observations>();
@@ -66,7 +69,8 @@ public final class TrackerSpeed {
             simulation.advanceTo(
                     OfflineRun.START_MS + steps.size() * OfflineRun.STEP_MS,
                     packet -> {
-                        for (int row = 0; row < packet.rows().size(); row++) {
+                        boolean kept = random.nextInt(100) < keptPercent;
+                        for (int row = 0; kept && row < packet.rows().size(); row++) {
                             if (OfflineRun.isAdmitted(packet, row)) {
                                 admitted.add(packet.rows(), row);
                             }
@@ -88,7 +92,9 @@ public final class TrackerSpeed {
             first += phase.steps();
         }
         print("all", trackers.trackerNanos(), steps);
-        System.out.printf(" digest %016x%n", digest.hash().asLong());
+        System.out.printf(
+                " %.2f s in all, digest %016x%n",
+                trackers.trackerNanos() * 1e-9, digest.hash().asLong());
     }
 
     private void play(Observations batch) {
