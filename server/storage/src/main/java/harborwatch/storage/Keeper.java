@@ -167,6 +167,7 @@ final class Keeper implements RaftMember.Owner {
                 services.disk(),
                 services.room(),
                 services.patience(),
+                services.succession(),
                 gate,
                 delivery);
         Optional<Checkpoint> copy;

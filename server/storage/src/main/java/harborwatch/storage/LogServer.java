@@ -10,6 +10,7 @@ import harborwatch.storage.gate.Reports;
 import harborwatch.storage.link.Links;
 import harborwatch.storage.raft.Ids;
 import harborwatch.storage.raft.Patience;
+import harborwatch.storage.raft.Succession;
 import harborwatch.stream.log.KeyValueStore;
 import harborwatch.stream.log.LogMachine;
 import harborwatch.stream.log.ReplicatedLog;
@@ -109,6 +110,7 @@ public final class LogServer implements Closeable {
                 new DiskHealth(),
                 room,
                 new Patience(System::nanoTime),
+                new Succession(System::nanoTime),
                 new Reports(links, workers),
                 new Copies(links, workers, room),
                 settings.retention,

@@ -6,6 +6,7 @@ import harborwatch.storage.disk.DiskRoom;
 import harborwatch.storage.gate.Reports;
 import harborwatch.storage.link.Links;
 import harborwatch.storage.raft.Patience;
+import harborwatch.storage.raft.Succession;
 import java.util.concurrent.Executor;
 
 /** What the replicas of one node share. */
@@ -16,6 +17,7 @@ record Services(
         DiskHealth disk,
         DiskRoom room,
         Patience patience,
+        Succession succession,
         Reports reports,
         Copies copies,
         Retention retention,

@@ -79,6 +79,7 @@ public final class RaftMember implements Closeable {
             DiskHealth disk,
             DiskRoom room,
             Patience patience,
+            Succession succession,
             LocalVoteGate gate,
             Delivery delivery) {}
 
@@ -96,6 +97,7 @@ public final class RaftMember implements Closeable {
     private final Leadership leadership;
     private final Entries entries;
     private final Takeover takeover;
+    private final Succession succession;
     private final FileLog log;
     // Ratis checks an append and makes it in two steps. A vote between them would overlook acknowledged entries.
     private final Object appendOrVote = new Object();
@@ -123,6 +125,7 @@ public final class RaftMember implements Closeable {
         disk = parts.disk;
         room = parts.room;
         delivery = parts.delivery;
+        succession = parts.succession;
         transport = new LinkTransport(this, links);
         standFromNs = System.nanoTime() + (parts.yields ? HEAD_START.toNanos() : 0);
         firstVoters = voters;
@@ -140,7 +143,7 @@ public final class RaftMember implements Closeable {
         log = new FileLog(division, parts.folder, contents, vote, executor, this::onDurable, this::fail);
         leadership = new Leadership(parts, division, log, links, executor);
         entries = new Entries(group, division, log);
-        takeover = new Takeover(this, parts.self, parts.patience, links, executor);
+        takeover = new Takeover(this, parts.self, parts.patience, succession, links, executor);
     }
 
     private void onDurable() {
@@ -345,6 +348,7 @@ public final class RaftMember implements Closeable {
     }
 
     void onLeader(int node) {
+        succession.onLeader(group, node);
         owner.onLeader(node, term());
     }
 
@@ -398,6 +402,7 @@ public final class RaftMember implements Closeable {
             server.groupManagement(GroupManagementRequest.newRemove(
                     ClientId.emptyClientId(), server.getId(), 0, Ids.group(group), false, false));
         } finally {
+            succession.forget(group);
             log.awaitClosed();
         }
     }

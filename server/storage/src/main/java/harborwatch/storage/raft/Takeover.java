@@ -42,6 +42,7 @@ final class Takeover {
     private final RaftMember member;
     private final int self;
     private final Patience patience;
+    private final Succession succession;
     private final Links links;
     private final Executor executor;
     private final AtomicInteger appending = new AtomicInteger();
@@ -49,10 +50,11 @@ final class Takeover {
     private volatile @Nullable Link leadersLink;
     private volatile long heardNs = System.nanoTime();
 
-    Takeover(RaftMember member, int self, Patience patience, Links links, Executor executor) {
+    Takeover(RaftMember member, int self, Patience patience, Succession succession, Links links, Executor executor) {
         this.member = member;
         this.self = self;
         this.patience = patience;
+        this.succession = succession;
         this.links = links;
         this.executor = executor;
     }
@@ -175,9 +177,10 @@ final class Takeover {
         return member.wouldVoteFor(theirs) ? Answer.GO_AHEAD : Answer.NO;
     }
 
-    /** The lowest goes first. It differs from log to log, so that a dead node's logs spread over the others. */
+    /** The lowest goes first. Nodes that host different logs can each think itself the heir, so a draw breaks ties. */
     private long rank() {
-        long drawn = new SplittableRandom((long) member.group() << 32 | self).nextLong(Long.MAX_VALUE);
-        return member.isFit() ? -drawn : drawn;
+        long place = succession.heirs(member.group(), member.leader(), member.voters().getFirst()).indexOf(self);
+        int drawn = new SplittableRandom((long) member.group() << 32 | self).nextInt(Integer.MAX_VALUE);
+        return (member.isFit() ? Long.MIN_VALUE : 0) + (Math.max(0, place) << Integer.SIZE) + drawn;
     }
 }
