@@ -1,6 +1,7 @@
 package harborwatch.cli.cluster;
 
 import harborwatch.node.Node;
+import harborwatch.node.config.NodeConfig;
 import harborwatch.node.config.NodeFile;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -29,7 +30,9 @@ final class NodeCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> halt(failure));
-        var node = new Node(NodeFile.read(file), NodeCommand::halt);
+        NodeConfig config = NodeFile.read(file);
+        HeapPages.fetchInBackground(NodeProcess.nodesOnHostOf(config));
+        var node = new Node(config, NodeCommand::halt);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "stop"));
         node.serve(Rehearsal::run);
         return 0;

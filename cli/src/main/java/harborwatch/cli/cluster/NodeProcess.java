@@ -41,11 +41,16 @@ public final class NodeProcess {
 
     /** Whether the nodes on this host have under half a core each. */
     static boolean isCrowded(NodeConfig node, int cores) {
+        return nodesOnHostOf(node) > 2L * cores;
+    }
+
+    /** At least 1. */
+    static long nodesOnHostOf(NodeConfig node) {
         String host = Address.parse(node.self().peers()).host();
         long nodesHere = node.nodes().stream()
                 .filter(member -> Address.parse(member.peers()).host().equals(host))
                 .count();
-        return nodesHere > 2L * cores;
+        return Math.max(1, nodesHere);
     }
 
     static List<String> commandLine(List<String> jvmOptions, List<String> arguments) throws IOException {

@@ -179,7 +179,9 @@ final class Takeover {
 
     /** The lowest goes first. Nodes that host different logs can each think itself the heir, so a draw breaks ties. */
     private long rank() {
-        long place = succession.heirs(member.group(), member.leader(), member.voters().getFirst()).indexOf(self);
+        long place = succession
+                .heirs(member.group(), member.leader(), member.voters().getFirst())
+                .indexOf(self);
         int drawn = new SplittableRandom((long) member.group() << 32 | self).nextInt(Integer.MAX_VALUE);
         return (member.isFit() ? Long.MIN_VALUE : 0) + (Math.max(0, place) << Integer.SIZE) + drawn;
     }
