@@ -116,16 +116,18 @@ class BalancerTest {
     @Test
     void aSilenceLeavesTheRangesSpread() {
         var random = new SplittableRandom(1);
-        run(random, 30, 400_000, 0);
+        run(random, 60, 400_000, 0);
         run(random, 200, 0, 0);
         run(random, 1, 400_000, 0);
         assertThat(Arrays.stream(rates).max().orElseThrow()).isLessThan(1.5 * 400_000 / shards);
     }
 
-    @Test
-    void givesASlowWorkerLessWater() {
+    /** The first is while cells are being gathered, and the second after it. */
+    @ParameterizedTest
+    @ValueSource(ints = {30, 60})
+    void givesASlowWorkerLessWater(int slowFromSecond) {
         var random = new SplittableRandom(1);
-        run(random, 30, 900_000, 0);
+        run(random, slowFromSecond, 900_000, 0);
         speeds = shard -> shard == 2 ? 0.25 : 1;
         run(random, 5, 900_000, 0);
         assertThat(rates[2]).isLessThan(0.7 * 0.25 * WORKER_CAPACITY);
