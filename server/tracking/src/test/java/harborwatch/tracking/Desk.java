@@ -83,6 +83,11 @@ final class Desk {
         pending.courseDeg[row] = courseDeg;
     }
 
+    /** Has the last report state its error. */
+    void stateError(float errM) {
+        pending.errM[pending.size() - 1] = errM;
+    }
+
     /** Queues a correction where its track was last published. */
     void correct(Correction.Action action, long id, long into, @Nullable String identity) {
         int row = picture.rowOf(id);

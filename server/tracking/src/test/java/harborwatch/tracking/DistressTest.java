@@ -7,6 +7,7 @@ import harborwatch.model.Correction.Action;
 import harborwatch.model.Emergency;
 import harborwatch.model.Observations;
 import java.util.List;
+import java.util.Random;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -15,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class DistressTest {
     private final Desk desk = new Desk();
+    private int liveTwiceS;
 
     @ParameterizedTest
     @ValueSource(strings = {"mmsi:970000001", "mmsi:972000001", "mmsi:974000001"})
@@ -51,6 +53,27 @@ class DistressTest {
 
         assertThat(desk.liveRows()).isEqualTo(inDistress());
         assertThat(desk.unconfirmedRows()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(floats = {0.3f, 0.6f, 1, 1.5f, 2})
+    void aRaftThatDriftsUnderARoughRadarIsNotLiveBesideItsBeacon(float driftMps) {
+        for (int seed = 0; seed < 20; seed++) {
+            var sea = new Desk();
+            var random = new Random(seed);
+            sea.play(0, 200, second -> {
+                if (second % 2 == 0) {
+                    sea.report("radar", driftMps * second + 20 * random.nextGaussian(), 20 * random.nextGaussian());
+                    sea.stateError(20);
+                }
+                if (second % 5 == 0) {
+                    sea.fix("ais", "mmsi:970000001", driftMps * second, 0, driftMps, 90);
+                    sea.stateError(6);
+                }
+                liveTwiceS = sea.liveRows().size() > 1 ? liveTwiceS + 1 : 0;
+                assertThat(liveTwiceS).isLessThan(7);
+            });
+        }
     }
 
     @Test

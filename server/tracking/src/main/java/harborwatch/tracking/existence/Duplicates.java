@@ -62,6 +62,8 @@ final class Duplicates {
 
     private static final long OVERLAP_MS = 1_500;
     private static final double LOST_SEARCH_M = 400;
+    private static final double CARRIER_SEARCH_M = 200;
+    private static final double CARRIER_ERRORS = 2.5;
 
     private final Tracks tracks;
     private final Sensors sensors;
@@ -146,16 +148,24 @@ final class Duplicates {
 
     /** A nameless track that keeps with a beacon is most likely the raft or boat that carries it. */
     void doubtCarriers(Track beacon) {
-        IntArrayList around = neighbours(beacon, 0);
+        IntArrayList around = neighbours(beacon, CARRIER_SEARCH_M);
         for (int i = 0; i < around.size(); i++) {
             Track other = tracks.at(around.getInt(i));
             if (other != null && other.isLive() && !other.hasIdentity()) {
                 compare(beacon, other, Math.max(beacon.timeMs, other.timeMs));
-                if (isClose()) {
+                if (isClose() || mayLagBehind(other)) {
                     other.doubtedAwakeMs = clock.awakeMs();
                 }
             }
         }
+    }
+
+    /** A filter takes a slow drift for rest, and is sure of it until its plots lie several of their errors off. */
+    private boolean mayLagBehind(Track carrier) {
+        double errors = carrier.isUnconfirmed ? 2 * CARRIER_ERRORS : CARRIER_ERRORS;
+        return gap.length() < MARGIN_M + errors * carrier.lastErrorM
+                && (carrier.isUnconfirmed
+                        || square(first.u - second.u) + square(first.v - second.v) < square(MARGIN_MPS));
     }
 
     boolean hasSharpTrackWithinError(Track track) {
