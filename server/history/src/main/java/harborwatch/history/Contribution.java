@@ -18,7 +18,7 @@ public record Contribution(String sensor, int reports, long last) {
                 .toList();
     }
 
-    private Contribution plus(Contribution other) {
+    Contribution plus(Contribution other) {
         return new Contribution(sensor, reports + other.reports, Math.max(last, other.last));
     }
 }

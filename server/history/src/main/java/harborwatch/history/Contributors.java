@@ -2,24 +2,24 @@ package harborwatch.history;
 
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
-import harborwatch.model.Lineage;
-import harborwatch.model.TrackTable;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.LongStream;
 
-/** Which sensors fed each slot of a {@link Minute}. A slot's first few lie together in one flat array. */
+/** Which sensors fed each slot of a {@link Minute}. A slot's first few form a little hash table in one flat array. */
 final class Contributors {
-    private static final int SENSORS_PER_SLOT = 6;
+    private static final int SENSORS_PER_SLOT = 16;
     private static final int MAX_FURTHER_SENSORS = 250;
-    // An entry is a sensor's number plus one, a count, and the milliseconds from the first count to the last report.
+    // An entry is a sensor's number plus one, a count, and the milliseconds from the start time to the last report.
     private static final int FIELD_BITS = 21;
     private static final int SENSOR_SHIFT = 2 * FIELD_BITS;
     private static final long FIELD = (1 << FIELD_BITS) - 1;
+
+    /** Leaves room for reports from before a track was shown. */
+    private static final long START_BEFORE_FIRST_MS = 600_000;
 
     private final List<String> names = new ArrayList<>();
     private final Object2IntOpenHashMap<String> numbers = new Object2IntOpenHashMap<>();
@@ -27,51 +27,49 @@ final class Contributors {
     private long[] entries = new long[0];
     private long startTime;
 
-    /** Counts the entries whose row has a slot here. */
-    void count(Lineage lineage, int[] slotOfRow, long logTime) {
+    /** What {@link #add(int, long)} takes for some reports of a sensor. */
+    long entry(String sensor, int reports, long logTime) {
         if (names.isEmpty()) {
-            startTime = logTime;
+            startTime = logTime - START_BEFORE_FIRST_MS;
         }
-        long elapsed = Math.clamp(logTime - startTime, 0, FIELD);
-        String sensor = "";
-        int number = 0;
-        for (int entry = 0; entry < lineage.size(); entry++) {
-            int slot = slotOfRow[lineage.trackRow(entry)];
-            if (slot != TrackTable.ABSENT) {
-                if (!sensor.equals(lineage.sensor(entry))) {
-                    sensor = lineage.sensor(entry);
-                    number = numberOf(sensor);
-                }
-                if (number != 0) {
-                    add(slot, (long) number << SENSOR_SHIFT | 1L << FIELD_BITS | elapsed);
-                }
-            }
-        }
+        return (long) numberOf(sensor) << SENSOR_SHIFT
+                | Math.min(reports, FIELD) << FIELD_BITS
+                | Math.clamp(logTime - startTime, 0, FIELD);
     }
 
-    /** For {@link Minute#prefetch}. */
-    long peek(int slot) {
-        return slot * SENSORS_PER_SLOT < entries.length ? entries[slot * SENSORS_PER_SLOT] : 0;
+    void add(int slot, Contribution reports) {
+        add(slot, entry(reports.sensor(), reports.reports(), reports.last()));
+    }
+
+    void add(int slot, long entry) {
+        int from = slot * SENSORS_PER_SLOT;
+        if (from >= entries.length) {
+            entries = Arrays.copyOf(entries, (slot + slot / 2 + 1) * SENSORS_PER_SLOT);
+        }
+        int home = from + ((int) (entry >> SENSOR_SHIFT) & (SENSORS_PER_SLOT - 1));
+        if (!addAt(entries, home, entry)) {
+            addAfter(slot, home, entry);
+        }
     }
 
     List<Contribution> of(int slot) {
-        return entriesOf(slot)
-                .mapToObj(entry -> new Contribution(
-                        names.get((int) (entry >> SENSOR_SHIFT) - 1),
-                        (int) ((entry >> FIELD_BITS) & FIELD),
-                        startTime + (entry & FIELD)))
-                .toList();
+        var all = new ArrayList<Contribution>();
+        for (long entry : entriesOf(slot)) {
+            all.add(new Contribution(
+                    names.get((int) (entry >> SENSOR_SHIFT) - 1),
+                    (int) ((entry >> FIELD_BITS) & FIELD),
+                    startTime + (entry & FIELD)));
+        }
+        return all;
     }
 
     void write(ByteWriter out, int slots) {
         out.putLong(startTime).putVarint(names.size());
         names.forEach(out::putString);
         for (int slot = 0; slot < slots; slot++) {
-            int end = Math.min((slot + 1) * SENSORS_PER_SLOT, entries.length);
-            for (int at = slot * SENSORS_PER_SLOT; at < end && entries[at] != 0; at++) {
-                out.putVarint(entries[at]);
+            for (long entry : entriesOf(slot)) {
+                out.putVarint(entry);
             }
-            further.getOrDefault(slot, LongArrayList.of()).forEach((long entry) -> out.putVarint(entry));
             out.putVarint(0);
         }
     }
@@ -88,37 +86,48 @@ final class Contributors {
         }
     }
 
-    private LongStream entriesOf(int slot) {
-        int from = Math.min(slot * SENSORS_PER_SLOT, entries.length);
-        LongStream first = Arrays.stream(entries, from, Math.min(from + SENSORS_PER_SLOT, entries.length))
-                .takeWhile(entry -> entry != 0);
+    /** In the order of the sensors' numbers, which is the same after a restart. */
+    private long[] entriesOf(int slot) {
         LongArrayList more = further.get(slot);
-        return more == null ? first : LongStream.concat(first, more.longStream());
+        long[] found = new long[SENSORS_PER_SLOT + (more == null ? 0 : more.size())];
+        int count = 0;
+        for (int at = slot * SENSORS_PER_SLOT; at < Math.min((slot + 1) * SENSORS_PER_SLOT, entries.length); at++) {
+            found[count] = entries[at];
+            count += Long.signum(entries[at] >> SENSOR_SHIFT);
+        }
+        for (int i = 0; more != null && i < more.size(); i++) {
+            found[count++] = more.getLong(i);
+        }
+        Arrays.sort(found, 0, count);
+        return Arrays.copyOf(found, count);
     }
 
-    private void add(int slot, long entry) {
-        int from = slot * SENSORS_PER_SLOT;
-        if (from >= entries.length) {
-            entries = Arrays.copyOf(entries, 2 * (from + SENSORS_PER_SLOT));
-        }
-        if (!addWithin(entries, from, from + SENSORS_PER_SLOT, entry)) {
-            LongArrayList more = further.computeIfAbsent(slot, _ -> new LongArrayList());
-            if (!addWithin(more.elements(), 0, more.size(), entry) && more.size() < MAX_FURTHER_SENSORS) {
-                more.add(entry);
+    private void addAfter(int slot, int home, long entry) {
+        for (int step = 1; step < SENSORS_PER_SLOT; step++) {
+            if (addAt(entries, slot * SENSORS_PER_SLOT + ((home + step) & (SENSORS_PER_SLOT - 1)), entry)) {
+                return;
             }
+        }
+        LongArrayList more = further.computeIfAbsent(slot, _ -> new LongArrayList());
+        for (int at = 0; at < more.size(); at++) {
+            if (addAt(more.elements(), at, entry)) {
+                return;
+            }
+        }
+        if (more.size() < MAX_FURTHER_SENSORS && entry >> SENSOR_SHIFT != 0) {
+            more.add(entry);
         }
     }
 
-    /** False if the range is full of other sensors. */
-    private static boolean addWithin(long[] table, int from, int to, long entry) {
-        for (int at = from; at < to; at++) {
-            if (table[at] == 0 || (table[at] >> SENSOR_SHIFT) == (entry >> SENSOR_SHIFT)) {
-                long room = FIELD - ((entry >> FIELD_BITS) & FIELD);
-                table[at] = entry + (Math.min((table[at] >> FIELD_BITS) & FIELD, room) << FIELD_BITS);
-                return true;
-            }
+    /** False if the place is another sensor's. */
+    private static boolean addAt(long[] table, int at, long entry) {
+        long known = table[at];
+        if ((known ^ entry) >> SENSOR_SHIFT != 0 && known != 0) {
+            return false;
         }
-        return false;
+        long room = FIELD - ((entry >> FIELD_BITS) & FIELD);
+        table[at] = entry + (Math.min((known >> FIELD_BITS) & FIELD, room) << FIELD_BITS);
+        return true;
     }
 
     /** Zero once the numbers have run out. */

@@ -71,15 +71,14 @@ final class Minute {
         return newest.rowOf(id);
     }
 
-    /** Reads what {@link #record} and the contributors will need, in a loop short enough for the misses to overlap. */
+    /** Reads what {@link #record} will need, in a loop short enough for the misses to overlap. Any numbers will do. */
     void prefetch(int[] slotOfRow) {
+        TrackRows rows = rows();
+        int[] state = slots.elements();
         long sum = 0;
         for (int slot : slotOfRow) {
-            if (slot >= 0) {
-                sum += rows().id(slot)
-                        + rows().identity(slot)
-                        + slots.getInt(slot * EMPTY_SLOT.length + KEPT_OFFSET)
-                        + contributors.peek(slot);
+            if (slot >= 0 && slot < rows.size()) {
+                sum += rows.id(slot) + rows.identity(slot) + state[slot * EMPTY_SLOT.length + KEPT_OFFSET];
             }
         }
         prefetched = sum;

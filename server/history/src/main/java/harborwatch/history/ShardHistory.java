@@ -3,6 +3,7 @@ package harborwatch.history;
 import harborwatch.history.observations.ObservationStore;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.TrackRows;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.CommitBatch;
 import harborwatch.stream.log.KeyValueStore;
@@ -84,14 +85,17 @@ public final class ShardHistory implements CommitListener {
             }
         }
         observations.carryOnWriting();
-        View recorded;
+        List<Minute> minutes;
         synchronized (lock) {
             timeline.advanceTo(commit.logTime());
             unrecorded.add(commit);
+            if (OpenMinutes.lastFinalAt(commit.logTime()) != OpenMinutes.lastFinalAt(open.logTime())) {
+                unrecorded.flush();
+            }
             lock.notifyAll();
-            recorded = view();
+            minutes = open.all();
         }
-        writeFinalMinutes(recorded);
+        writeFinalMinutes(minutes, commit.logTime());
         if (Minute.of(commit.logTime()) != lastMinute) {
             lastMinute = Minute.of(commit.logTime());
             int era = oldestEraToKeep.applyAsInt(timeline);
@@ -151,8 +155,8 @@ public final class ShardHistory implements CommitListener {
         return newestSequence;
     }
 
-    private void record(Commit commit) {
-        open.record(commit);
+    private void record(Commit commit, TrackRows rows) {
+        open.record(commit, rows);
     }
 
     /** Afterwards no reader changes the open minutes, until the next commit. */
@@ -169,12 +173,12 @@ public final class ShardHistory implements CommitListener {
     /** Before time steps back. A minute that comes round again is then written beside what it had. */
     private void writeAllMinutes() {
         flush();
-        writeFinalMinutes(new View(Long.MAX_VALUE, open.all(), 0, 0));
+        writeFinalMinutes(open.all(), Long.MAX_VALUE);
     }
 
-    private void writeFinalMinutes(View recorded) {
-        for (Minute minute : recorded.minutes()) {
-            long sinceFinal = recorded.logTime() - OpenMinutes.finalAt(minute.number);
+    private void writeFinalMinutes(List<Minute> minutes, long logTime) {
+        for (Minute minute : minutes) {
+            long sinceFinal = logTime - OpenMinutes.finalAt(minute.number);
             if (sinceFinal < 0) {
                 return;
             }

@@ -290,6 +290,17 @@ class HistoryTest {
     }
 
     @Test
+    void aTrackListsTheSensorsThatFedItBeforeItWasShown() {
+        OneNode.Shard shard = node.shards.get(0);
+        run(2, now -> shard.lineage.add(update(0, 7, Status.TENTATIVE, 0, 23, 0), "ais", now));
+        shard.restartFrom(shard.machine.checkpoint());
+        run(100, now -> {});
+        run(1, now -> sail(0, 7, now));
+
+        assertThat(trail(7).orElseThrow().track().sensors()).containsExactly(new Contribution("ais", 2, START + 1_000));
+    }
+
+    @Test
     void playbackKeepsToTheBoxTheSpanAndTheStep() {
         run(
                 400,

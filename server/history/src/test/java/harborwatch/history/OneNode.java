@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.CellMap;
 import harborwatch.model.Lineage;
+import harborwatch.model.PackedRows;
 import harborwatch.model.Revisions;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackedObservations;
@@ -64,6 +65,8 @@ final class OneNode implements Peers, AutoCloseable {
         void commit(long logTime) {
             var encoded = new ByteWriter();
             lineage.write(encoded);
+            var revised = new ByteWriter();
+            revisions.write(revised);
             var position = new LogPosition(log.size() + 1, log.size() + 1);
             ByteBuffer none = ByteBuffer.allocate(0);
             log.add(new Commit(
@@ -73,13 +76,13 @@ final class OneNode implements Peers, AutoCloseable {
                     1,
                     logTime,
                     ShardCounters.ZERO,
-                    updates.copy(),
+                    PackedRows.of(updates),
                     released,
                     encoded.view(),
                     ByteBuffer.wrap(new ByteWriter()
                             .putBytes(encoder.encode(observations, logTime, restored))
                             .toBytes()),
-                    revisions,
+                    revised.view(),
                     none,
                     none));
             revisions = new Revisions();

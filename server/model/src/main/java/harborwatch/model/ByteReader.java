@@ -7,15 +7,27 @@ import java.nio.ByteOrder;
 
 /** Reads what {@link ByteWriter} wrote. Input that ends early throws {@link FormatException}. */
 public final class ByteReader {
-    private final ByteBuffer buffer;
+    private final byte[] bytes;
+    private final int start;
+    private final int end;
+    private int at;
 
     public ByteReader(byte[] bytes) {
         this(ByteBuffer.wrap(bytes));
     }
 
-    /** Reads the remaining bytes of {@code bytes}, and leaves its position alone. */
-    public ByteReader(ByteBuffer bytes) {
-        buffer = bytes.slice().order(ByteOrder.LITTLE_ENDIAN);
+    /** Reads the remaining bytes of {@code buffer}, and leaves its position alone. One without an array is copied. */
+    public ByteReader(ByteBuffer buffer) {
+        if (buffer.hasArray()) {
+            bytes = buffer.array();
+            start = buffer.arrayOffset() + buffer.position();
+        } else {
+            bytes = new byte[buffer.remaining()];
+            buffer.get(buffer.position(), bytes);
+            start = 0;
+        }
+        at = start;
+        end = start + buffer.remaining();
     }
 
     /** Reads a format version, and refuses any but the expected one. */
@@ -40,30 +52,32 @@ public final class ByteReader {
 
     /** An unsigned byte. */
     public int getByte() {
-        return need(1).get() & 0xff;
+        return bytes[skip(1)] & 0xff;
     }
 
     public int getInt() {
-        return need(Integer.BYTES).getInt();
+        return (int) ByteWriter.INTS.get(bytes, skip(Integer.BYTES));
     }
 
     public long getLong() {
-        return need(Long.BYTES).getLong();
+        return ByteWriter.longAt(bytes, skip(Long.BYTES));
     }
 
     public float getFloat() {
-        return need(Float.BYTES).getFloat();
+        return Float.intBitsToFloat(getInt());
     }
 
     public long getVarint() {
-        int at = buffer.position();
-        long word = buffer.remaining() >= Long.BYTES ? buffer.getLong(at) : -1;
+        long word = remaining() >= Long.BYTES ? ByteWriter.longAt(bytes, at) : -1;
         long ends = ~word & 0x8080808080808080L;
         if (ends == 0) {
             return getVarintByBytes();
         }
-        buffer.position(at + Long.numberOfTrailingZeros(ends) / 8 + 1);
-        word &= ends ^ (ends - 1);
+        at += (Long.numberOfTrailingZeros(ends) >>> 3) + 1;
+        return gatherSevens(word & (ends ^ (ends - 1)));
+    }
+
+    private static long gatherSevens(long word) {
         word = (word & 0x007f007f007f007fL) | (word & 0x7f007f007f007f00L) >>> 1;
         word = (word & 0x00003fff00003fffL) | (word & 0x3fff00003fff0000L) >>> 2;
         return (word & 0xfffffffL) | (word & 0x0fffffff00000000L) >>> 4;
@@ -105,22 +119,23 @@ public final class ByteReader {
     }
 
     public String getString() {
-        return new String(getBlob(), UTF_8);
+        int length = getCount();
+        return new String(bytes, skip(length), length, UTF_8);
     }
 
     public byte[] getBlob() {
         byte[] value = new byte[getCount()];
-        buffer.get(value);
+        getBytes(value, value.length);
         return value;
     }
 
     /** Empty if the message has ended. */
     public byte[] getLastBlob() {
-        return buffer.hasRemaining() ? getBlob() : new byte[0];
+        return remaining() > 0 ? getBlob() : new byte[0];
     }
 
     public void getBytes(byte[] into, int count) {
-        need(count).get(into, 0, count);
+        System.arraycopy(bytes, skip(count), into, 0, count);
     }
 
     public void getChars(char[] into, int count) {
@@ -140,21 +155,38 @@ public final class ByteReader {
     }
 
     /** The next bytes, without a copy. */
-    public ByteBuffer take(long bytes) {
-        int start = need(bytes).position();
-        buffer.position(start + (int) bytes);
-        return buffer.slice(start, (int) bytes).order(ByteOrder.LITTLE_ENDIAN);
+    public ByteBuffer take(long count) {
+        return ByteBuffer.wrap(bytes).slice(skip(count), (int) count).order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    /** Moves the next bytes to a writer. */
+    public void copyTo(ByteWriter out, int count) {
+        out.putBytes(bytes, skip(count), count);
     }
 
     public int remaining() {
-        return buffer.remaining();
+        return end - at;
     }
 
-    private ByteBuffer need(long bytes) {
-        if (bytes < 0 || buffer.remaining() < bytes) {
-            throw new FormatException("the data ends early: %d bytes are needed at offset %d, and %d are left"
-                    .formatted(bytes, buffer.position(), buffer.remaining()));
+    byte[] array() {
+        return bytes;
+    }
+
+    /** Returns where the skipped bytes start in {@link #array}. */
+    int skip(long count) {
+        need(count);
+        at += (int) count;
+        return at - (int) count;
+    }
+
+    private void need(long count) {
+        if (count < 0 || remaining() < count) {
+            throw endsEarly(count);
         }
-        return buffer;
+    }
+
+    private FormatException endsEarly(long count) {
+        return new FormatException("the data ends early: %d bytes are needed at offset %d, and %d are left"
+                .formatted(count, at - start, remaining()));
     }
 }

@@ -10,7 +10,9 @@ import java.util.Arrays;
 
 /** A growing little-endian buffer. {@link ByteReader} reads what it writes. */
 public final class ByteWriter {
-    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+    public static final int MAX_VARINT_BYTES = 10;
+
+    static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private byte[] bytes;
@@ -47,17 +49,32 @@ public final class ByteWriter {
 
     /** Unsigned LEB128: short for small values, ten bytes for negative ones. */
     public ByteWriter putVarint(long value) {
+        size = putVarint(room(MAX_VARINT_BYTES), size, value);
+        return this;
+    }
+
+    /** Returns where the next value goes. Whatever the value, it needs room for {@link #MAX_VARINT_BYTES}. */
+    public static int putVarint(byte[] into, int at, long value) {
         if (value >>> 56 != 0) {
-            return putByte((int) value | 0x80).putVarint(value >>> 7);
+            return putLongVarint(into, at, value);
         }
         // Without a loop, whose end the processor could not predict: spread the groups of 7 bits, and mark them.
-        int lastByte = (63 - Long.numberOfLeadingZeros(value | 1)) / 7;
+        int lastByte = ((63 - Long.numberOfLeadingZeros(value | 1)) * 37) >>> 8;
+        LONGS.set(into, at, spreadSevens(value) | (0x8080808080808080L & ((1L << (8 * lastByte)) - 1)));
+        return at + lastByte + 1;
+    }
+
+    private static int putLongVarint(byte[] into, int at, long value) {
+        LONGS.set(into, at, spreadSevens(value) | 0x8080808080808080L);
+        into[at + 8] = (byte) (value >>> 56);
+        into[at + 9] = 1;
+        return at + (value < 0 ? 10 : 9);
+    }
+
+    private static long spreadSevens(long value) {
         long word = (value & 0xfffffffL) | (value & 0xfffffff0000000L) << 4;
         word = (word & 0x00003fff00003fffL) | (word & 0x0fffc0000fffc000L) << 2;
-        word = (word & 0x007f007f007f007fL) | (word & 0x3f803f803f803f80L) << 1;
-        LONGS.set(room(Long.BYTES), size, word | (0x8080808080808080L & ((1L << (8 * lastByte)) - 1)));
-        size += lastByte + 1;
-        return this;
+        return (word & 0x007f007f007f007fL) | (word & 0x3f803f803f803f80L) << 1;
     }
 
     /** Zigzag LEB128: short for values near zero. */
@@ -121,6 +138,15 @@ public final class ByteWriter {
         return this;
     }
 
+    /** Leaves room for a 32-bit length, and returns what {@link #endSection} needs to fill it in. */
+    public int beginSection() {
+        return putInt(0).size;
+    }
+
+    public void endSection(int begun) {
+        INTS.set(bytes, begun - Integer.BYTES, size - begun);
+    }
+
     public int size() {
         return size;
     }
@@ -144,10 +170,27 @@ public final class ByteWriter {
         return claimed;
     }
 
-    private byte[] room(int count) {
+    /** The array, with room for so many more bytes. A caller that writes there from {@link #size} on then calls {@link #extendTo}. */
+    public byte[] room(int count) {
         if (bytes.length - size < count) {
-            bytes = Arrays.copyOf(bytes, Math.max(bytes.length * 2, size + count));
+            grow(count);
         }
         return bytes;
+    }
+
+    public void extendTo(int end) {
+        size = end;
+    }
+
+    static long longAt(byte[] bytes, int at) {
+        return (long) LONGS.get(bytes, at);
+    }
+
+    static void setLong(byte[] bytes, int at, long value) {
+        LONGS.set(bytes, at, value);
+    }
+
+    private void grow(int count) {
+        bytes = Arrays.copyOf(bytes, Math.max(bytes.length * 2, size + count));
     }
 }

@@ -27,7 +27,7 @@ public final class ObservationCodec {
         writeOptional(out, batch.scan, rows, Observations.NO_SCAN);
         out.putBytes(batch.kind, rows);
         writeOptional(out, batch.identity, rows, Identity.NONE);
-        TextColumn.writeSparse(out, batch.identityText, rows);
+        TextColumn.writeSparse(out, row -> batch.identityText[row], rows);
         out.putChars(batch.condition, conditions ? rows : 0);
     }
 
@@ -54,7 +54,7 @@ public final class ObservationCodec {
         readOptional(in, batch.scan, Observations.NO_SCAN);
         in.getBytes(batch.kind, rows);
         readOptional(in, batch.identity, Identity.NONE);
-        TextColumn.readSparse(in, batch.identityText, rows);
+        TextColumn.readSparse(in, rows, (text, row) -> batch.identityText[row] = text);
         in.getChars(batch.condition, version == PLAIN ? 0 : rows);
         return batch;
     }

@@ -2,6 +2,8 @@ package harborwatch.model;
 
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.Arrays;
+import java.util.function.IntFunction;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Encodings for columns of strings. */
@@ -48,9 +50,9 @@ final class TextColumn {
     }
 
     /** For a column that is mostly null: (row + 1, text) for each value, then 0. */
-    static void writeSparse(ByteWriter out, @Nullable String[] column, int rows) {
+    static void writeSparse(ByteWriter out, IntFunction<@Nullable String> column, int rows) {
         for (int row = 0; row < rows; row++) {
-            String value = column[row];
+            String value = column.apply(row);
             if (value != null) {
                 out.putVarint(row + 1).putString(value);
             }
@@ -58,12 +60,12 @@ final class TextColumn {
         out.putVarint(0);
     }
 
-    static void readSparse(ByteReader in, @Nullable String[] column, int rows) {
+    static void readSparse(ByteReader in, int rows, ObjIntConsumer<String> column) {
         for (int line = in.getVarintAsInt(); line != 0; line = in.getVarintAsInt()) {
             if (line < 0 || line > rows) {
                 throw new FormatException("an identity names row " + line + " of " + rows);
             }
-            column[line - 1] = in.getString();
+            column.accept(in.getString(), line - 1);
         }
     }
 }

@@ -36,20 +36,23 @@ public final class TrackRows {
     /** It takes the reports of a track that a supervisor has removed, so that they start no other. */
     public static final int FLAG_SUPPRESSED = 64;
 
-    private static final int ID = 0;
-    private static final int HEAD = 1;
-    private static final int TIME = 2;
-    private static final int POSITION = 3;
-    private static final int VELOCITY = 4;
-    private static final int ERROR_AND_ALTITUDE = 5;
-    private static final int IDENTITY = 6;
-    private static final int MEMO = 7;
-    private static final int WORDS = MEMO + MEMO_WORDS;
-    private static final int TIME_BITS = 48;
+    static final int ID = 0;
+    static final int HEAD = 1;
+    static final int TIME = 2;
+    static final int POSITION = 3;
+    static final int VELOCITY = 4;
+    static final int ERROR_AND_ALTITUDE = 5;
+    static final int IDENTITY = 6;
+    static final int MEMO = 7;
+    static final int WORDS = MEMO + MEMO_WORDS;
+    static final int TIME_BITS = 48;
     private static final long TIME_MASK = (1L << TIME_BITS) - 1;
 
     private long[] words;
+
+    /** Stale where the key needs none. */
     private @Nullable String[] identityText;
+
     private int size;
 
     public TrackRows() {
@@ -102,11 +105,18 @@ public final class TrackRows {
 
     /** Like {@link #set}, but keeps the memo if the change has none. */
     public void update(int row, TrackRows changes, int changedRow) {
-        boolean hadText = Identity.needsText(identity(row));
-        int count = changes.hasMemo(changedRow) ? WORDS : MEMO;
-        System.arraycopy(changes.words, changedRow * WORDS, words, row * WORDS, count);
-        // Most rows have no text, and are spared the cache miss.
-        if (hadText || Identity.needsText(identity(row))) {
+        long[] from = changes.words;
+        long[] to = words;
+        int source = changedRow * WORDS;
+        int target = row * WORDS;
+        // Nothing of the old row is read, so the processor need not wait for it.
+        for (int word = 0; word < MEMO; word++) {
+            to[target + word] = from[source + word];
+        }
+        if (changes.hasMemo(changedRow)) {
+            System.arraycopy(from, source + MEMO, to, target + MEMO, MEMO_WORDS);
+        }
+        if (Identity.needsText(from[source + IDENTITY])) {
             identityText[row] = changes.identityText[changedRow];
         }
     }
@@ -134,11 +144,11 @@ public final class TrackRows {
     }
 
     public void setHead(int row, long version, Status status, Kind kind, int flags) {
-        setHead(row, version, status.ordinal() << 16 | kind.ordinal() << 8 | flags);
+        words[row * WORDS + HEAD] = head(version, status.ordinal(), kind.ordinal(), flags);
     }
 
-    void setHead(int row, long version, int labels) {
-        words[row * WORDS + HEAD] = version << 24 | labels;
+    static long head(long version, int status, int kind, int flags) {
+        return version << 24 | status << 16 | kind << 8 | flags;
     }
 
     /** The status, kind and flags together. */
@@ -250,7 +260,7 @@ public final class TrackRows {
 
     /** Set only where {@link Identity#needsText} holds. */
     public @Nullable String identityText(int row) {
-        return identityText[row];
+        return Identity.needsText(identity(row)) ? identityText[row] : null;
     }
 
     public boolean hasMemo(int row) {
@@ -266,8 +276,7 @@ public final class TrackRows {
     }
 
     public void write(ByteWriter out) {
-        out.putVarint(size).putLongs(words, size * WORDS);
-        TextColumn.writeSparse(out, identityText, size);
+        writeTexts(out.putVarint(size).putLongs(words, size * WORDS));
     }
 
     public static TrackRows read(ByteReader in) {
@@ -275,8 +284,31 @@ public final class TrackRows {
         var rows = new TrackRows(size);
         rows.size = size;
         in.getLongs(rows.words, size * WORDS);
-        TextColumn.readSparse(in, rows.identityText, size);
+        rows.readTexts(in);
         return rows;
+    }
+
+    /** Makes this a table of so many rows, whose {@link #words} the caller fills. */
+    void overwrite(int rows) {
+        if (rows > identityText.length) {
+            int capacity = Math.max(rows, identityText.length * 3 / 2);
+            words = new long[capacity * WORDS];
+            identityText = new String[capacity];
+        }
+        size = rows;
+    }
+
+    long[] words() {
+        return words;
+    }
+
+    void writeTexts(ByteWriter out) {
+        TextColumn.writeSparse(out, this::identityText, size);
+    }
+
+    /** Also sets their keys. */
+    void readTexts(ByteReader in) {
+        TextColumn.readSparse(in, size, (text, row) -> setIdentity(row, Identity.keyOf(text), text));
     }
 
     private int nextRow() {
@@ -296,7 +328,7 @@ public final class TrackRows {
         return (int) words[row * WORDS + word];
     }
 
-    private static long pair(int high, int low) {
+    static long pair(int high, int low) {
         return (long) high << 32 | Integer.toUnsignedLong(low);
     }
 }

@@ -34,12 +34,23 @@ public final class TrackTable {
 
     /** Takes in changed rows. A track that has ended or merged leaves the table. */
     public void apply(TrackRows changes) {
-        for (int row = 0; row < changes.size(); row++) {
+        // Looking all up first lets the processor wait for many cache misses at once.
+        int[] known = new int[changes.size()];
+        for (int row = 0; row < known.length; row++) {
+            known[row] = rowById.get(changes.id(row));
+        }
+        int finished = 0;
+        for (int row = 0; row < known.length; row++) {
             if (changes.status(row).isFinal()) {
-                remove(changes.id(row));
-            } else {
+                known[finished++] = row;
+            } else if (known[row] == ABSENT) {
                 put(changes, row);
+            } else {
+                rows.update(known[row], changes, row);
             }
+        }
+        for (int i = 0; i < finished; i++) {
+            remove(changes.id(known[i]));
         }
     }
 

@@ -16,16 +16,23 @@ public sealed interface UpdateFrame {
     record Updates(int shard, long epoch, TrackRows tracks, Lineage lineage) implements UpdateFrame {
         private static final int TAG = 1;
 
-        /** The same as {@link #toBytes}, for a lineage that is encoded already. Composes in {@code scratch}. */
-        public static byte[] toBytes(
-                ByteWriter scratch, int version, int shard, long epoch, TrackRows tracks, ByteBuffer lineage) {
-            begin(scratch, version, TAG).putVarint(shard).putVarint(epoch);
-            if (version == COMPACT) {
-                CompactRows.write(scratch, tracks);
-            } else {
-                tracks.withoutConditions().write(scratch);
+        /** The same as {@link #toBytes}, for rows and a lineage as a record has them. */
+        public static byte[] toBytes(int version, int shard, long epoch, PackedRows rows, ByteBuffer lineage) {
+            if (version == FIXED_ROWS) {
+                return withFixedRows(shard, epoch, rows.unpackInto(new TrackRows(0)), lineage);
             }
-            return end(scratch.putBytes(lineage));
+            int bytes = rows.published().remaining() + lineage.remaining();
+            return end(begin(COMPACT, TAG, bytes)
+                    .putVarint(shard)
+                    .putVarint(epoch)
+                    .putBytes(rows.published())
+                    .putBytes(lineage));
+        }
+
+        private static byte[] withFixedRows(int shard, long epoch, TrackRows tracks, ByteBuffer lineage) {
+            ByteWriter out = begin(FIXED_ROWS, TAG, 96 * tracks.size() + lineage.remaining());
+            tracks.withoutConditions().write(out.putVarint(shard).putVarint(epoch));
+            return end(out.putBytes(lineage));
         }
     }
 
@@ -38,22 +45,22 @@ public sealed interface UpdateFrame {
     default byte[] toBytes(int version) {
         return switch (this) {
             case Updates(int shard, long epoch, TrackRows tracks, Lineage lineage) ->
-                Updates.toBytes(
-                        new ByteWriter(256 + tracks.size() * 96), version, shard, epoch, tracks, lineage.encode());
+                version == COMPACT
+                        ? Updates.toBytes(version, shard, epoch, PackedRows.of(tracks), lineage.encode())
+                        : Updates.withFixedRows(shard, epoch, tracks, lineage.encode());
             case Cursor(String text, long logTime) -> {
-                ByteWriter out = begin(new ByteWriter(), version, Cursor.TAG).putString(text);
+                ByteWriter out = begin(version, Cursor.TAG, text.length()).putString(text);
                 yield end(version == COMPACT ? out.putVarint(logTime) : out);
             }
         };
     }
 
-    private static ByteWriter begin(ByteWriter out, int version, int tag) {
-        out.clear();
-        return out.putInt(0).putByte(version).putByte(tag);
+    private static ByteWriter begin(int version, int tag, int expectedBytes) {
+        return new ByteWriter(64 + expectedBytes).putInt(0).putByte(version).putByte(tag);
     }
 
     private static byte[] end(ByteWriter out) {
-        out.view().putInt(0, Integer.reverseBytes(out.size() - Integer.BYTES));
+        out.endSection(Integer.BYTES);
         return out.toBytes();
     }
 
@@ -67,7 +74,7 @@ public sealed interface UpdateFrame {
                 new Updates(
                         in.getVarintAsInt(),
                         in.getVarint(),
-                        isCompact ? CompactRows.read(in) : TrackRows.read(in),
+                        isCompact ? PackedRows.readPublished(in, new TrackRows(0)) : TrackRows.read(in),
                         Lineage.read(in));
             case Cursor.TAG -> new Cursor(in.getString(), isCompact ? in.getVarint() : 0);
             default -> throw new FormatException("an update frame has the unknown type " + tag);

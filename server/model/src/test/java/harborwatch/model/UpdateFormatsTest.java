@@ -91,9 +91,9 @@ class UpdateFormatsTest {
                     1799100903120L - random.nextInt(2_000),
                     390_000_000 + random.nextInt(1_000_000),
                     230_000_000 + random.nextInt(10_000_000),
-                    random.nextInt(300) / 10f,
+                    random.nextInt(3_840) / 128f,
                     i % 10 == 0 ? random.nextInt(9_000) : Float.NaN);
-            rows.setVelocity(row, random.nextInt(-900, 900) / 100f, random.nextInt(-900, 900) / 100f);
+            rows.setVelocity(row, random.nextInt(-1_152, 1_152) / 128f, random.nextInt(-1_152, 1_152) / 128f);
             String identity = i % 50 == 0 ? "uas:é" + i : i % 10 == 0 ? "icao:ffffff" : "mmsi:999999999";
             rows.setIdentity(row, Identity.keyOf(identity), i % 50 == 0 ? identity : null);
             rows.setCondition(

@@ -3,6 +3,7 @@ package harborwatch.api.monitoring;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.stream.commit.Commit;
+import harborwatch.stream.commit.CommitBatch;
 import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.shard.CommitListener;
 import io.prometheus.metrics.core.metrics.Counter;
@@ -44,6 +45,7 @@ public final class PromiseWatch {
         private final Long2LongOpenHashMap lastSeen = new Long2LongOpenHashMap();
 
         private final Long2LongOpenHashMap liveSince = new Long2LongOpenHashMap();
+        private final CommitBatch unchecked = new CommitBatch(this::check);
         private long epoch;
 
         Replica(BooleanSupplier isWorker) {
@@ -60,9 +62,13 @@ public final class PromiseWatch {
                 onRestore(commit.position());
                 return;
             }
-            updates.inc(commit.tracks().size());
-            for (int row = 0; row < commit.tracks().size(); row++) {
-                check(commit.tracks(), row, commit.logTime());
+            updates.inc(commit.rows().size());
+            unchecked.add(commit);
+        }
+
+        private void check(Commit commit, TrackRows rows) {
+            for (int row = 0; row < rows.size(); row++) {
+                check(rows, row, commit.logTime());
             }
             for (long id : commit.released()) {
                 forget(id);
@@ -71,6 +77,7 @@ public final class PromiseWatch {
 
         @Override
         public void onRestore(LogPosition position) {
+            unchecked.flush();
             lastSeen.clear();
             liveSince.clear();
         }

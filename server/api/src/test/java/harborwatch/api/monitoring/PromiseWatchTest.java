@@ -3,7 +3,7 @@ package harborwatch.api.monitoring;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.Kind;
-import harborwatch.model.Revisions;
+import harborwatch.model.PackedRows;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.stream.commit.Commit;
@@ -49,11 +49,11 @@ class PromiseWatchTest {
                 epoch,
                 logTime,
                 ShardCounters.ZERO,
-                rows,
+                PackedRows.of(rows),
                 new long[0],
                 none,
                 none,
-                new Revisions(),
+                none,
                 none,
                 none));
     }

@@ -1,9 +1,9 @@
 package harborwatch.picture.updates;
 
-import harborwatch.model.ByteWriter;
 import harborwatch.model.JsonBytes;
 import harborwatch.model.Lineage;
 import harborwatch.model.Names;
+import harborwatch.model.TrackRows;
 import harborwatch.model.UpdateFrame;
 import harborwatch.model.UpdateJson;
 import harborwatch.stream.commit.Commit;
@@ -23,7 +23,7 @@ final class UpdateEncoder {
 
     private final Names names;
     private final JsonBytes json = new JsonBytes();
-    private final ByteWriter scratch = new ByteWriter();
+    private final TrackRows unpacked = new TrackRows();
     private final LinkedHashMap<Key, byte[]> recent = new LinkedHashMap<>();
     private long recentBytes;
 
@@ -60,11 +60,10 @@ final class UpdateEncoder {
     private byte[] encode(Commit commit, UpdateQuery query) {
         if (query.binary()) {
             ByteBuffer encoded = query.lineage() ? commit.encodedLineage() : NO_LINEAGE;
-            return UpdateFrame.Updates.toBytes(
-                    scratch, query.version(), commit.shard(), commit.epoch(), commit.tracks(), encoded);
+            return UpdateFrame.Updates.toBytes(query.version(), commit.shard(), commit.epoch(), commit.rows(), encoded);
         }
         Lineage lineage = query.lineage() ? commit.lineage() : null;
-        UpdateJson.writeLines(json, commit.tracks(), lineage, commit.shard(), commit.epoch(), names);
+        UpdateJson.writeLines(json, commit.rows().unpackInto(unpacked), lineage, commit.shard(), commit.epoch(), names);
         return json.take();
     }
 }

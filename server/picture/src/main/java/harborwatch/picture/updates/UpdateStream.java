@@ -141,7 +141,7 @@ final class UpdateStream {
         var pieces = new ArrayList<byte[]>();
         for (Commit commit; room > 0 && (commit = merge.next()) != null; ) {
             behindMs = feeds.tail(commit.shard()).logTime() - commit.logTime();
-            if (commit.tracks().size() > 0) {
+            if (commit.rows().size() > 0) {
                 pieces.add(encoder.updates(commit, query));
                 room -= pieces.getLast().length;
             }

@@ -50,6 +50,7 @@ final class TileTable {
     private final Tile overdue = new Tile(Long.MIN_VALUE);
 
     private final Set<Entry> inTransit = new LinkedHashSet<>();
+    private final TrackRows unpacked = new TrackRows();
     private final Tombstones tombstones = new Tombstones();
     private final LongArrayFIFOQueue sweepStamps = new LongArrayFIFOQueue();
     private final Map<Integer, ShardCounters> receivedBySnapshot = new HashMap<>();
@@ -130,7 +131,7 @@ final class TileTable {
     }
 
     void apply(Commit commit) {
-        putAll(commit.tracks(), commit.shard(), commit.epoch(), commit.logTime());
+        putAll(commit.rows().unpackInto(unpacked), commit.shard(), commit.epoch(), commit.logTime());
         Transit transit = Transit.of(commit);
         for (long id : commit.released()) {
             release(id, transit);

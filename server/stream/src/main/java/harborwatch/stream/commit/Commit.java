@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param entry the log entry that this was read from, for passing on to a reader on another node
  * @param dependencies for each other shard, the sequence of its newest commit that must be published before this
  *     one. Complete and transitive.
- * @param tracks one row for each track that changed
+ * @param rows one for each track that changed
  * @param released the tracks that leave for another shard, after any row above
  * @param observations an encoded {@link harborwatch.stream.segment.SegmentPart}, or nothing
  */
@@ -28,11 +28,11 @@ public record Commit(
         long epoch,
         long logTime,
         ShardCounters dependencies,
-        TrackRows tracks,
+        PackedRows rows,
         long[] released,
         ByteBuffer encodedLineage,
         ByteBuffer observations,
-        Revisions revisions,
+        ByteBuffer encodedRevisions,
         ByteBuffer encodedLedger,
         ByteBuffer entry) {
     private static final int VERSION = 2;
@@ -60,13 +60,16 @@ public record Commit(
             dependencies.write(scratch);
             PackedRows.write(scratch, tracks);
             scratch.putVarint(released.length).putLongs(released, released.length);
-            int lengthAt = scratch.size();
-            lineage.write(scratch.putInt(0));
-            int lineageBytes = scratch.size() - lengthAt - Integer.BYTES;
-            revisions.write(scratch.putVarint(observations.remaining()).putBytes(observations));
+            int section = scratch.beginSection();
+            lineage.write(scratch);
+            scratch.endSection(section);
+            section = scratch.putVarint(observations.remaining())
+                    .putBytes(observations)
+                    .beginSection();
+            revisions.write(scratch);
+            scratch.endSection(section);
             ledger.write(scratch);
-            ByteBuffer entry = ByteBuffer.wrap(scratch.toBytes());
-            return entry.putInt(lengthAt, Integer.reverseBytes(lineageBytes));
+            return ByteBuffer.wrap(scratch.toBytes());
         }
     }
 
@@ -78,7 +81,9 @@ public record Commit(
      * @param previous the position of the last commit before this entry
      */
     public static @Nullable Commit accept(int shard, LogPosition previous, long index, long term, ByteBuffer entry) {
-        var in = new ByteReader(entry);
+        // All the parts share one array, which may be a copy.
+        ByteBuffer whole = new ByteReader(entry).take(entry.remaining());
+        var in = new ByteReader(whole);
         int version = in.getVersion("a record of shard " + shard, VERSION);
         long epoch = in.getVarint();
         long sequence = in.getVarint();
@@ -88,12 +93,12 @@ public record Commit(
         long skipped = version == FIRST_VERSION ? 0 : in.getVarint();
         long logTime = in.getLong();
         ShardCounters dependencies = ShardCounters.read(in);
-        TrackRows tracks = version == FIRST_VERSION ? TrackRows.read(in) : PackedRows.read(in);
+        PackedRows rows = version == FIRST_VERSION ? PackedRows.of(TrackRows.read(in)) : PackedRows.take(in);
         long[] released = new long[in.getCount()];
         in.getLongs(released, released.length);
         ByteBuffer lineage = in.take(in.getInt());
         ByteBuffer observations = in.take(version == FIRST_VERSION ? 0 : in.getCount());
-        Revisions revisions = version == FIRST_VERSION ? new Revisions() : Revisions.read(in);
+        ByteBuffer revisions = in.take(version == FIRST_VERSION ? 0 : in.getInt());
         ByteBuffer ledger = in.take(in.remaining());
         var position = new LogPosition(index, sequence + skipped);
         return new Commit(
@@ -103,13 +108,22 @@ public record Commit(
                 epoch,
                 logTime,
                 dependencies,
-                tracks,
+                rows,
                 released,
                 lineage,
                 observations,
                 revisions,
                 ledger,
-                entry);
+                whole);
+    }
+
+    /** Unpacks the rows, and keeps them with the commit. What reads every commit uses {@link PackedRows#unpackInto}. */
+    public TrackRows tracks() {
+        return rows.unpacked();
+    }
+
+    public Revisions revisions() {
+        return encodedRevisions.hasRemaining() ? Revisions.read(new ByteReader(encodedRevisions)) : new Revisions();
     }
 
     /** Decodes the lineage, whose rows are those of {@link #tracks}. Most readers never need it. */

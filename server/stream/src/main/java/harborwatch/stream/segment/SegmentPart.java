@@ -35,7 +35,7 @@ public record SegmentPart(boolean begins, Span span, ByteBuffer restored, ByteBu
         for (var in = new ByteReader(additions); in.remaining() > 0; ) {
             ByteWriter lane = lanes[in.getByte()];
             int count = in.getCount();
-            lane.putBytes(in.take(count));
+            in.copyTo(lane, count);
             bytes += count;
         }
         return bytes;

@@ -76,8 +76,10 @@ final class ShardState {
         return recentlyFinished;
     }
 
+    /** On a busy shard, as of up to two seconds ago. */
     int liveTracks() {
-        TrackRows rows = tracks();
+        unapplied.flushIfLight();
+        TrackRows rows = tracks.rows();
         int live = 0;
         for (int row = 0; row < rows.size(); row++) {
             live += rows.status(row) == Status.LIVE ? 1 : 0;
@@ -123,8 +125,7 @@ final class ShardState {
         return state;
     }
 
-    private void applyTracks(Commit commit) {
-        TrackRows rows = commit.tracks();
+    private void applyTracks(Commit commit, TrackRows rows) {
         tracks.apply(rows);
         for (int row = 0; row < rows.size(); row++) {
             if (rows.status(row).isFinal()) {

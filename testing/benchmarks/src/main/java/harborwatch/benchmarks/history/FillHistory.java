@@ -2,7 +2,7 @@ package harborwatch.benchmarks.history;
 
 import harborwatch.history.ShardHistory;
 import harborwatch.model.CellMap;
-import harborwatch.model.Revisions;
+import harborwatch.model.PackedRows;
 import harborwatch.model.TrackRows;
 import harborwatch.node.config.ClusterFolder;
 import harborwatch.simulator.scenario.Scenarios;
@@ -107,11 +107,11 @@ public final class FillHistory implements Callable<Integer> {
                 1,
                 logTime,
                 ShardCounters.ZERO,
-                updates,
+                PackedRows.of(updates),
                 new long[0],
                 none,
                 none,
-                new Revisions(),
+                none,
                 none,
                 none);
     }
