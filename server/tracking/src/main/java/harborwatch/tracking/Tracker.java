@@ -130,6 +130,7 @@ public final class Tracker implements Tracking {
     @Override
     public Step finishStep(long nowMs) {
         enter(nowMs);
+        tracks.index.followSilentTracks();
         reviewWhatIsDue();
         queue.drain(this::take);
         budget.open(FOLLOW_UP_MS);
@@ -137,6 +138,7 @@ public final class Tracker implements Tracking {
         tracks.census.work();
         budget.open(FOLLOW_UP_MS);
         lifecycle.showProven(budget);
+        tracks.index.followGrownTrails();
         changes.seal();
         return new Step(
                 changes.rows,
@@ -192,11 +194,7 @@ public final class Tracker implements Tracking {
             tracks.skipReviews(track, DORMANT_REVIEWS - 1);
         }
         track.reviews++;
-        tracks.index.follow(track);
         tracks.census.review(track);
-        if (dormant || track.reviews % TrackIndex.TRAIL_REVIEWS == 1) {
-            tracks.index.followTrail(track);
-        }
         if (track.isGhost()) {
             edges.expireIfStale(track);
             return;

@@ -114,12 +114,7 @@ public final class Updater {
         boolean surprising = gate.distanceSquared > SURPRISE_SQUARED;
         changes.describe(track, report);
         lateReports.noteAtHead(track, report, contest.evidence);
-        if (track.hits < Tuning.CONVERGED_HITS
-                || surprising
-                || report.hasVelocity()
-                || clock.awakeMs() - track.heardAwakeMs > 3_000) {
-            tracks.index.follow(track);
-        }
+        tracks.index.follow(track);
         if (surprising && track.hits < 3 && !track.isLive()) {
             fastStarter.remember(report, track);
         }

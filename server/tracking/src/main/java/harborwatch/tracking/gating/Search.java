@@ -1,13 +1,15 @@
 package harborwatch.tracking.gating;
 
-import static harborwatch.tracking.gating.SweepGrid.EAST_MPS;
-import static harborwatch.tracking.gating.SweepGrid.ENTRY;
-import static harborwatch.tracking.gating.SweepGrid.LAT;
-import static harborwatch.tracking.gating.SweepGrid.LON;
-import static harborwatch.tracking.gating.SweepGrid.NORTH_MPS;
-import static harborwatch.tracking.gating.SweepGrid.REACH_M;
-import static harborwatch.tracking.gating.SweepGrid.SLOT;
-import static harborwatch.tracking.gating.SweepGrid.TIME;
+import static harborwatch.tracking.gating.Listings.EAST_MPS;
+import static harborwatch.tracking.gating.Listings.LAT;
+import static harborwatch.tracking.gating.Listings.LON;
+import static harborwatch.tracking.gating.Listings.MOST_REACH_M;
+import static harborwatch.tracking.gating.Listings.NORTH_MPS;
+import static harborwatch.tracking.gating.Listings.REACH_M;
+import static harborwatch.tracking.gating.Listings.SPREAD_MPS;
+import static harborwatch.tracking.gating.Listings.STRIDE;
+import static harborwatch.tracking.gating.Listings.TIME;
+import static java.lang.Float.intBitsToFloat;
 
 import harborwatch.tracking.geometry.Box;
 import harborwatch.tracking.geometry.Earth;
@@ -15,149 +17,166 @@ import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Numbers;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
-import harborwatch.tracking.state.Prefetch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 
 /**
- * One search for the sweeps that meet an error ellipse. It has three stages, so that many searches can wait for memory
- * at once. Its work is bounded, whatever the ellipse and the crowd. Reused, to save garbage.
+ * Searches for the courses that meet some error ellipses: first for the boxes that meet theirs, and then among those. Each
+ * stage is done for all ellipses, so that they wait for memory together. The work for one is bounded, whatever the crowd.
  */
 public final class Search {
     public static final int MOST_FOUND = 64;
-
     public static final double WIDEST_M = 2_500;
-    private static final int MOST_READ = 1_000;
+    static final int MOST_AT_ONCE = 64;
 
-    private final SweepGrid present;
-    private final SweepGrid past;
-    private final Scratch scratch;
-    private final int[] hits;
+    private static final int MOST_READ = 4_000;
+    private static final int MOST_BOXES = 600;
+
+    /** See {@code Prefetch}. */
+    int checksum;
+
+    private final Listings listings;
+    private final Ellipse[] ellipses = new Ellipse[MOST_AT_ONCE];
+    private final LongArrayList probes = new LongArrayList();
     private final Offset offset = new Offset();
     private final Box box = new Box();
-    private final IntArrayList buckets = new IntArrayList();
-    private int presentBuckets;
-    private int latE7;
-    private int lonE7;
-    private int timeMs;
-    private float ee;
-    private float en;
-    private float nn;
+    private int aimed;
+    private int[] numbers = {};
+    /** A bit for each slot, set while the ellipse in hand has found it. */
+    private long[] isFound = {};
 
-    /** Shared by searches that do not run at once. */
-    static final class Scratch {
-        private final int[] hits = new int[SweepGrid.MOST_PER_BUCKET + 2];
-        /** A bit for each slot, set while the search that is running has found it. */
-        private long[] isFound = {};
-
-        /** Returns false if the slot was found before. */
-        private boolean find(int slot) {
-            if (slot >> 6 >= isFound.length) {
-                isFound = Arrays.copyOf(isFound, 2 * (slot >> 6) + 1);
-            }
-            long before = isFound[slot >> 6];
-            isFound[slot >> 6] = before | 1L << slot;
-            return (before & 1L << slot) == 0;
-        }
+    private static final class Ellipse {
+        int latE7;
+        int lonE7;
+        int timeMs;
+        float ee;
+        float en;
+        float nn;
+        int probesEnd;
+        int numbersEnd;
     }
 
-    Search(SweepGrid present, SweepGrid past, Scratch scratch) {
-        this.present = present;
-        this.past = past;
-        this.scratch = scratch;
-        hits = scratch.hits;
+    Search(Listings listings) {
+        this.listings = listings;
+        Arrays.setAll(ellipses, _ -> new Ellipse());
     }
 
-    /** The grids must not change from here until {@link #run}. */
+    void reserve(int slots) {
+        isFound = new long[Math.ceilDiv(slots, Long.SIZE)];
+    }
+
+    /** Adds an ellipse. The listings must not change from here until {@link #run}. */
     void aim(Position at, long atMs, Measurement error, double sigmas, boolean inThePastToo) {
-        latE7 = at.latE7;
-        lonE7 = at.lonE7;
-        timeMs = (int) atMs;
-        ee = (float) (error.ee * sigmas * sigmas);
-        en = (float) (error.en * sigmas * sigmas);
-        nn = (float) (error.nn * sigmas * sigmas);
-        box.around(latE7, lonE7, Numbers.clamp(Math.sqrt(ee), 0, WIDEST_M), Numbers.clamp(Math.sqrt(nn), 0, WIDEST_M));
-        buckets.clear();
-        present.findBuckets(box, buckets);
-        presentBuckets = buckets.size();
+        Ellipse ellipse = ellipses[aimed++];
+        ellipse.latE7 = at.latE7;
+        ellipse.lonE7 = at.lonE7;
+        ellipse.timeMs = (int) atMs;
+        ellipse.ee = (float) (error.ee * sigmas * sigmas);
+        ellipse.en = (float) (error.en * sigmas * sigmas);
+        ellipse.nn = (float) (error.nn * sigmas * sigmas);
+        box.around(at.latE7, at.lonE7, halfSizeM(ellipse.ee), halfSizeM(ellipse.nn));
+        listings.grid.aim(box, Listings.PRESENT, probes);
         if (inThePastToo) {
-            past.findBuckets(box, buckets);
+            listings.grid.aim(box, Listings.PAST, probes);
         }
+        ellipse.probesEnd = probes.size();
     }
 
-    /** See {@link Prefetch}. */
-    int fetch() {
+    /** Lists the slots for each ellipse in turn, up to {@code ends[1]} and so on. Returns the work, in units of 3 ns. */
+    int run(IntArrayList slots, int[] ends) {
+        listings.grid.fetch(probes.elements(), probes.size());
+        int read = findBoxes();
+        int boxes = ellipses[aimed - 1].numbersEnd;
+        fetchCourses(boxes);
+        slots.size(boxes + 1);
+        int from = 0;
+        for (int i = 0; i < aimed; i++) {
+            ends[i + 1] = select(ellipses[i], from, slots.elements(), ends[i]);
+            from = ellipses[i].numbersEnd;
+        }
+        slots.size(ends[aimed]);
+        aimed = 0;
+        probes.clear();
+        return read / 4 + 2 * boxes;
+    }
+
+    private int findBoxes() {
+        BoxGrid grid = listings.grid;
+        long[] pieces = probes.elements();
+        int allRead = 0;
+        int end = 0;
+        int probe = 0;
+        for (int i = 0; i < aimed; i++) {
+            int limit = end + MOST_BOXES;
+            if (numbers.length <= limit + BoxGrid.MOST_PER_BUCKET) {
+                numbers = IntArrays.grow(numbers, limit + BoxGrid.MOST_PER_BUCKET + 1);
+            }
+            int read = 0;
+            for (; probe < ellipses[i].probesEnd && read < MOST_READ && end < limit; probe++) {
+                read += 4 + grid.entriesAt(pieces[probe]);
+                end = grid.scan(pieces[probe], numbers, end);
+            }
+            probe = ellipses[i].probesEnd;
+            ellipses[i].numbersEnd = end = Math.min(end, limit);
+            allRead += read;
+        }
+        return allRead;
+    }
+
+    private void fetchCourses(int count) {
+        int[] words = listings.words;
         int sum = 0;
-        for (int i = 0; i < buckets.size(); i++) {
-            int[] bucket = bucket(i);
-            int last = bucket[0] - 1;
-            sum += bucket[Math.min(Prefetch.LINE, last)]
-                    + bucket[Math.min(2 * Prefetch.LINE, last)]
-                    + bucket[Math.min(3 * Prefetch.LINE, last)]
-                    + bucket[Math.min(4 * Prefetch.LINE, last)]
-                    + bucket[last];
+        for (int i = 0; i < count; i++) {
+            sum += words[numbers[i] * STRIDE] + words[numbers[i] * STRIDE + MOST_REACH_M];
         }
-        return sum;
+        checksum += sum;
     }
 
-    /** Appends the slots, each once, and returns how many buckets and entries it read. */
-    int run(IntArrayList found) {
+    /** Keeps the courses that come within their reach of the ellipse at its time, and returns the new end. */
+    private int select(Ellipse ellipse, int from, int[] slots, int first) {
+        int latE7 = ellipse.latE7;
+        int lonE7 = ellipse.lonE7;
         boolean flat = !Earth.isPolar(latE7) && Math.abs(lonE7) < Earth.FULL_TURN_E7 / 2 - Earth.POLE_E7 / 9;
         float eastScale = (float) Earth.metresPerLonE7(latE7);
         float northScale = (float) Earth.metresPerLatE7(latE7);
-        int first = found.size();
-        int read = 0;
-        for (int i = 0; i < buckets.size() && read < MOST_READ && found.size() - first < MOST_FOUND; i++) {
-            int[] bucket = bucket(i);
-            int count = flat ? scanFlat(bucket, eastScale, northScale) : scanCurved(bucket);
-            read += 1 + bucket[0] / ENTRY;
-            for (int hit = 0; hit < count && found.size() - first < MOST_FOUND; hit++) {
-                if (scratch.find(hits[hit])) {
-                    found.add(hits[hit]);
-                }
+        int[] words = listings.words;
+        int end = first;
+        for (int i = from; i < ellipse.numbersEnd && end - first < MOST_FOUND; i++) {
+            int at = numbers[i] * STRIDE;
+            float east = (lonE7 - words[at + LON]) * eastScale;
+            float north = (latE7 - words[at + LAT]) * northScale;
+            if (!flat) {
+                offset.between(words[at + LAT], words[at + LON], latE7, lonE7);
+                east = (float) offset.east;
+                north = (float) offset.north;
             }
+            float seconds = (ellipse.timeMs - words[at + TIME]) * 1e-3f;
+            east -= intBitsToFloat(words[at + EAST_MPS]) * seconds;
+            north -= intBitsToFloat(words[at + NORTH_MPS]) * seconds;
+            float grown = intBitsToFloat(words[at + REACH_M])
+                    + intBitsToFloat(words[at + SPREAD_MPS]) * 0.5f * (seconds + Math.abs(seconds));
+            // The bits of positive floats are in order, and the minimum of ints needs no branch.
+            float reach = intBitsToFloat(Math.min(Float.floatToRawIntBits(grown), words[at + MOST_REACH_M]));
+            float wide = ellipse.ee + reach * reach;
+            float high = ellipse.nn + reach * reach;
+            float en = ellipse.en;
+            float outside = east * (east * high - 2 * north * en) + north * north * wide - (wide * high - en * en);
+            long meets = (long) Float.floatToRawIntBits(outside) >>> 63;
+            int slot = Listings.slotOf(numbers[i]);
+            long before = isFound[slot >> 6];
+            isFound[slot >> 6] = before | meets << slot;
+            slots[end] = slot;
+            end += (int) (meets & ~(before >>> slot));
         }
-        for (int i = first; i < found.size(); i++) {
-            scratch.isFound[found.getInt(i) >> 6] = 0;
+        for (int i = first; i < end; i++) {
+            isFound[slots[i] >> 6] = 0;
         }
-        return read;
+        return end;
     }
 
-    private int[] bucket(int i) {
-        return (i < presentBuckets ? present : past).bucket(buckets.getInt(i));
-    }
-
-    private int scanFlat(int[] bucket, float eastScale, float northScale) {
-        int count = 0;
-        for (int at = bucket[0] - ENTRY; at > 0; at -= ENTRY) {
-            // No branch, since which entries are inside cannot be foreseen.
-            hits[count] = bucket[at + SLOT];
-            count += meets(bucket, at, (lonE7 - bucket[at + LON]) * eastScale, (latE7 - bucket[at + LAT]) * northScale);
-        }
-        return count;
-    }
-
-    private int scanCurved(int[] bucket) {
-        int count = 0;
-        for (int at = bucket[0] - ENTRY; at > 0; at -= ENTRY) {
-            offset.between(bucket[at + LAT], bucket[at + LON], latE7, lonE7);
-            hits[count] = bucket[at + SLOT];
-            count += meets(bucket, at, (float) offset.east, (float) offset.north);
-        }
-        return count;
-    }
-
-    /** 1 if the ellipse, widened by an entry's reach, holds the entry's place at the search's time; else 0. */
-    private int meets(int[] bucket, int at, float fromEast, float fromNorth) {
-        float seconds = (timeMs - bucket[at + TIME]) * 1e-3f;
-        float east = fromEast - Float.intBitsToFloat(bucket[at + EAST_MPS]) * seconds;
-        float north = fromNorth - Float.intBitsToFloat(bucket[at + NORTH_MPS]) * seconds;
-        float reach = Float.intBitsToFloat(bucket[at + REACH_M]);
-        return holds(east, north, ee + reach * reach, nn + reach * reach);
-    }
-
-    private int holds(float east, float north, float wide, float high) {
-        float outside = east * (east * high - 2 * north * en) + north * north * wide - (wide * high - en * en);
-        return Float.floatToRawIntBits(outside) >>> 31;
+    private static double halfSizeM(float squared) {
+        return Numbers.clamp(Math.sqrt(squared), 0, WIDEST_M);
     }
 }

@@ -1,12 +1,8 @@
 package harborwatch.tracking.gating;
 
-import static harborwatch.tracking.geometry.Numbers.square;
-
-import harborwatch.tracking.filtering.Motion;
 import harborwatch.tracking.filtering.Trails;
 import harborwatch.tracking.geometry.Box;
 import harborwatch.tracking.geometry.Numbers;
-import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.geometry.Tiling;
 import harborwatch.tracking.state.Track;
@@ -20,14 +16,14 @@ public final class Sweep {
 
     public static final int LEVELS = 3;
 
-    private static final long OLDEST_REPORT_MS = 31_000;
-    private static final long RECENT_MS = 4_000;
-    private static final long AHEAD_MS = 1_500;
-    private static final double SIGMAS = 3;
+    static final long OLDEST_REPORT_MS = 31_000;
+    static final long RECENT_MS = 4_000;
+    static final long AHEAD_MS = 1_500;
+    static final double SIGMAS = 3;
     private static final double LARGEST_FINE_M = 800;
     private static final double LARGEST_COARSE_M = 3_000;
     private static final double LARGEST_M = 15_000;
-    private static final double LARGEST_REACH_M = 4_000;
+    static final double LARGEST_REACH_M = 4_000;
     /** A transponder's own reports find its track wherever it is, and they can be minutes apart. */
     private static final double LARGEST_TRANSPONDER_REACH_M = 250;
 
@@ -49,12 +45,14 @@ public final class Sweep {
         return 2.5 * track.errMps + 0.35 * track.speedMps();
     }
 
+    static double mostGrowthM(Track track) {
+        return track.hasIdentity() && !track.isFlying() ? LARGEST_TRANSPONDER_REACH_M : LARGEST_REACH_M;
+    }
+
     /** From just before the track's own time, or from the oldest admissible report's, to just after now. */
     public Sweep present(Track track, long nowMs) {
         long aheadMs = Math.max(nowMs - track.timeMs, 0) + AHEAD_MS;
-        boolean silentShip = track.hasIdentity() && track.speedMps() < Motion.FASTEST_VESSEL_MPS;
-        double growthM =
-                Math.min(spreadMps(track) * aheadMs * 1e-3, silentShip ? LARGEST_TRANSPONDER_REACH_M : LARGEST_REACH_M);
+        double growthM = Math.min(spreadMps(track) * aheadMs * 1e-3, mostGrowthM(track));
         fromMs = Math.max(track.timeMs - RECENT_MS, nowMs - OLDEST_REPORT_MS);
         toMs = track.timeMs + aheadMs;
         return along(track, track.eastMps, track.northMps, SIGMAS * track.errM + growthM);
@@ -67,32 +65,11 @@ public final class Sweep {
         return along(track, chord.eastMps, chord.northMps, chord.strayM);
     }
 
-    Sweep copy(Sweep other) {
-        latE7 = other.latE7;
-        lonE7 = other.lonE7;
-        timeMs = other.timeMs;
-        eastMps = other.eastMps;
-        northMps = other.northMps;
-        reachM = other.reachM;
-        fromMs = other.fromMs;
-        toMs = other.toMs;
-        return this;
-    }
-
     /** Makes it reach further and last longer. */
     public Sweep widen(double extraM, long extraMs) {
         reachM += (float) extraM;
         toMs += extraMs;
         return this;
-    }
-
-    boolean contains(Sweep other, Offset scratch) {
-        scratch.between(latE7, lonE7, other.latE7, other.lonE7);
-        return other.fromMs >= fromMs - RECENT_MS
-                && other.toMs <= toMs
-                && other.reachM <= reachM
-                && gapSquared(other, scratch, other.toMs) <= square(reachM - other.reachM)
-                && gapSquared(other, scratch, other.fromMs) <= square(reachM - other.reachM / 2);
     }
 
     /** Sets a box around it, and returns the level of the finest tiling in which that touches few tiles. */
@@ -105,13 +82,6 @@ public final class Sweep {
         box.around(scratch.latE7, scratch.lonE7, halfWidth, halfHeight);
         double halfSizeM = (halfWidth + halfHeight) / 2;
         return halfSizeM < LARGEST_FINE_M ? 0 : halfSizeM < LARGEST_COARSE_M ? 1 : 2;
-    }
-
-    private double gapSquared(Sweep other, Offset toOther, long atMs) {
-        double ownS = (atMs - timeMs) * 1e-3;
-        double otherS = (atMs - other.timeMs) * 1e-3;
-        return square(toOther.east + other.eastMps * otherS - eastMps * ownS)
-                + square(toOther.north + other.northMps * otherS - northMps * ownS);
     }
 
     private Sweep along(Track track, double east, double north, double reach) {

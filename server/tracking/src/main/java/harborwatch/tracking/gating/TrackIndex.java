@@ -1,48 +1,63 @@
 package harborwatch.tracking.gating;
 
+import static harborwatch.tracking.gating.Listings.PAST;
+import static harborwatch.tracking.gating.Listings.PRESENT;
+
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.filtering.LateReports;
 import harborwatch.tracking.filtering.Trails;
 import harborwatch.tracking.geometry.Measurement;
+import harborwatch.tracking.geometry.Numbers;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.state.AwakeClock;
 import harborwatch.tracking.state.Track;
+import harborwatch.tracking.state.Tracks;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /**
- * Finds the tracks that may have been near a position at a time. One grid lists tracks by their present course. A
- * second lists their trails, and only late reports search it.
+ * Finds the tracks that may have been near a position at a time. It lists each track by its present course, and by its
+ * trail, which only late reports search. It must be told when a track changes, and itself sees to the passing of time.
  */
 public final class TrackIndex {
-    public static final int SEARCHES_AT_ONCE = 64;
-    /** A trail is listed once in this many reviews, since late reports find its newest part by the present course. */
-    public static final int TRAIL_REVIEWS = 4;
+    public static final int SEARCHES_AT_ONCE = Search.MOST_AT_ONCE;
 
     private static final int WORK_PER_TRACK = 10;
     /** A turn of the slowest radar. */
     private static final long UNPROVEN_FLIGHT_MS = 13_000;
 
-    /** See {@code Prefetch}. */
-    int checksum;
+    /** Every box is checked this often for having run out. */
+    private static final int ROUND_MS = 250;
 
-    private final SweepGrid present = new SweepGrid();
-    private final SweepGrid past = new SweepGrid();
-    private final Trails trails;
+    private static final double LONGEST_HOLD_S = 60;
+    /** Late reports find the newest part of a trail by the present course, so it is listed only this often. */
+    private static final int TRAIL_MS = 4_500;
+
+    private static final double REACH_M = 8;
+    private static final double REACH_SHARE = 1.25;
+    private static final double LEAD_S = 1.5;
+
+    private final Tracks tracks;
     private final AwakeClock clock;
-    private final Sweep sweep = new Sweep();
+    private final Listings listings = new Listings();
+    private final Search search = new Search(listings);
     private final Trails.Chord chord = new Trails.Chord();
     private final IntArrayList found = new IntArrayList();
-    private final Search[] searches = new Search[SEARCHES_AT_ONCE];
+    private final int[] foundEnds = new int[2];
+    private final IntArrayList expired = new IntArrayList();
+    private final IntArrayList movedOn = new IntArrayList();
+    /** By slot, the time at which its present course leaves its box. */
+    private long[] expiryMs = {};
+
+    private int nextChecked;
+    private long checkedMs;
     private long work;
 
-    public TrackIndex(Trails trails, AwakeClock clock) {
-        this.trails = trails;
+    public TrackIndex(Tracks tracks, AwakeClock clock) {
+        this.tracks = tracks;
         this.clock = clock;
-        var scratch = new Search.Scratch();
-        Arrays.setAll(searches, _ -> new Search(present, past, scratch));
     }
 
     /** True for a flight that was never shown, and could by now be anywhere. Only its identity still finds it. */
@@ -50,36 +65,105 @@ public final class TrackIndex {
         return !track.wasEverLive && !track.isBehind && nowMs - track.timeMs > UNPROVEN_FLIGHT_MS && track.isFlying();
     }
 
-    /** Call it when a track's course has changed, and at least once a second. */
-    public void follow(Track track) {
-        if (isLost(track, clock.nowMs())) {
-            present.remove(track.slot);
-            return;
-        }
-        present.cover(track.slot, sweep.present(track, LateReports.horizonMs(track, clock.nowMs())));
+    /** Makes room for more slots. */
+    public void reserve(int slots) {
+        int before = expiryMs.length;
+        expiryMs = Arrays.copyOf(expiryMs, slots);
+        Arrays.fill(expiryMs, before, slots, Long.MAX_VALUE);
+        listings.reserve(slots);
+        search.reserve(slots);
     }
 
-    /** Call it every few seconds. */
-    public void followTrail(Track track) {
-        if (track.wasEverLive || (track.isBehind && track.trail != null)) {
-            past.cover(track.slot, sweep.past(track, trails.chord(track, clock.nowMs(), chord), clock.nowMs()));
+    /** Call it when a track's course has changed. */
+    public void follow(Track track) {
+        long nowMs = clock.nowMs();
+        int number = Listings.number(track.slot, PRESENT);
+        if (isLost(track, nowMs)) {
+            listings.remove(number);
+            expiryMs[track.slot] = Long.MAX_VALUE;
+            return;
         }
+        double spreadMps = REACH_SHARE * Sweep.spreadMps(track);
+        double reachM = REACH_M + REACH_SHARE * Sweep.SIGMAS * track.errM;
+        listings.setCourse(number, track, track.eastMps, track.northMps);
+        listings.setReach(
+                number,
+                reachM + spreadMps * LEAD_S,
+                spreadMps,
+                Numbers.clamp(reachM + REACH_SHARE * Sweep.mostGrowthM(track), 0, Sweep.LARGEST_REACH_M));
+        double silentS = Math.max(LateReports.horizonMs(track, nowMs) - track.timeMs, 0) * 1e-3;
+        double fromS = Math.max(-Sweep.RECENT_MS, nowMs - Sweep.OLDEST_REPORT_MS - track.timeMs) * 1e-3;
+        double toS = silentS + Sweep.AHEAD_MS * 1e-3;
+        double holdS = listings.cover(number, Numbers.least(fromS, toS), toS, silentS);
+        expiryMs[track.slot] = nowMs + (long) (1000 * Numbers.clamp(holdS, 0.5, LONGEST_HOLD_S));
+        if (isTrailDue(track)) {
+            movedOn.add(track.slot);
+        }
+    }
+
+    /** Call it when a track's trail has changed, other than by growing. */
+    public void followTrail(Track track) {
+        if (hasPast(track)) {
+            int number = Listings.number(track.slot, PAST);
+            tracks.trails.chord(track, clock.nowMs(), chord);
+            double reachM = Numbers.clamp(REACH_M + REACH_SHARE * chord.strayM, 0, Sweep.LARGEST_REACH_M);
+            listings.setCourse(number, track, chord.eastMps, chord.northMps);
+            listings.setReach(number, reachM, 0, reachM);
+            double fromS = Math.min(clock.nowMs() - Sweep.OLDEST_REPORT_MS - track.timeMs, 0) * 1e-3;
+            var _ = listings.cover(number, fromS, (TRAIL_MS - Sweep.RECENT_MS) * 1e-3, 0);
+        }
+    }
+
+    /** Call it before a step's searches. It moves on the boxes of tracks that have had no report for a while. */
+    public void followSilentTracks() {
+        long nowMs = clock.nowMs();
+        int slots = tracks.slots();
+        long share = Math.ceilDiv(Math.clamp(nowMs - checkedMs, 0, ROUND_MS) * slots, ROUND_MS);
+        checkedMs = nowMs;
+        expired.clear();
+        for (; share > 0; share--) {
+            nextChecked = nextChecked + 1 < slots ? nextChecked + 1 : 0;
+            // An expiry far ahead was set before the clock was put back.
+            long leftMs = expiryMs[nextChecked] - nowMs;
+            if (leftMs <= ROUND_MS || (leftMs > 1000 * LONGEST_HOLD_S && expiryMs[nextChecked] != Long.MAX_VALUE)) {
+                expired.add(nextChecked);
+            }
+        }
+        tracks.prefetch.forListing(expired);
+        for (int i = 0; i < expired.size(); i++) {
+            Track track = tracks.at(expired.getInt(i));
+            if (track != null) {
+                follow(track);
+            }
+        }
+    }
+
+    /** Call it after a step's reports. It lists the trails that they have made longer. */
+    public void followGrownTrails() {
+        tracks.prefetch.forTrails(movedOn);
+        for (int i = 0; i < movedOn.size(); i++) {
+            Track track = tracks.at(movedOn.getInt(i));
+            if (track != null && isTrailDue(track)) {
+                followTrail(track);
+            }
+        }
+        movedOn.clear();
     }
 
     public void remove(Track track) {
-        present.remove(track.slot);
-        past.remove(track.slot);
+        listings.remove(Listings.number(track.slot, PRESENT));
+        listings.remove(Listings.number(track.slot, PAST));
+        expiryMs[track.slot] = Long.MAX_VALUE;
     }
 
     public int fetchListings(int slot) {
-        return present.fetchListing(slot) + past.fetchListing(slot);
+        return listings.fetch(slot) + (int) expiryMs[slot];
     }
 
     /** The slots of the tracks whose uncertainty reaches an error ellipse; valid until the next search. */
     public IntArrayList near(Position position, long timeMs, Measurement error, double sigmas) {
-        found.clear();
-        aim(searches[0], position, timeMs, error, sigmas);
-        run(searches[0], found);
+        aim(position, timeMs, error, sigmas);
+        run(1, found, foundEnds);
         return found;
     }
 
@@ -87,31 +171,35 @@ public final class TrackIndex {
     public void nearEach(List<Report> reports, int from, int to, double sigmas, IntArrayList slots, int[] ends) {
         for (int i = from; i < to; i++) {
             Report report = reports.get(i);
-            aim(searches[i - from], report.position, report.timeMs, report.error, sigmas);
+            aim(report.position, report.timeMs, report.error, sigmas);
         }
-        for (int i = 0; i < to - from; i++) {
-            checksum += searches[i].fetch();
-        }
-        slots.clear();
-        for (int i = 0; i < to - from; i++) {
-            run(searches[i], slots);
-            ends[i + 1] = slots.size();
-        }
+        run(to - from, slots, ends);
     }
 
-    /** What searches have cost so far, with what their callers do with the tracks, in entries read. */
+    /** What searches have cost so far, with what their callers do with the tracks, in units of about 3 ns. */
     public long work() {
         return work;
     }
 
-    private void aim(Search search, Position position, long timeMs, Measurement error, double sigmas) {
+    private static boolean hasPast(Track track) {
+        return track.wasEverLive || (track.isBehind && track.trail != null);
+    }
+
+    private boolean isTrailDue(Track track) {
+        int number = Listings.number(track.slot, PAST);
+        return hasPast(track)
+                && (!listings.isListed(number) || Math.abs((int) track.timeMs - listings.timeMs(number)) >= TRAIL_MS);
+    }
+
+    private void aim(Position position, long timeMs, Measurement error, double sigmas) {
         search.aim(position, timeMs, error, sigmas, clock.nowMs() - timeMs > Tuning.LATE_MS);
     }
 
-    private void run(Search search, IntArrayList slots) {
-        int before = slots.size();
-        int read = search.run(slots);
-        int tracks = slots.size() - before;
-        work += read + tracks * (WORK_PER_TRACK + tracks / 2);
+    private void run(int searches, IntArrayList slots, int[] ends) {
+        work += search.run(slots, ends);
+        for (int i = 0; i < searches; i++) {
+            long count = (long) ends[i + 1] - ends[i];
+            work += count * (WORK_PER_TRACK + count / 2);
+        }
     }
 }

@@ -21,6 +21,10 @@ public final class Numbers {
         return value > low ? (value < high ? value : high) : low;
     }
 
+    public static double least(double first, double second) {
+        return first < second ? first : second;
+    }
+
     /** The natural logarithm of a positive number, to within 0.004. */
     public static double roughLog(double value) {
         long bits = Double.doubleToRawLongBits(value);

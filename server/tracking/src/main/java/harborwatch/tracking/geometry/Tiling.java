@@ -1,11 +1,17 @@
 package harborwatch.tracking.geometry;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /** Divides the Earth into near-square tiles: bands of latitude, each cut into as many columns as fit. */
 public final class Tiling {
+    /** The bits of a piece below its hash; see {@link #cut}. */
+    public static final int PIECE_BITS = 36;
+
+    private static final long RUNS_WEST = 1L << 32;
+    private static final long RUNS_SOUTH = 1L << 34;
+    private static final int MARGIN_BITS = 7;
+    private static final int MARGIN = (1 << MARGIN_BITS) - 1;
     private static final long PER_FULL_TURN = Long.divideUnsigned(-1, Earth.FULL_TURN_E7);
 
     private final int heightBits;
@@ -47,16 +53,33 @@ public final class Tiling {
         }
     }
 
-    /** Appends a hash of each tile that a box touches. Neighbours in a band get neighbouring numbers. */
-    public void hash(Box box, int mask, IntArrayList hashes) {
-        for (int band = band(box.southE7); band <= band(box.northE7); band++) {
+    /**
+     * Appends a piece for each tile that a box touches. From the top, a piece is: a hash of its tile, which neighbours in a
+     * band have in sequence; two bits each, 1 if the box runs on to the south and to the west; and a byte each for the
+     * margins that it leaves free to the north, east, south and west, in 128ths of the tile.
+     */
+    public void cut(Box box, int salt, int mask, LongArrayList pieces) {
+        int south = (box.southE7 + Earth.POLE_E7) >> (heightBits - MARGIN_BITS);
+        int north = (box.northE7 + Earth.POLE_E7) >> (heightBits - MARGIN_BITS);
+        long southern = (long) (south & MARGIN) << 8;
+        for (int band = south >> MARGIN_BITS; band <= north >> MARGIN_BITS; band++) {
             int columns = columnsOfBand[band];
-            int first = column(columns, box.westE7);
-            int last = Math.min(column(columns, box.eastE7), first + columns - 1);
-            int start = HashCommon.mix(band << 5 | heightBits);
-            for (int column = first; column <= last; column++) {
-                hashes.add((start + wrap(columns, column)) & mask);
+            int west = column(columns << MARGIN_BITS, box.westE7);
+            int east = column(columns << MARGIN_BITS, box.eastE7);
+            if ((east >> MARGIN_BITS) - (west >> MARGIN_BITS) >= columns) {
+                west = 0;
+                east = (columns << MARGIN_BITS) - 1;
             }
+            long ofBand = southern | Math.max((band << MARGIN_BITS) + MARGIN - north, 0) << 24;
+            long western = west & MARGIN;
+            int start = HashCommon.mix(band << 6 | heightBits << 1 | salt);
+            for (int column = west >> MARGIN_BITS; column <= east >> MARGIN_BITS; column++) {
+                int hash = (start + wrap(columns, column)) & mask;
+                int eastern = Math.max((column << MARGIN_BITS) + MARGIN - east, 0) << 16;
+                pieces.add((long) hash << PIECE_BITS | ofBand | eastern | western);
+                western = RUNS_WEST;
+            }
+            southern = RUNS_SOUTH;
         }
     }
 

@@ -1,6 +1,5 @@
 package harborwatch.tracking.state;
 
-import harborwatch.tracking.gating.TrackIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 
@@ -28,7 +27,7 @@ public final class Prefetch {
             Track track = tracks.at(slot);
             sum += tracks.filters.fetchMixture(slot)
                     + tracks.detections.fetch(slot)
-                    + (track == null ? 0 : track.fetch());
+                    + (track == null ? 0 : track.fetchEstimate());
         }
         checksum += sum;
     }
@@ -42,10 +41,20 @@ public final class Prefetch {
         checksum += sum;
     }
 
+    public void forListing(IntArrayList slots) {
+        int sum = 0;
+        for (int i = 0; i < slots.size(); i++) {
+            Track track = tracks.at(slots.getInt(i));
+            sum += track == null ? 0 : track.fetch() + tracks.index.fetchListings(slots.getInt(i));
+        }
+        checksum += sum;
+    }
+
     public void forUpdate(List<Track> winners) {
         int sum = 0;
         for (int i = 0; i < winners.size(); i++) {
-            sum += tracks.filters.fetchModels(winners.get(i).slot);
+            int slot = winners.get(i).slot;
+            sum += winners.get(i).fetch() + tracks.filters.fetchModels(slot) + tracks.index.fetchListings(slot);
         }
         checksum += sum;
     }
@@ -66,13 +75,7 @@ public final class Prefetch {
             Track track = tracks.reviewsToSkip(slot) > 0 ? null : tracks.at(slot);
             sum += track == null
                     ? 0
-                    : track.fetch()
-                            + tracks.index.fetchListings(slot)
-                            + tracks.detections.fetch(slot)
-                            + tracks.filters.fetchMixture(slot);
-            if (track != null && track.trail != null && track.reviews % TrackIndex.TRAIL_REVIEWS == 0) {
-                sum += track.trail.fetch();
-            }
+                    : track.fetch() + tracks.detections.fetch(slot) + tracks.filters.fetchMixture(slot);
         }
         checksum += sum;
     }

@@ -9,7 +9,6 @@ import harborwatch.tracking.anchorage.Mooring;
 import harborwatch.tracking.edges.Borders;
 import harborwatch.tracking.filtering.Leap;
 import harborwatch.tracking.filtering.Motion;
-import harborwatch.tracking.filtering.Trail;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.sensor.Patch;
 import org.jspecify.annotations.Nullable;
@@ -18,27 +17,20 @@ import org.jspecify.annotations.Nullable;
  * The bookkeeping of one track, ours or a neighbour's. Its filter, its scans and its place in the index are in flat
  * arrays, at its slot. Times that end in {@code AwakeMs} are by the {@link AwakeClock}; others are event times.
  */
-public final class Track {
-    public static final int NONE = -1;
-
+public final class Track extends Estimate {
     private static final float COARSE_M = 250;
     private static final float COARSER = 5;
     /** A row cannot tell ages much above these 40 days apart. */
     private static final long OLDEST_RANKED_MS = 40 * 86_400_000L;
 
-    public final int slot;
     /** Zero for a candidate that no observation has met yet. */
     public long id;
 
     public long version;
-    public Status status = Status.TENTATIVE;
     /** It is published as unconfirmed. The tracker's own rules go by the status, which may be live all the same. */
     public boolean isUnconfirmed;
 
-    public Kind kind = Kind.UNKNOWN;
     public int flags;
-    /** The neighbour that owns the track, if it is a ghost. */
-    public int ghostOf = NONE;
 
     /** The trackers in whose cells its reports could fall, and when they were found. */
     public int[] neighbours = Borders.NOBODY;
@@ -49,20 +41,8 @@ public final class Track {
     /** For how many reviews in a row a neighbour has shown a junior double of it. */
     public int reviewsDoubled;
 
-    public long timeMs;
-    public int latE7;
-    public int lonE7;
-    public float eastMps;
-    public float northMps;
-    public float errM;
-    public float errMps;
-    public float altM = Float.NaN;
-
-    public @Nullable Trail trail;
     /** The time of its trail's newest waypoint. */
     public int waypointMs;
-    /** True if its newest report came late. */
-    public boolean isBehind;
     /** When a late report last came, and how much they have added to its trail since that was refiltered. */
     public long lateAwakeMs = Long.MIN_VALUE;
 
@@ -85,9 +65,7 @@ public final class Track {
     public long plotAwakeMs;
     public long countedAwakeMs;
 
-    /** The log odds that the object exists. */
-    public float score;
-    /** What its last plot added to that. */
+    /** What its last plot added to its score. */
     public float lastGain;
 
     /** The recent mean of its plots' squared distances, which is 2 if the filter is right. */
@@ -105,7 +83,6 @@ public final class Track {
     public float lastingEvidence = 5;
     public float certainty = 1;
     public float crowding;
-    public float anchorage;
 
     /** The running mean of its odds of being a double. */
     public float suspicion;
@@ -117,27 +94,20 @@ public final class Track {
 
     public long doubtedAwakeMs = Long.MIN_VALUE;
 
-    public int hits;
     /** How often a sensor has seen it again, which a wrong idea of its speed does not survive. */
     public int repeats;
 
     public int repeatedMs;
     public int missesInARow;
     public boolean mayLieInConvoy = true;
-    public boolean wasEverLive;
     /** Live or unconfirmed, so that history has it. */
     public boolean wasEverShown;
     /** True once scans have told it from a near neighbour. It outlives a failover, which the scans do not. */
     public boolean isProvenDistinct;
-    /** The time of its first report, by which every tracker ranks two tracks alike. */
-    public long birthMs;
     /** The low bits of the time from which its scans are known: its birth, or the last failover. */
     public int watchedSinceMs;
     /** When an observation last came, or for a ghost a word from its owner. */
     public long heardAwakeMs;
-
-    /** The longest recent time between two of its reports. */
-    public float usualGapMs;
 
     public int lastSensorKey;
     /** The error of the last report that it took in. */
@@ -145,8 +115,6 @@ public final class Track {
 
     /** Until when it is not handed on. */
     public long stayAwakeMs;
-
-    public long identity = Identity.NONE;
 
     public @Nullable String identityText;
 
@@ -191,28 +159,23 @@ public final class Track {
     /** When its fixes last put it on an object that may have a track already. */
     public long correctedMs;
 
-    /** This step's row, and this scan's column in the assignment. */
+    /** This step's row. */
     public int row = NONE;
-
-    public int column = NONE;
 
     /** The identity is {@link Identity#NONE} if it has been cleared. */
     public record Label(long identity, @Nullable String text) {}
 
     public Track(int slot) {
-        this.slot = slot;
+        super(slot);
     }
 
-    /** Reads fields from all over the object; see {@link Prefetch}. */
+    /** Reads fields from all over the object. The JVM lays them out by size, and in this order within a size. */
     int fetch() {
-        return (int) timeMs
-                + latE7
-                + column
-                + hits
-                + (int) identityTimeMs
-                + status.ordinal()
-                + (int) certainty
-                + (int) countedAwakeMs;
+        return fetchEstimate()
+                + (int) (id + hiddenAwakeMs + namedMs + correctedMs)
+                + Float.floatToRawIntBits(pullEast)
+                + missesInARow
+                + row;
     }
 
     /** Starts its clocks. */

@@ -37,7 +37,8 @@ public final class Tracks {
     private int slots;
 
     public Tracks(AwakeClock clock) {
-        index = new TrackIndex(trails, clock);
+        index = new TrackIndex(this, clock);
+        index.reserve(bySlot.length);
         census = new Census(this, clock);
         radarCover = new RadarCover(clock);
     }
@@ -47,6 +48,7 @@ public final class Tracks {
         int slot = freeSlots.isEmpty() ? slots++ : freeSlots.popInt();
         if (slot == bySlot.length) {
             bySlot = Arrays.copyOf(bySlot, 2 * slot);
+            index.reserve(2 * slot);
             reviewsToSkip = Arrays.copyOf(reviewsToSkip, 2 * slot);
         }
         var track = new Track(slot);

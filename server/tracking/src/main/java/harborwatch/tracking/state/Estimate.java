@@ -1,0 +1,60 @@
+package harborwatch.tracking.state;
+
+import harborwatch.model.Identity;
+import harborwatch.model.Kind;
+import harborwatch.model.Status;
+import harborwatch.tracking.filtering.Trail;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a {@link Track} that a search's caller reads to rule it in or out. The JVM keeps a superclass's fields
+ * together, so these take two or three cache lines of the track's seven.
+ */
+public abstract sealed class Estimate permits Track {
+    public static final int NONE = -1;
+
+    public long timeMs;
+    /** The time of its first report, by which every tracker ranks two tracks alike. */
+    public long birthMs;
+
+    public long identity = Identity.NONE;
+
+    public final int slot;
+    public int latE7;
+    public int lonE7;
+    public float eastMps;
+    public float northMps;
+    public float errM;
+    public float errMps;
+    public float altM = Float.NaN;
+
+    /** The log odds that the object exists. */
+    public float score;
+    /** The running mean share of its rivals that lie still; see {@code Contest}. */
+    public float anchorage;
+    /** The longest recent time between two of its reports. */
+    public float usualGapMs;
+
+    public int hits;
+    /** The neighbour that owns the track, if it is a ghost. */
+    public int ghostOf = NONE;
+    /** Its column in this scan's assignment. */
+    public int column = NONE;
+
+    public boolean wasEverLive;
+    /** True if its newest report came late. */
+    public boolean isBehind;
+
+    public Status status = Status.TENTATIVE;
+    public Kind kind = Kind.UNKNOWN;
+    public @Nullable Trail trail;
+
+    Estimate(int slot) {
+        this.slot = slot;
+    }
+
+    /** See {@link Prefetch}. */
+    final int fetchEstimate() {
+        return (int) timeMs + Float.floatToRawIntBits(errMps) + (trail == null ? 0 : 1);
+    }
+}
