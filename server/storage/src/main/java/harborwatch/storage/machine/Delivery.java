@@ -6,11 +6,12 @@ import harborwatch.stream.log.LogMachine;
 import harborwatch.stream.log.LogReader;
 import harborwatch.stream.log.VoteGate.LogEnd;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,11 +22,12 @@ import org.jspecify.annotations.Nullable;
 public final class Delivery {
     private static final int MAX_WAITING_BYTES = 64 << 20;
     private static final int BYTES_PER_ENTRY = 1024;
+    private static final Duration LOOK_FOR_ROOM_EVERY = Duration.ofMillis(5);
 
     private final MachineThread<?> thread;
     private final LogMachine machine;
     private final RocksStore store;
-    private final Semaphore room = new Semaphore(MAX_WAITING_BYTES);
+    private final AtomicInteger waitingBytes = new AtomicInteger();
     private volatile long lastIndex = -1;
     private volatile byte @Nullable [] heldMembers;
 
@@ -50,22 +52,28 @@ public final class Delivery {
         return applied.index();
     }
 
-    /** Blocks while the machine is far behind. */
-    public void committed(LogReader.Entry entry) throws InterruptedException {
-        if (entry.index() <= lastIndex) {
+    /** False while the machine is far behind, and should be given no more. */
+    public boolean hasRoom() {
+        return waitingBytes.get() < MAX_WAITING_BYTES || !thread.isRunning();
+    }
+
+    public void awaitRoom() throws InterruptedException {
+        while (!hasRoom()) {
+            Thread.sleep(LOOK_FOR_ROOM_EVERY);
+        }
+    }
+
+    public void committed(LogReader.Entry entry) {
+        if (entry.index() <= lastIndex || !thread.isRunning()) {
             return;
         }
         int bytes = entry.bytes().remaining() + BYTES_PER_ENTRY;
-        while (!room.tryAcquire(bytes, 100, TimeUnit.MILLISECONDS)) {
-            if (!thread.isRunning()) {
-                return;
-            }
-        }
+        waitingBytes.addAndGet(bytes);
         lastIndex = entry.index();
         byte[] held = heldMembers;
         heldMembers = null;
         thread.enqueue(() -> {
-            room.release(bytes);
+            waitingBytes.addAndGet(-bytes);
             members = held == null ? members : held;
             applied = new LogEnd(entry.term(), entry.index());
             thread.call(() -> machine.onCommitted(entry.index(), entry.term(), entry.bytes()));

@@ -6,18 +6,17 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 
 /** A running replica's entries, in memory and on disk. */
 public final class Entries implements LogReader {
     private final int group;
-    private final RaftServer.Division division;
+    private final Commits commits;
     private final FileLog log;
 
-    Entries(int group, RaftServer.Division division, FileLog log) {
+    Entries(int group, Commits commits, FileLog log) {
         this.group = group;
-        this.division = division;
+        this.commits = commits;
         this.log = log;
     }
 
@@ -27,13 +26,12 @@ public final class Entries implements LogReader {
 
     /** The last index that this run has handed on. It starts again from the checkpoint's. */
     public long appliedIndex() {
-        return division.getStateMachine().getLastAppliedTermIndex().getIndex();
+        return commits.handedOn().index();
     }
 
     LogEnd end() {
         TermIndex last = log.getLastEntryTermIndex();
-        TermIndex end = last != null ? last : division.getStateMachine().getLastAppliedTermIndex();
-        return new LogEnd(end.getTerm(), end.getIndex());
+        return last == null ? commits.handedOn() : new LogEnd(last.getTerm(), last.getIndex());
     }
 
     @Override
@@ -61,13 +59,13 @@ public final class Entries implements LogReader {
         if (entry.hasStateMachineLogEntry()) {
             return !Pieces.isFirst(entry);
         }
-        LogEntryProto before = log.get(entry.getIndex() - 1);
+        LogEntryProto before = log.entry(entry.getIndex() - 1);
         return before != null && before.getTerm() == entry.getTerm();
     }
 
     LogEntryProto get(long index) throws IOException {
         try {
-            LogEntryProto entry = log.get(index);
+            LogEntryProto entry = log.entry(index);
             if (entry == null) {
                 throw new CutException("log " + group + " no longer holds entry " + index);
             }

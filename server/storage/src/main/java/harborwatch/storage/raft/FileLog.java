@@ -19,6 +19,8 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto.LogEntryBodyCase;
+import org.apache.ratis.proto.RaftProtos.MetadataProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.metrics.RaftLogMetrics;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -43,6 +45,15 @@ final class FileLog extends RaftLogBase {
     private static final Duration QUICK_NOW = Duration.ofMillis(25);
     private static final long NO_TRUNCATION = Long.MAX_VALUE;
 
+    /** Calls come on the thread that brought the change about, and must not block. */
+    interface Listener {
+        void onDurable();
+
+        void onCommitted();
+
+        void onFailure(Throwable cause);
+    }
+
     private interface Read<T> {
         @Nullable
         T at(long index) throws IOException;
@@ -51,8 +62,7 @@ final class FileLog extends RaftLogBase {
     private final ReplicaFolder folder;
     private final LogFiles files;
     private final List<LogEntryProto> members;
-    private final Runnable onDurable;
-    private final Consumer<Throwable> onFailure;
+    private final Listener listener;
     private final Executor executor;
     private volatile RaftStorageMetadata savedVote;
 
@@ -74,15 +84,13 @@ final class FileLog extends RaftLogBase {
             ReplicaFolder.Contents disk,
             RaftStorageMetadata vote,
             Executor executor,
-            Runnable onDurable,
-            Consumer<Throwable> onFailure) {
+            Listener listener) {
         super(
                 division.getMemberId(),
                 () -> folder.checkpointEnd().index(),
                 division.getRaftServer().getProperties());
         this.folder = folder;
-        this.onDurable = onDurable;
-        this.onFailure = onFailure;
+        this.listener = listener;
         savedVote = vote;
         files = disk.files();
         members = disk.members();
@@ -179,7 +187,7 @@ final class FileLog extends RaftLogBase {
         }
         try {
             while (writeOnce()) {
-                onDurable.run();
+                listener.onDurable();
             }
         } catch (IOException | RuntimeException e) {
             fail(e);
@@ -281,7 +289,40 @@ final class FileLog extends RaftLogBase {
     }
 
     @Override
+    public boolean updateCommitIndex(long index, long term, boolean asLeader) {
+        boolean risen = super.updateCommitIndex(index, term, asLeader);
+        if (risen) {
+            listener.onCommitted();
+        }
+        return risen;
+    }
+
+    /**
+     * For Ratis, which reads entries only to apply them. It sees a blank in place of a machine's entry, and so does none
+     * of its bookkeeping for clients, which cost more than the entry's write.
+     */
+    @Override
     public @Nullable LogEntryProto get(long index) throws RaftLogIOException {
+        LogEntryHeader header = header(index);
+        if (header == null || header.getLogEntryBodyCase() == LogEntryBodyCase.CONFIGURATIONENTRY) {
+            return entry(index);
+        }
+        return LogEntryProto.newBuilder()
+                .setTerm(header.getTerm())
+                .setIndex(index)
+                .setMetadataEntry(MetadataProto.getDefaultInstance())
+                .build();
+    }
+
+    @Nullable
+    LogEntryProto inMemory(long index) {
+        synchronized (lock) {
+            return recent.get(index);
+        }
+    }
+
+    @Nullable
+    LogEntryProto entry(long index) throws RaftLogIOException {
         checkLogState();
         synchronized (lock) {
             if (index > durableIndex || recent.containsKey(index)) {
@@ -343,7 +384,7 @@ final class FileLog extends RaftLogBase {
 
     @Override
     public EntryWithData getEntryWithData(long index) throws RaftLogIOException {
-        return newEntryWithData(get(index), null);
+        return newEntryWithData(entry(index), null);
     }
 
     @Override
@@ -382,7 +423,7 @@ final class FileLog extends RaftLogBase {
 
     private void fail(Exception cause) {
         stop(new IOException(cause.getMessage(), cause));
-        onFailure.accept(cause);
+        listener.onFailure(cause);
     }
 
     private void stop(IOException why) {

@@ -12,21 +12,21 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.ClientId;
-import org.apache.ratis.protocol.Message;
-import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientReply;
-import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
@@ -52,6 +52,18 @@ public final class Leadership {
     private static final long TRANSFER_TIMEOUT_MS = 500;
     private static final long SEEK_SUCCESSOR_EVERY_MS = 300;
     private static final long CAUGHT_UP_ENTRIES = 8;
+    private static final int MAX_UNCOMMITTED = 512;
+
+    private record Partners(RaftConfiguration members, Set<RaftPeerId> nodes) {
+        static Partners of(RaftPeerId self, RaftConfiguration members) {
+            Set<RaftPeerId> others = new HashSet<>();
+            members.getCurrentPeers().forEach(peer -> others.add(peer.getId()));
+            boolean oneIsEnough = others.remove(self)
+                    && others.size() <= 2
+                    && members.getPreviousPeers().isEmpty();
+            return new Partners(members, oneIsEnough ? others : Set.of());
+        }
+    }
 
     private final int group;
     private final RaftServer.Division division;
@@ -66,6 +78,7 @@ public final class Leadership {
     private final Map<RaftPeerId, Sender> senders = new ConcurrentHashMap<>();
     private final AtomicLong resignedTerm = new AtomicLong();
     private volatile boolean hasRoom = true;
+    private volatile @Nullable Partners partners;
     private long appended;
 
     // On the watching thread.
@@ -104,61 +117,77 @@ public final class Leadership {
 
     /** May block. Calls must come one at a time. */
     public void append(long term, ByteBuffer entry) {
-        ByteString bytes = UnsafeByteOperations.unsafeWrap(entry);
-        int pieces = Math.max(1, Math.ceilDiv(bytes.size(), Pieces.BYTES));
-        appended++;
-        for (int piece = 0; piece < pieces && leads(term); piece++) {
-            int from = piece * Pieces.BYTES;
-            RaftClientRequest request = RaftClientRequest.newBuilder()
-                    .setClientId(client)
-                    .setServerId(division.getId())
-                    .setGroupId(division.getMemberId().getGroupId())
-                    .setCallId(Pieces.callId(appended, piece, pieces))
-                    .setType(RaftClientRequest.writeRequestType())
-                    .setMessage(Message.valueOf(bytes.substring(from, Math.min(from + Pieces.BYTES, bytes.size()))))
-                    .build();
-            var _ = call(() -> ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request))
-                    .exceptionally(failure -> {
-                        resign(term, "an append failed: " + failure.getMessage());
-                        return null;
-                    });
+        try {
+            addToLog(term, UnsafeByteOperations.unsafeWrap(entry));
+        } catch (IllegalStateException e) {
+            resign(term, "an append failed: " + e.getMessage());
         }
         if (writesFirst()) {
             entries.flush();
         } else {
             entries.flushSoon();
+            senders.values().forEach(Sender::notifyLogAppender);
         }
     }
 
-    /**
-     * Whether this replica and any one other member are a majority, for all entries so far. A follower that is sent an
-     * entry which is on the leader's disk then commits it by storing it.
-     */
-    private boolean commitsWithOneFollower() {
-        RaftConfiguration members = division.getRaftConf();
-        return members.getCurrentPeers().size() <= 3
-                && members.getPeer(division.getId()) != null
-                && members.getPreviousPeers().isEmpty()
-                && members.getLogEntryIndex() <= entries.getLastCommittedIndex();
+    /** Ratis holds the division's monitor whenever it changes its role or its term, or adds an entry of its own. */
+    private void addToLog(long term, ByteString bytes) {
+        int pieces = Math.max(1, Math.ceilDiv(bytes.size(), Pieces.BYTES));
+        appended++;
+        synchronized (division) {
+            if (!leads(term)) {
+                return;
+            }
+            if (entries.getNextIndex() - entries.getLastCommittedIndex() > MAX_UNCOMMITTED) {
+                throw new IllegalStateException("too many entries await their commit");
+            }
+            for (int piece = 0; piece < pieces; piece++) {
+                int from = piece * Pieces.BYTES;
+                var _ = entries.appendEntry(Pieces.entry(
+                        term,
+                        entries.getNextIndex(),
+                        Pieces.callId(appended, piece, pieces),
+                        bytes.substring(from, Math.min(from + Pieces.BYTES, bytes.size()))));
+            }
+        }
     }
 
-    /** Whether this entry is committed as soon as that follower has stored it. */
-    boolean lacksOnly(RaftPeerId follower, LogEnd entry) {
-        return entries.isDurable(entry)
-                && commitsWithOneFollower()
-                && division.getRaftConf().getPeer(follower) != null
+    /** The followers of which any one makes a majority with this replica, for all entries so far. */
+    private Set<RaftPeerId> partners() {
+        RaftConfiguration members = division.getRaftConf();
+        Partners known = partners;
+        if (known == null || !known.members.equals(members)) {
+            known = Partners.of(division.getId(), members);
+            partners = known;
+        }
+        return members.getLogEntryIndex() <= entries.getLastCommittedIndex() ? known.nodes : Set.of();
+    }
+
+    /**
+     * Whether this entry is committed as soon as that follower has stored it. Never so for a membership entry, whose
+     * commit Ratis must make, since it goes on from there.
+     */
+    boolean lacksOnly(RaftPeerId follower, LogEntryProto entry) {
+        return entry.hasStateMachineLogEntry()
+                && entries.isDurable(new LogEnd(entry.getTerm(), entry.getIndex()))
+                && partners().contains(follower)
                 // Last, since only a leader's view of the members counts, and only for an entry of its own term.
-                && leads(entry.term());
+                && leads(entry.getTerm());
     }
 
     /** Sending only what is on disk adds this disk's time to a commit, and saves the message that announces it. */
     boolean writesFirst() {
-        return entries.isQuick() && commitsWithOneFollower();
+        return entries.isQuick() && !partners().isEmpty();
+    }
+
+    /** A follower that was sent the entries before they were on this disk has yet to hear of it. */
+    void onCommitted() {
+        senders.values().forEach(Sender::notifyLogAppender);
     }
 
     void onDurable() {
         if (division.getInfo().isLeader()) {
-            boolean mayCommit = division.getRaftConf().getCurrentPeers().size() == 1;
+            boolean mayCommit = partners().isEmpty();
             for (Sender sender : senders.values()) {
                 sender.notifyLogAppender();
                 mayCommit |= sender.getFollower().getMatchIndex() > entries.getLastCommittedIndex();

@@ -2,6 +2,8 @@ package harborwatch.storage.raft;
 
 import harborwatch.stream.log.LogReader;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 
@@ -13,12 +15,25 @@ import org.jspecify.annotations.Nullable;
 final class Pieces {
     static final int BYTES = 2 << 20;
 
+    private static final ByteString NO_CLIENT = ClientId.emptyClientId().toByteString();
+
     private ByteString joined = ByteString.EMPTY;
     private long expectedCallId = -1;
     private long term;
 
     static long callId(long entryNumber, int piece, int pieces) {
         return entryNumber << 16 | (long) (pieces - 1) << 8 | piece;
+    }
+
+    static LogEntryProto entry(long term, long index, long callId, ByteString bytes) {
+        return LogEntryProto.newBuilder()
+                .setTerm(term)
+                .setIndex(index)
+                .setStateMachineLogEntry(StateMachineLogEntryProto.newBuilder()
+                        .setClientId(NO_CLIENT)
+                        .setCallId(callId)
+                        .setLogData(bytes))
+                .build();
     }
 
     static boolean isFirst(LogEntryProto entry) {

@@ -2,14 +2,13 @@ package harborwatch.storage.raft;
 
 import harborwatch.storage.disk.ReplicaFolder;
 import harborwatch.storage.machine.Delivery;
-import harborwatch.stream.log.LogReader;
 import harborwatch.stream.log.VoteGate.LogEnd;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
-import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -19,20 +18,25 @@ import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
 import org.jspecify.annotations.Nullable;
 
-/** What Ratis calls for one log. It holds no state of the machine's: entries go straight on to its thread. */
+/** What Ratis calls for one log. */
 final class RaftEvents extends BaseStateMachine {
     private final RaftMember member;
     private final ReplicaFolder folder;
     private final Delivery delivery;
-    private final Pieces pieces = new Pieces();
+    private final Commits commits;
     private long lastMembersTerm;
 
-    RaftEvents(RaftMember member, ReplicaFolder folder, Delivery delivery) {
+    RaftEvents(RaftMember member, ReplicaFolder folder, Delivery delivery, Commits commits) {
         this.member = member;
         this.folder = folder;
         this.delivery = delivery;
-        LogEnd checkpoint = folder.checkpointEnd();
-        setLastAppliedTermIndex(TermIndex.valueOf(checkpoint.term(), checkpoint.index()));
+        this.commits = commits;
+    }
+
+    @Override
+    public TermIndex getLastAppliedTermIndex() {
+        LogEnd last = commits.handedOn();
+        return TermIndex.valueOf(last.term(), last.index());
     }
 
     @Override
@@ -41,32 +45,26 @@ final class RaftEvents extends BaseStateMachine {
         return end.equals(LogEnd.EMPTY) ? null : new FileListSnapshotInfo(List.of(), end.term(), end.index());
     }
 
+    /** Comes for every committed entry, since {@link FileLog#get} shows Ratis none that it would apply. */
     @Override
-    public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
-        LogEntryProto piece = transaction.getLogEntry();
-        member.beforeRevealing(new LogEnd(piece.getTerm(), piece.getIndex()));
-        LogReader.Entry entry = pieces.add(piece);
-        if (entry != null) {
-            try {
-                delivery.committed(entry);
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-                throw new IllegalStateException("interrupted before entry " + entry.index(), e);
-            }
+    public void notifyTermIndexUpdated(long term, long index) {
+        try {
+            commits.handOnIfLeft(index, member.entries());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException("interrupted before entry " + index, e);
         }
-        updateLastAppliedTermIndex(piece.getTerm(), piece.getIndex());
-        return CompletableFuture.completedFuture(Message.EMPTY);
     }
 
     @Override
     public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto members) {
-        LogEntryProto entry = LogEntryProto.newBuilder()
+        commits.handOn(LogEntryProto.newBuilder()
                 .setTerm(term)
                 .setIndex(index)
                 .setConfigurationEntry(members)
-                .build();
-        member.beforeRevealing(new LogEnd(term, index));
-        delivery.committedMembers(new LogEnd(term, index), entry.toByteArray(), pieces.awaitsMoreIn(term));
+                .build());
         lastMembersTerm = term;
     }
 

@@ -95,6 +95,7 @@ public final class RaftMember implements Closeable {
     private final RaftServer server;
     private final RaftServer.Division division;
     private final Leadership leadership;
+    private final Commits commits;
     private final Entries entries;
     private final Takeover takeover;
     private final Succession succession;
@@ -129,25 +130,22 @@ public final class RaftMember implements Closeable {
         transport = new LinkTransport(this, links);
         standFromNs = System.nanoTime() + (parts.yields ? HEAD_START.toNanos() : 0);
         firstVoters = voters;
+        commits = new Commits(parts.folder.checkpointEnd(), delivery, this::beforeRevealing);
         // Ratis wants a newcomer to start with no members, and to learn them from the leader.
         Set<Integer> known = voters.contains(parts.self) ? voters : Set.of();
         server = RaftServer.newBuilder()
                 .setServerId(Ids.peer(parts.self))
                 .setGroup(RaftGroup.valueOf(Ids.group(group), Ids.peers(known)))
                 .setOption(RaftStorage.StartupOption.RECOVER)
-                .setStateMachine(new RaftEvents(this, parts.folder, parts.delivery))
+                .setStateMachine(new RaftEvents(this, parts.folder, delivery, commits))
                 .setProperties(RaftSettings.properties(parts.folder.raft().root()))
                 .setParameters(transport.asParameters())
                 .build();
         division = server.getDivision(Ids.group(group));
-        log = new FileLog(division, parts.folder, contents, vote, executor, this::onDurable, this::fail);
+        log = new FileLog(division, parts.folder, contents, vote, executor, new LogEvents());
         leadership = new Leadership(parts, division, log, links, executor);
-        entries = new Entries(group, division, log);
+        entries = new Entries(group, commits, log);
         takeover = new Takeover(this, parts.self, parts.patience, succession, links, executor);
-    }
-
-    private void onDurable() {
-        leadership.onDurable();
     }
 
     public void start() throws IOException {
@@ -403,7 +401,25 @@ public final class RaftMember implements Closeable {
                     ClientId.emptyClientId(), server.getId(), 0, Ids.group(group), false, false));
         } finally {
             succession.forget(group);
+            commits.close();
             log.awaitClosed();
+        }
+    }
+
+    private final class LogEvents implements FileLog.Listener {
+        @Override
+        public void onDurable() {
+            leadership.onDurable();
+        }
+
+        @Override
+        public void onCommitted() {
+            commits.handOnWhatIsAtHand(log);
+        }
+
+        @Override
+        public void onFailure(Throwable cause) {
+            fail(cause);
         }
     }
 }

@@ -150,6 +150,10 @@ final class Sender extends LogAppenderBase {
         follower.setNextIndex(next + entries.size());
         follower.updateCommitIndex(reply.getFollowerCommit());
         boolean matchesMore = follower.updateMatchIndex(next + entries.size() - 1);
+        if (request.getLeaderCommit() > getRaftLog().getLastCommittedIndex()) {
+            getRaftLog().updateCommitIndex(request.getLeaderCommit(), request.getLeaderTerm(), true);
+            member.leadership().onCommitted();
+        }
         // This wakes a thread of Ratis's, which has work only for a commit, a newcomer or a handover.
         boolean matters = follower.getMatchIndex() > getRaftLog().getLastCommittedIndex()
                 || !member.leadership().leads(request.getLeaderTerm());
@@ -160,8 +164,7 @@ final class Sender extends LogAppenderBase {
     }
 
     private boolean completesMajority(LogEntryProto entry, long term) {
-        return entry.getTerm() == term
-                && member.leadership().lacksOnly(getFollowerId(), new LogEnd(term, entry.getIndex()));
+        return entry.getTerm() == term && member.leadership().lacksOnly(getFollowerId(), entry);
     }
 
     /** The log's first entry may be this leader's own, which cannot be committed until the follower has the copy. */

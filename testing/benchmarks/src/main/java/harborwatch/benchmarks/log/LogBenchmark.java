@@ -29,7 +29,7 @@ import org.HdrHistogram.Recorder;
  * second for each log, their mean size in bytes, the seconds of warm-up, and the seconds measured.
  */
 public final class LogBenchmark implements LogServer.Listener {
-    private static final int BASE_PORT = 17_900;
+    private static final int BASE_PORT = Integer.getInteger("port", 17_900);
     private static final int LOGS = 6;
     private static final int HEADER_BYTES = 2 * Long.BYTES;
 
