@@ -26,7 +26,6 @@ import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
 /** This node's copy of one log, and the machine that it drives. Thread-safe; only {@link #read} blocks. */
 public final class Replica<M extends LogMachine> implements LogReader {
@@ -147,7 +146,7 @@ public final class Replica<M extends LogMachine> implements LogReader {
     }
 
     /** Answers another replica of this log. May block. */
-    MessageLite answer(Request.Incoming request) throws IOException {
+    ByteBuffer answer(Request.Incoming request) throws IOException {
         gate.onCallFrom(request.from());
         return switch (request.kind()) {
             case REPORT -> Reports.answer(gate);
@@ -155,7 +154,7 @@ public final class Replica<M extends LogMachine> implements LogReader {
             case COPY_READ ->
                 Copies.answerRead(
                         keeper.exports(), request.argument(), request.body().bytes());
-            case APPEND, VOTE, LEAD, TAKEOVER, FITNESS -> running().answer(request);
+            case EXTEND, APPEND, VOTE, LEAD, TAKEOVER, FITNESS -> running().answer(request);
         };
     }
 

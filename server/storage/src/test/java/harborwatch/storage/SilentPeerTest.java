@@ -6,6 +6,7 @@ import harborwatch.storage.link.Links;
 import harborwatch.storage.link.Request;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -20,11 +21,11 @@ class SilentPeerTest extends LogFixture {
         var tls = TestCredentials.CLUSTER.sslContext();
         var any = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         var request = new Request(Request.Kind.REPORT, GROUP, 0, Empty.getDefaultInstance());
-        var answer = new CompletableFuture<Empty>();
+        var answer = new CompletableFuture<ByteBuffer>();
         try (Links peer = new Links(1, nodes.address(1), nodes::address, tls, _ -> true);
                 Links caller = new Links(2, any, nodes::address, tls, _ -> true)) {
             peer.serve(
-                    asked -> asked.argument() == 0 ? Empty.getDefaultInstance() : answer.join(),
+                    asked -> asked.argument() == 0 ? ByteBuffer.allocate(0) : answer.join(),
                     Thread.ofPlatform().daemon().factory());
             caller.call(1, request, Duration.ofSeconds(30));
 
@@ -37,7 +38,7 @@ class SilentPeerTest extends LogFixture {
             });
             assertThatThrownBy(call::get).hasMessageContaining("node 1 did not answer in time");
         } finally {
-            answer.complete(Empty.getDefaultInstance());
+            answer.complete(ByteBuffer.allocate(0));
         }
     }
 }

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -22,8 +23,6 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.apache.ratis.thirdparty.com.google.protobuf.Empty;
-import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
 /** Copies checkpoints between nodes. The receiver pulls, a few files at a time, so a slow one holds up nothing. */
 public final class Copies {
@@ -47,7 +46,7 @@ public final class Copies {
     }
 
     /** Makes a checkpoint as of at least this index, and lists its files. */
-    public static MessageLite answerBegin(Exports exports, long leastIndex) throws IOException {
+    public static ByteBuffer answerBegin(Exports exports, long leastIndex) throws IOException {
         Exports.Export export = exports.begin(leastIndex);
         ByteWriter out = new ByteWriter()
                 .putByte(VERSION)
@@ -56,19 +55,19 @@ public final class Copies {
         for (Path file : export.files()) {
             out.putString(file.getFileName().toString()).putLong(Files.size(file));
         }
-        return Request.bytes(out.view());
+        return out.view();
     }
 
-    public static MessageLite answerRead(Exports exports, long id, ByteBuffer request) throws IOException {
+    public static ByteBuffer answerRead(Exports exports, long id, ByteBuffer request) throws IOException {
         ByteReader in = new ByteReader(request).expectVersion("checkpoint copy", VERSION);
-        return Request.bytes(ByteBuffer.wrap(exports.read(id, in.getInt(), in.getLong(), CHUNK_BYTES)));
+        return ByteBuffer.wrap(exports.read(id, in.getInt(), in.getLong(), CHUNK_BYTES));
     }
 
     /** Fills a folder, durably, with a node's checkpoint as of at least this index. Returns the bytes copied. */
     public long fetch(int node, int group, long leastIndex, Path into, BooleanSupplier wanted) throws IOException {
         DurableFiles.delete(into);
         Files.createDirectories(into);
-        Request begin = new Request(Request.Kind.COPY_BEGIN, group, leastIndex, Empty.getDefaultInstance());
+        Request begin = new Request(Request.Kind.COPY_BEGIN, group, leastIndex, List.of());
         ByteReader files =
                 new ByteReader(links.call(node, begin, PATIENCE).bytes()).expectVersion("checkpoint copy", VERSION);
         long id = files.getLong();
@@ -114,7 +113,7 @@ public final class Copies {
                 }
                 ByteWriter where =
                         new ByteWriter(16).putByte(VERSION).putInt(file.number).putLong(offset);
-                Request read = new Request(Request.Kind.COPY_READ, group, id, Request.bytes(where.view()));
+                Request read = new Request(Request.Kind.COPY_READ, group, id, List.of(where.view()));
                 ByteBuffer chunk = links.call(node, read, PATIENCE).bytes();
                 while (chunk.hasRemaining()) {
                     out.write(chunk);

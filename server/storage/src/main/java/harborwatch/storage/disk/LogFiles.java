@@ -15,7 +15,6 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.server.raftlog.LogEntryHeader;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +26,13 @@ public final class LogFiles implements Closeable {
 
     /** The largest entry that fits the write buffer. */
     public static final int MAX_ENTRY_BYTES = (2 << 20) + 1024;
+
+    /** What is known of an entry without reading it. Ratis's own form is interned, through weak references. */
+    public record Header(long term, LogEntryProto.LogEntryBodyCase kind) {
+        public static Header of(LogEntryProto entry) {
+            return new Header(entry.getTerm(), entry.getLogEntryBodyCase());
+        }
+    }
 
     private final Path folder;
     private final NavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
@@ -75,9 +81,7 @@ public final class LogFiles implements Closeable {
 
     private boolean fitsLastFile(LogEntryProto entry, int size) {
         Segment.Slot previous = segments.isEmpty() || last().isClosed() ? null : last().slot(entry.getIndex() - 1);
-        return previous != null
-                && previous.header().getTerm() == entry.getTerm()
-                && previous.to() + size <= SEGMENT_BYTES;
+        return previous != null && previous.header().term() == entry.getTerm() && previous.to() + size <= SEGMENT_BYTES;
     }
 
     private void beginFile(long start) throws IOException {
@@ -137,7 +141,7 @@ public final class LogFiles implements Closeable {
     }
 
     /** Null if the files do not hold that index. Reads the disk only for a file that is older than this run. */
-    public @Nullable LogEntryHeader header(long index) throws IOException {
+    public @Nullable Header header(long index) throws IOException {
         Segment segment = holding(index);
         Segment.Slot slot = segment == null ? null : slot(segment, index);
         return slot == null ? null : slot.header();

@@ -20,7 +20,6 @@ import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.server.raftlog.LogEntryHeader;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
 
 /** One log's folder in Ratis's layout: its term and vote, and the repair of its entries at each start. */
@@ -136,7 +135,7 @@ public final class RaftFiles {
     }
 
     private static LogEnd end(Segment segment, long index) {
-        return new LogEnd(Objects.requireNonNull(segment.slot(index)).header().getTerm(), index);
+        return new LogEnd(Objects.requireNonNull(segment.slot(index)).header().term(), index);
     }
 
     /** After a failed fsync, Linux goes on serving bytes that it will never write. So they are written again. */
@@ -153,8 +152,8 @@ public final class RaftFiles {
     private static List<LogEntryProto> membersIn(LogFiles files, long first, long last) throws IOException {
         List<LogEntryProto> members = new ArrayList<>();
         for (long index = first; index <= last; index++) {
-            LogEntryHeader header = Objects.requireNonNull(files.header(index));
-            if (header.getLogEntryBodyCase() == LogEntryProto.LogEntryBodyCase.CONFIGURATIONENTRY) {
+            LogFiles.Header header = Objects.requireNonNull(files.header(index));
+            if (header.kind() == LogEntryProto.LogEntryBodyCase.CONFIGURATIONENTRY) {
                 members.add(Objects.requireNonNull(files.read(index)));
             }
         }

@@ -2,6 +2,7 @@ package harborwatch.storage.disk;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import harborwatch.storage.disk.LogFiles.Header;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -15,7 +16,6 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.server.raftlog.LogEntryHeader;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
@@ -35,7 +35,7 @@ final class Segment {
     private static final int LARGEST_FILE = 64 << 20;
 
     /** Where an entry lies in the file. */
-    record Slot(LogEntryHeader header, int from, int to) {}
+    record Slot(long index, Header header, int from, int to) {}
 
     final long start;
 
@@ -118,7 +118,7 @@ final class Segment {
         int from = readable ? HEADER.length : 0;
         LogEntryProto entry = readable ? decode(bytes, from, start) : null;
         for (; entry != null; entry = decode(bytes, from, start + sound.size())) {
-            sound.add(new Slot(LogEntryHeader.valueOf(entry), from, from + encodedSize(entry)));
+            sound.add(new Slot(entry.getIndex(), Header.of(entry), from, from + encodedSize(entry)));
             from = sound.getLast().to;
         }
         synchronized (this) {
@@ -142,9 +142,9 @@ final class Segment {
         try (FileChannel channel = openToRead()) {
             bytes = DirectFile.read(channel, slot.from, slot.to).array();
         }
-        LogEntryProto entry = decode(bytes, slot.from % DirectFile.BLOCK, slot.header.getIndex());
+        LogEntryProto entry = decode(bytes, slot.from % DirectFile.BLOCK, slot.index);
         if (entry == null) {
-            throw new DamageException("entry " + slot.header.getIndex() + " does not match its checksum");
+            throw new DamageException("entry " + slot.index + " does not match its checksum");
         }
         return entry;
     }
@@ -157,7 +157,7 @@ final class Segment {
 
     /** Notes an entry that is being written at the end. */
     synchronized void add(LogEntryProto entry) {
-        slots.add(new Slot(LogEntryHeader.valueOf(entry), soundBytes(), soundBytes() + encodedSize(entry)));
+        slots.add(new Slot(entry.getIndex(), Header.of(entry), soundBytes(), soundBytes() + encodedSize(entry)));
     }
 
     synchronized void forgetFrom(long index) {

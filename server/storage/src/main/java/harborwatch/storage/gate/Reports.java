@@ -20,8 +20,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import org.apache.ratis.thirdparty.com.google.protobuf.Empty;
-import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
 /** Asks other nodes how far their replicas have come, and answers them. */
 public final class Reports implements LocalVoteGate.Witnesses {
@@ -36,14 +34,14 @@ public final class Reports implements LocalVoteGate.Witnesses {
         this.executor = executor;
     }
 
-    public static MessageLite answer(LocalVoteGate gate) throws IOException {
-        return Request.bytes(encode(gate.report()));
+    public static ByteBuffer answer(LocalVoteGate gate) throws IOException {
+        return encode(gate.report());
     }
 
     /** Waits for every node to answer or fail, since a slow one may be the only witness. */
     @Override
     public Map<Integer, Report> ask(int group, Set<Integer> nodes) {
-        Request question = new Request(Request.Kind.REPORT, group, 0, Empty.getDefaultInstance());
+        Request question = new Request(Request.Kind.REPORT, group, 0, List.of());
         Map<Integer, CompletableFuture<Optional<Report>>> asked = new HashMap<>();
         nodes.forEach(node -> asked.put(node, CompletableFuture.supplyAsync(() -> ask(node, question), executor)));
         Map<Integer, Report> answers = new HashMap<>();

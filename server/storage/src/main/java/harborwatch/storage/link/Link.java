@@ -1,19 +1,22 @@
 package harborwatch.storage.link;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
-import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
-import org.apache.ratis.thirdparty.com.google.protobuf.StringValue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,7 +76,7 @@ public final class Link implements Closeable {
 
     /** The other side may be silent for {@code patience} at a time. {@code onAlive} hears that it is still working. */
     Request.Body call(int self, int node, Request request, Duration patience, Runnable onAlive) throws IOException {
-        allow(patience.plusMillis(request.body().getSerializedSize() / SLOWEST_BYTES_PER_MS));
+        allow(patience.plusMillis(size(request.body()) / SLOWEST_BYTES_PER_MS));
         out().writeByte(VERSION);
         out().writeInt(self);
         out().writeInt(node);
@@ -88,8 +91,7 @@ public final class Link implements Closeable {
         }
         Request.Body body = readBody();
         if (status == REFUSAL) {
-            throw new Refusal(
-                    "node " + node + ": " + body.as(StringValue.parser()).getValue());
+            throw new Refusal("node " + node + ": " + new String(body.encoded(), UTF_8));
         }
         return body;
     }
@@ -106,16 +108,16 @@ public final class Link implements Closeable {
                 from, Request.Kind.values()[kind], in().readInt(), in().readLong(), readBody(), this);
     }
 
-    synchronized void answer(MessageLite body) throws IOException {
+    synchronized void answer(ByteBuffer body) throws IOException {
         callerWaits = false;
         out().writeByte(ANSWER);
-        write(body);
+        write(List.of(body));
     }
 
     synchronized void refuse(String why) throws IOException {
         callerWaits = false;
         out().writeByte(REFUSAL);
-        write(StringValue.of(why));
+        write(List.of(UTF_8.encode(why)));
     }
 
     /** Until the answer, and for so long at most, the caller hears that this node lives. */
@@ -144,9 +146,19 @@ public final class Link implements Closeable {
         }
     }
 
-    private void write(MessageLite body) throws IOException {
-        out().writeInt(body.getSerializedSize());
-        body.writeTo(out());
+    private static int size(List<ByteBuffer> parts) {
+        int size = 0;
+        for (ByteBuffer part : parts) {
+            size += part.remaining();
+        }
+        return size;
+    }
+
+    private void write(List<ByteBuffer> body) throws IOException {
+        out().writeInt(size(body));
+        for (ByteBuffer part : body) {
+            Channels.newChannel(out()).write(part.duplicate());
+        }
         send();
     }
 

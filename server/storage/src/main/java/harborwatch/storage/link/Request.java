@@ -2,7 +2,7 @@ package harborwatch.storage.link;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import org.apache.ratis.thirdparty.com.google.protobuf.BytesValue;
+import java.util.List;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.thirdparty.com.google.protobuf.Parser;
@@ -12,8 +12,9 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
  * A question from one replica of a log to another.
  *
  * @param argument a number whose meaning depends on the kind
+ * @param body in parts, which arrive joined
  */
-public record Request(Kind kind, int group, long argument, MessageLite body) {
+public record Request(Kind kind, int group, long argument, List<ByteBuffer> body) {
     /** The ordinals are sent. */
     public enum Kind {
         APPEND,
@@ -23,7 +24,12 @@ public record Request(Kind kind, int group, long argument, MessageLite body) {
         FITNESS,
         REPORT,
         COPY_BEGIN,
-        COPY_READ
+        COPY_READ,
+        EXTEND
+    }
+
+    public Request(Kind kind, int group, long argument, MessageLite body) {
+        this(kind, group, argument, List.of(bytes(body)));
     }
 
     /** A request as it arrives. Its link stays open for as long as the sender lives and has use for it. */
@@ -37,14 +43,12 @@ public record Request(Kind kind, int group, long argument, MessageLite body) {
             return parser.parseFrom(in);
         }
 
-        /** The other half of {@link Request#bytes}. */
-        public ByteBuffer bytes() throws IOException {
-            return as(BytesValue.parser()).getValue().asReadOnlyByteBuffer();
+        public ByteBuffer bytes() {
+            return ByteBuffer.wrap(encoded);
         }
     }
 
-    /** A body in a format of our own. */
-    public static MessageLite bytes(ByteBuffer bytes) {
-        return BytesValue.of(UnsafeByteOperations.unsafeWrap(bytes));
+    public static ByteBuffer bytes(MessageLite message) {
+        return ByteBuffer.wrap(message.toByteArray());
     }
 }

@@ -5,8 +5,8 @@ import harborwatch.stream.log.VoteGate.LogEnd;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.server.protocol.TermIndex;
 
 /** A running replica's entries, in memory and on disk. */
 public final class Entries implements LogReader {
@@ -30,8 +30,7 @@ public final class Entries implements LogReader {
     }
 
     LogEnd end() {
-        TermIndex last = log.getLastEntryTermIndex();
-        return last == null ? commits.handedOn() : new LogEnd(last.getTerm(), last.getIndex());
+        return Objects.requireNonNullElse(log.last(), commits.handedOn());
     }
 
     @Override

@@ -2,6 +2,7 @@ package harborwatch.storage.raft;
 
 import harborwatch.storage.disk.DamageException;
 import harborwatch.storage.disk.LogFiles;
+import harborwatch.storage.disk.LogFiles.Header;
 import harborwatch.storage.disk.ReplicaFolder;
 import harborwatch.stream.log.VoteGate.LogEnd;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -41,6 +43,7 @@ import org.slf4j.LoggerFactory;
 final class FileLog extends RaftLogBase {
     private static final Logger log = LoggerFactory.getLogger(FileLog.class);
     private static final int RECENT_BYTES = 8 << 20;
+    private static final int RECENT_ENTRIES = 1024;
     private static final Duration QUICK_AS_A_RULE = Duration.ofMillis(8);
     private static final Duration QUICK_NOW = Duration.ofMillis(25);
     private static final long NO_TRUNCATION = Long.MAX_VALUE;
@@ -67,15 +70,15 @@ final class FileLog extends RaftLogBase {
     private volatile RaftStorageMetadata savedVote;
 
     private final Object lock = new Object();
-    private final NavigableMap<Long, LogEntryProto> recent = new TreeMap<>();
+    private final Tail recent = new Tail();
     private final NavigableMap<Long, CompletableFuture<Long>> awaited = new TreeMap<>();
-    private long recentBytes;
     private long truncateFrom = NO_TRUNCATION;
     private @Nullable IOException stopped;
     private volatile boolean flushing;
     private volatile long writingSinceNs;
     private volatile long usualWriteNs;
-    private volatile @Nullable TermIndex last;
+    private volatile @Nullable LogEnd last;
+    private final AtomicLong commitIndex;
     private volatile long durableIndex;
 
     FileLog(
@@ -95,7 +98,8 @@ final class FileLog extends RaftLogBase {
         files = disk.files();
         members = disk.members();
         LogEnd end = disk.progress().end();
-        last = files.startIndex() < 0 ? null : TermIndex.valueOf(end.term(), end.index());
+        last = files.startIndex() < 0 ? null : end;
+        commitIndex = new AtomicLong(getSnapshotIndex());
         durableIndex = end.index();
         this.executor = executor;
     }
@@ -105,52 +109,53 @@ final class FileLog extends RaftLogBase {
         members.forEach(onMembers);
     }
 
-    /** A leader's own entry. Ratis learns that it is on disk from {@link #getFlushIndex}, and not from the future. */
+    /** A membership entry of the leader's. Ratis learns that it is on disk from {@link #getFlushIndex}. */
     @Override
     protected CompletableFuture<Long> appendEntryImpl(LogEntryProto entry, TransactionContext context) {
-        checkLogState();
-        synchronized (lock) {
-            add(entry);
-        }
-        if (!entry.hasStateMachineLogEntry()) {
-            // Ratis appends these by itself, and knows nothing of flushing.
-            flushSoon();
-        }
+        add(entry);
+        flushSoon();
         return CompletableFuture.completedFuture(entry.getIndex());
     }
 
-    /** A follower's entries. The future waits for the disk, also if they have all come before. */
     @Override
     protected List<CompletableFuture<Long>> appendImpl(List<LogEntryProto> entries) {
-        checkLogState();
+        return List.of(store(entries));
+    }
+
+    /** A follower's entries. The future waits for the disk, also if they have all come before. */
+    CompletableFuture<Long> store(List<LogEntryProto> entries) {
+        long index = -1;
         for (LogEntryProto entry : entries) {
-            TermIndex held = getTermIndex(entry.getIndex());
-            if (held == null || held.getTerm() != entry.getTerm()) {
+            index = entry.getIndex();
+            Header held = header(index);
+            if (held == null || held.term() != entry.getTerm()) {
                 if (held != null) {
-                    var _ = truncateImpl(entry.getIndex());
+                    var _ = truncateImpl(index);
                 }
-                synchronized (lock) {
-                    add(entry);
-                }
+                add(entry);
             }
         }
-        long index = entries.getLast().getIndex();
         synchronized (lock) {
             if (stopped != null) {
-                return List.of(CompletableFuture.failedFuture(stopped));
+                return CompletableFuture.failedFuture(stopped);
             }
-            return List.of(
-                    index <= durableIndex
-                            ? CompletableFuture.completedFuture(index)
-                            : awaited.computeIfAbsent(index, _ -> new CompletableFuture<>()));
+            return index <= durableIndex
+                    ? CompletableFuture.completedFuture(index)
+                    : awaited.computeIfAbsent(index, _ -> new CompletableFuture<>());
         }
     }
 
-    private void add(LogEntryProto entry) {
-        validateLogEntry(entry);
-        recent.put(entry.getIndex(), entry);
-        recentBytes += entry.getSerializedSize();
-        last = TermIndex.valueOf(entry);
+    /** In memory. The caller sees to it that no other thread adds or truncates meanwhile. */
+    void add(LogEntryProto entry) {
+        checkLogState();
+        synchronized (lock) {
+            LogEnd before = last;
+            if (entry.getIndex() != getNextIndex() || (before != null && entry.getTerm() < before.term())) {
+                throw new IllegalStateException("entry " + entry.getIndex() + " does not follow " + before);
+            }
+            recent.add(entry);
+            last = new LogEnd(entry.getTerm(), entry.getIndex());
+        }
     }
 
     @Override
@@ -158,13 +163,11 @@ final class FileLog extends RaftLogBase {
         if (index <= getLastCommittedIndex()) {
             throw new IllegalStateException("entry " + index + " is committed, and cannot be replaced");
         }
-        TermIndex before = getTermIndex(index - 1);
+        Header before = header(index - 1);
         List<CompletableFuture<Long>> replaced;
         synchronized (lock) {
-            while (!recent.isEmpty() && recent.lastKey() >= index) {
-                recentBytes -= recent.pollLastEntry().getValue().getSerializedSize();
-            }
-            last = before;
+            recent.dropFrom(index);
+            last = before == null ? null : new LogEnd(before.term(), index - 1);
             durableIndex = Math.min(durableIndex, index - 1);
             truncateFrom = Math.min(truncateFrom, index);
             replaced = take(awaited.tailMap(index, true));
@@ -220,14 +223,14 @@ final class FileLog extends RaftLogBase {
         long truncation;
         List<LogEntryProto> batch;
         synchronized (lock) {
-            if (stopped != null || (truncateFrom == NO_TRUNCATION && recent.higherKey(durableIndex) == null)) {
+            if (stopped != null || (truncateFrom == NO_TRUNCATION && recent.get(durableIndex + 1) == null)) {
                 endFlush();
                 return false;
             }
             writingSinceNs = System.nanoTime();
             truncation = truncateFrom;
             truncateFrom = NO_TRUNCATION;
-            batch = List.copyOf(recent.tailMap(durableIndex, false).values());
+            batch = recent.after(durableIndex);
         }
         if (truncation != NO_TRUNCATION) {
             files.truncate(truncation);
@@ -241,9 +244,7 @@ final class FileLog extends RaftLogBase {
                 // Some of the batch may have been replaced while it was written.
                 durableIndex = Math.min(batch.getLast().getIndex(), truncateFrom - 1);
             }
-            while (recentBytes > RECENT_BYTES && recent.firstKey() <= durableIndex) {
-                recentBytes -= recent.pollFirstEntry().getValue().getSerializedSize();
-            }
+            recent.trim(durableIndex, RECENT_ENTRIES, RECENT_BYTES);
             done = take(awaited.headMap(durableIndex, true));
         }
         done.forEach(future -> future.complete(durableIndex));
@@ -267,7 +268,12 @@ final class FileLog extends RaftLogBase {
                 return held.getTerm() == end.term();
             }
         }
-        return end.index() <= getLastCommittedIndex() || contains(TermIndex.valueOf(end.term(), end.index()));
+        return end.index() <= getLastCommittedIndex() || hasTerm(end.index(), end.term());
+    }
+
+    private boolean hasTerm(long index, long term) {
+        Header header = header(index);
+        return header != null && header.term() == term;
     }
 
     @Override
@@ -275,26 +281,48 @@ final class FileLog extends RaftLogBase {
         return durableIndex;
     }
 
+    /** Null if the log is empty. */
+    @Nullable
+    LogEnd last() {
+        return last;
+    }
+
     @Override
     public @Nullable TermIndex getLastEntryTermIndex() {
-        return last;
+        LogEnd end = last;
+        return end == null ? null : TermIndex.valueOf(end.term(), end.index());
+    }
+
+    @Override
+    public long getNextIndex() {
+        LogEnd end = last;
+        return (end == null ? getLastCommittedIndex() : end.index()) + 1;
     }
 
     @Override
     public long getStartIndex() {
         synchronized (lock) {
             long onDisk = files.startIndex();
-            return onDisk >= 0 || recent.isEmpty() ? onDisk : recent.firstKey();
+            return onDisk >= 0 ? onDisk : recent.firstIndex();
         }
     }
 
     @Override
+    public long getLastCommittedIndex() {
+        return commitIndex.get();
+    }
+
+    /** As Raft demands, a leader commits by a count of copies only an entry of its own term. */
+    @Override
     public boolean updateCommitIndex(long index, long term, boolean asLeader) {
-        boolean risen = super.updateCommitIndex(index, term, asLeader);
-        if (risen) {
+        long reached = Math.min(index, durableIndex);
+        boolean rises = reached > commitIndex.get()
+                && (!asLeader || hasTerm(reached, term))
+                && commitIndex.getAndAccumulate(reached, Math::max) < reached;
+        if (rises) {
             listener.onCommitted();
         }
-        return risen;
+        return rises;
     }
 
     /**
@@ -303,12 +331,12 @@ final class FileLog extends RaftLogBase {
      */
     @Override
     public @Nullable LogEntryProto get(long index) throws RaftLogIOException {
-        LogEntryHeader header = header(index);
-        if (header == null || header.getLogEntryBodyCase() == LogEntryBodyCase.CONFIGURATIONENTRY) {
+        Header header = header(index);
+        if (header == null || header.kind() == LogEntryBodyCase.CONFIGURATIONENTRY) {
             return entry(index);
         }
         return LogEntryProto.newBuilder()
-                .setTerm(header.getTerm())
+                .setTerm(header.term())
                 .setIndex(index)
                 .setMetadataEntry(MetadataProto.getDefaultInstance())
                 .build();
@@ -325,18 +353,20 @@ final class FileLog extends RaftLogBase {
     LogEntryProto entry(long index) throws RaftLogIOException {
         checkLogState();
         synchronized (lock) {
-            if (index > durableIndex || recent.containsKey(index)) {
-                return recent.get(index);
+            LogEntryProto entry = recent.get(index);
+            if (index > durableIndex || entry != null) {
+                return entry;
             }
         }
         return fromDisk(files::read, index);
     }
 
-    private @Nullable LogEntryHeader header(long index) {
+    @Nullable
+    Header header(long index) {
         synchronized (lock) {
             LogEntryProto entry = recent.get(index);
             if (index > durableIndex || entry != null) {
-                return entry == null ? null : LogEntryHeader.valueOf(entry);
+                return entry == null ? null : Header.of(entry);
             }
         }
         try {
@@ -371,14 +401,16 @@ final class FileLog extends RaftLogBase {
 
     @Override
     public @Nullable TermIndex getTermIndex(long index) {
-        LogEntryHeader header = header(index);
-        return header == null ? null : header.getTermIndex();
+        Header header = header(index);
+        return header == null ? null : TermIndex.valueOf(header.term(), index);
     }
 
     @Override
     public LogEntryHeader[] getEntries(long from, long to) {
         return LongStream.range(from, Math.min(to, getNextIndex()))
-                .mapToObj(index -> Objects.requireNonNull(header(index)))
+                .mapToObj(index -> LogEntryHeader.valueOf(
+                        getTermIndex(index),
+                        Objects.requireNonNull(header(index)).kind()))
                 .toArray(LogEntryHeader[]::new);
     }
 

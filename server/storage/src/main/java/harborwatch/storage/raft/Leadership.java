@@ -35,7 +35,6 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.BoolValue;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
-import org.apache.ratis.thirdparty.com.google.protobuf.Empty;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -143,7 +142,7 @@ public final class Leadership {
             }
             for (int piece = 0; piece < pieces; piece++) {
                 int from = piece * Pieces.BYTES;
-                var _ = entries.appendEntry(Pieces.entry(
+                entries.add(Pieces.entry(
                         term,
                         entries.getNextIndex(),
                         Pieces.callId(appended, piece, pieces),
@@ -277,7 +276,7 @@ public final class Leadership {
 
     private boolean isFit(RaftPeerId peer) {
         try {
-            Request question = new Request(Request.Kind.FITNESS, group, 0, Empty.getDefaultInstance());
+            Request question = new Request(Request.Kind.FITNESS, group, 0, List.of());
             return links.call(Ids.node(peer), question, FITNESS_PATIENCE)
                     .as(BoolValue.parser())
                     .getValue();

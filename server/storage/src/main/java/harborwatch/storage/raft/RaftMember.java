@@ -4,7 +4,6 @@ import harborwatch.storage.disk.DiskHealth;
 import harborwatch.storage.disk.DiskRoom;
 import harborwatch.storage.disk.ReplicaFolder;
 import harborwatch.storage.gate.LocalVoteGate;
-import harborwatch.storage.link.Link;
 import harborwatch.storage.link.Links;
 import harborwatch.storage.link.Request;
 import harborwatch.storage.machine.Delivery;
@@ -13,19 +12,14 @@ import harborwatch.stream.log.VoteGate.Progress;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -38,7 +32,6 @@ import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
 import org.apache.ratis.server.protocol.RaftServerProtocol;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
@@ -51,7 +44,6 @@ public final class RaftMember implements Closeable {
     /** How long the other members of a new log leave the first election to the first member. */
     private static final Duration HEAD_START = Duration.ofMillis(1500);
 
-    private static final Duration LONGEST_WAIT_FOR_DISK = Duration.ofSeconds(5);
     private static final int FIT_BACKLOG = 50;
 
     /** Calls come on Ratis's threads, and must not block. */
@@ -99,9 +91,10 @@ public final class RaftMember implements Closeable {
     private final Entries entries;
     private final Takeover takeover;
     private final Succession succession;
+    private final Following following;
     private final FileLog log;
     // Ratis checks an append and makes it in two steps. A vote between them would overlook acknowledged entries.
-    private final Object appendOrVote = new Object();
+    final Object appendOrVote = new Object();
     private volatile boolean retiring;
 
     /**
@@ -146,6 +139,7 @@ public final class RaftMember implements Closeable {
         leadership = new Leadership(parts, division, log, links, executor);
         entries = new Entries(group, commits, log);
         takeover = new Takeover(this, parts.self, parts.patience, succession, links, executor);
+        following = new Following(this, parts, owner, division, log, takeover);
     }
 
     public void start() throws IOException {
@@ -162,16 +156,28 @@ public final class RaftMember implements Closeable {
         if (log.writingFor().compareTo(DiskHealth.STALL) > 0) {
             disk.onTrouble();
         }
+        if (takeover.hasHeardLeader()) {
+            RatisInternals.restartElectionTimer(division);
+        }
         leadership.watch(owner.canServe());
         takeover.watch();
     }
 
     /** Answers a peer's Ratis. May block. */
-    public MessageLite answer(Request.Incoming request) throws IOException {
+    public ByteBuffer answer(Request.Incoming request) throws IOException {
         takeover.onCallFrom(request.from());
+        if (request.kind() == Request.Kind.EXTEND) {
+            int answer = following.extend(Extension.decode(request.body().encoded()), request.link());
+            return ByteBuffer.wrap(new byte[] {(byte) answer});
+        }
+        return Request.bytes(answerForRatis(request));
+    }
+
+    private MessageLite answerForRatis(Request.Incoming request) throws IOException {
         Request.Body body = request.body();
         return switch (request.kind()) {
-            case APPEND -> append(body.as(AppendEntriesRequestProto.parser()), request.argument(), request.link());
+            case APPEND ->
+                following.append(body.as(AppendEntriesRequestProto.parser()), request.argument(), request.link());
             case VOTE -> requestVote(body.as(RequestVoteRequestProto.parser()));
             case LEAD -> startElection(body.as(StartLeaderElectionRequestProto.parser()));
             case TAKEOVER -> takeover.answer(request.argument(), body.as(TermIndexProto.parser()));
@@ -251,64 +257,12 @@ public final class RaftMember implements Closeable {
         return division.getInfo().isFollower();
     }
 
-    private AppendEntriesReplyProto append(AppendEntriesRequestProto request, long leastIndex, Link link)
-            throws IOException {
-        for (LogEntryProto entry : request.getEntriesList()) {
-            if (entry.hasConfigurationEntry() && !gate.mayRunWith(Ids.voters(entry), entries.end())) {
-                owner.onTooFarBehind(entry.getIndex() + 1);
-                throw new IOException("log " + group + " needs a checkpoint from after it had one member");
-            }
-        }
-        takeover.beginAppend();
-        try {
-            if (division.getInfo().isCandidate() && request.getLeaderTerm() >= term()) {
-                transport.abandonVotes();
-            }
-            CompletableFuture<AppendEntriesReplyProto> stored;
-            synchronized (appendOrVote) {
-                stored = ((RaftServerAsynchronousProtocol) division).appendEntriesAsync(request);
-            }
-            AppendEntriesReplyProto reply = awaitDisk(stored, link);
-            LogEnd matched = reply.getResult() == AppendResult.SUCCESS ? lastOf(request) : LogEnd.EMPTY;
-            // A request without entries can name one that still waits for the disk.
-            if (!log.isDurable(matched)) {
-                throw new IOException("entry " + matched.index() + " is not yet on disk");
-            }
-            promise(new Progress(reply.getTerm(), matched));
-            if (reply.getResult() != AppendResult.NOT_LEADER && entries.commitIndex() < leastIndex) {
-                owner.onTooFarBehind(leastIndex);
-            }
-            return Sender.withRoom(reply, room.level());
-        } finally {
-            takeover.endAppend(link, request.getLeaderTerm() >= term());
-        }
-    }
-
-    private AppendEntriesReplyProto awaitDisk(CompletableFuture<AppendEntriesReplyProto> stored, Link link)
-            throws IOException {
-        if (!stored.isDone()) {
-            link.keepCallerWaiting(LONGEST_WAIT_FOR_DISK);
-            log.flush();
-        }
-        try {
-            return stored.get(LONGEST_WAIT_FOR_DISK.toNanos(), TimeUnit.NANOSECONDS);
-        } catch (TimeoutException e) {
-            throw new IOException("the entries are not yet on disk", e);
-        } catch (ExecutionException | InterruptedException e) {
-            throw new IOException(e.getMessage(), e);
-        }
-    }
-
-    private static LogEnd lastOf(AppendEntriesRequestProto request) {
-        if (request.getEntriesCount() == 0) {
-            return end(request.getPreviousLog());
-        }
-        LogEntryProto last = request.getEntriesList().getLast();
-        return new LogEnd(last.getTerm(), last.getIndex());
+    void abandonVotes() {
+        transport.abandonVotes();
     }
 
     /** Ratis leaves the field out for an empty log. */
-    private static LogEnd end(TermIndexProto last) {
+    static LogEnd end(TermIndexProto last) {
         return last.getTerm() == 0 ? LogEnd.EMPTY : new LogEnd(last.getTerm(), last.getIndex());
     }
 
@@ -326,7 +280,7 @@ public final class RaftMember implements Closeable {
         promise(new Progress(committed.term(), committed));
     }
 
-    private void promise(Progress progress) {
+    void promise(Progress progress) {
         try {
             gate.promise(progress);
         } catch (IOException e) {

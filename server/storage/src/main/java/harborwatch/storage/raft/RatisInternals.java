@@ -4,32 +4,33 @@ import java.io.IOException;
 import java.lang.reflect.AccessibleObject;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
-import java.util.concurrent.ExecutorService;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
-import org.apache.ratis.thirdparty.com.google.common.util.concurrent.ForwardingExecutorService;
 import org.apache.ratis.util.MemoizedSupplier;
 
 /** All that we reach of Ratis's private parts. It has an interface for a log, but no setting that takes one. */
 final class RatisInternals {
     private static final Field STATE;
     private static final Field LOG;
-    private static final Field REPLY_POOL;
+    private static final Field TIMER_ONLY;
     private static final Method SET_MEMBERS;
     private static final Method UPDATE_COMMIT;
+    private static final Method RESTART_TIMER;
 
     static {
         try {
             Class<?> server = Class.forName("org.apache.ratis.server.impl.RaftServerImpl");
+            Class<?> why = Class.forName("org.apache.ratis.server.impl.FollowerState$UpdateType");
             STATE = server.getDeclaredField("state");
             LOG = STATE.getType().getDeclaredField("log");
-            REPLY_POOL = server.getDeclaredField("serverExecutor");
+            TIMER_ONLY = why.getDeclaredField("REQUEST_VOTE");
             SET_MEMBERS = STATE.getType().getDeclaredMethod("setRaftConf", LogEntryProto.class);
             UPDATE_COMMIT = server.getDeclaredMethod("submitUpdateCommitEvent");
+            RESTART_TIMER = server.getDeclaredMethod("updateLastRpcTime", why);
             AccessibleObject.setAccessible(
-                    new AccessibleObject[] {STATE, LOG, REPLY_POOL, SET_MEMBERS, UPDATE_COMMIT}, true);
+                    new AccessibleObject[] {STATE, LOG, TIMER_ONLY, SET_MEMBERS, UPDATE_COMMIT, RESTART_TIMER}, true);
         } catch (ReflectiveOperationException e) {
             throw changed(e);
         }
@@ -44,34 +45,23 @@ final class RatisInternals {
             Consumer<LogEntryProto> onMembers = entry -> invoke(SET_MEMBERS, state, entry);
             log.open(log.getSnapshotIndex(), onMembers);
             LOG.set(state, MemoizedSupplier.valueOf(() -> log));
-            REPLY_POOL.set(server, inlineUnlessLeading(server, (ExecutorService) REPLY_POOL.get(server)));
         } catch (IllegalAccessException e) {
             throw changed(e);
         }
     }
 
-    /** On a follower the pool only finishes a reply, which the link's thread waits for. A leader's tasks can block. */
-    private static ExecutorService inlineUnlessLeading(RaftServer.Division server, ExecutorService pool) {
-        return new ForwardingExecutorService() {
-            @Override
-            protected ExecutorService delegate() {
-                return pool;
-            }
-
-            @Override
-            public void execute(Runnable task) {
-                if (server.getInfo().isLeader()) {
-                    pool.execute(task);
-                } else {
-                    task.run();
-                }
-            }
-        };
-    }
-
     /** Tells a leader that more of its own log is on disk. */
     static void updateCommit(RaftServer.Division server) {
         invoke(UPDATE_COMMIT, server);
+    }
+
+    /** Tells a follower that its leader lives, since it does not see an {@link Extension}. Never blocks. */
+    static void restartElectionTimer(RaftServer.Division server) {
+        try {
+            invoke(RESTART_TIMER, server, TIMER_ONLY.get(null));
+        } catch (IllegalAccessException e) {
+            throw changed(e);
+        }
     }
 
     private static void invoke(Method method, Object target, Object... arguments) {

@@ -1,6 +1,7 @@
 package harborwatch.storage.raft;
 
 import harborwatch.storage.disk.DiskRoom;
+import harborwatch.storage.disk.LogFiles;
 import harborwatch.storage.link.Links;
 import harborwatch.storage.link.Request;
 import harborwatch.stream.log.VoteGate.LogEnd;
@@ -34,13 +35,19 @@ final class Sender extends LogAppenderBase {
     private static final Duration HEARTBEAT = Duration.ofMillis(150);
     private static final Duration RETRY = Duration.ofMillis(100);
     private static final Duration PATIENCE = Duration.ofSeconds(3);
+    private static final DiskRoom.Level[] LEVELS = DiskRoom.Level.values();
 
     private final RaftMember member;
     private final Links links;
     private final FollowerInfo follower;
+    private final int node;
+    private final long term;
+    private final FileLog entries;
+    private final Runnable onAlive;
     private volatile @Nullable Thread thread;
     private volatile DiskRoom.Level room = DiskRoom.Level.AMPLE;
     private boolean placeKnown;
+    private boolean inStep;
     private boolean failing;
     private volatile long toldCommit = -1;
     private long heartbeatDueNs;
@@ -50,6 +57,10 @@ final class Sender extends LogAppenderBase {
         this.member = member;
         this.links = links;
         this.follower = follower;
+        node = Ids.node(follower.getId());
+        term = division.getInfo().getCurrentTerm();
+        entries = (FileLog) division.getRaftLog();
+        onAlive = follower::updateLastRpcResponseTime;
     }
 
     /** Ratis's reply has no field for this, but its call id is free, since a link has one call out at a time. */
@@ -94,46 +105,60 @@ final class Sender extends LogAppenderBase {
     }
 
     private boolean hasNews() {
-        long sendable = member.leadership().writesFirst()
-                ? getRaftLog().getFlushIndex()
-                : getRaftLog().getNextIndex() - 1;
-        return (room != DiskRoom.Level.FULL && follower.getNextIndex() <= sendable)
-                || Math.min(getRaftLog().getLastCommittedIndex(), follower.getMatchIndex()) > toldCommit;
+        long next = follower.getNextIndex();
+        boolean hasEntries = room != DiskRoom.Level.FULL
+                && next < entries.getNextIndex()
+                && (next <= entries.getFlushIndex() || !member.leadership().writesFirst());
+        return hasEntries || Math.min(entries.getLastCommittedIndex(), follower.getMatchIndex()) > toldCommit;
     }
 
     /** False if the follower can take nothing for now. */
     private boolean exchange() throws IOException {
         long next = follower.getNextIndex();
-        TermIndex previous = getPrevious(next);
-        boolean inReach = previous != null || (next == 0 && getRaftLog().getStartIndex() == 0);
-        List<LogEntryProto> entries =
-                inReach && placeKnown && room != DiskRoom.Level.FULL ? entriesFrom(next) : List.of();
-        AppendEntriesRequestProto request =
-                getLeaderState().newAppendEntriesRequestProto(follower, entries, previous, 0);
-        // Without a previous entry to match, Ratis would have the follower commit whatever it holds at index 0.
-        if (previous == null && entries.isEmpty()) {
-            request = request.toBuilder().setLeaderCommit(-1).build();
-        } else if (!entries.isEmpty() && completesMajority(entries.getLast(), request.getLeaderTerm())) {
-            request = request.toBuilder()
-                    .setLeaderCommit(entries.getLast().getIndex())
-                    .build();
+        // Until it knows that the last membership entry is committed, the follower's Ratis has work to do.
+        if (placeKnown
+                && inStep
+                && toldCommit >= getServer().getRaftConf().getLogEntryIndex()
+                && next >= entries.getStartIndex()) {
+            List<LogEntryProto> batch = batchFrom(next);
+            if (Extension.canCarry(batch, term)) {
+                extend(new Extension(term, next - 1, commitAfter(next - 1, batch), batch));
+                return true;
+            }
         }
-        TermIndex committed = getRaftLog().getTermIndex(request.getLeaderCommit());
-        if (committed != null) {
-            member.beforeRevealing(new LogEnd(committed.getTerm(), committed.getIndex()));
-        }
+        return appendThroughRatis(next);
+    }
+
+    private void extend(Extension request) throws IOException {
         long sentNs = System.nanoTime();
-        heartbeatDueNs = sentNs + HEARTBEAT.toNanos();
+        int answer = call(new Request(Request.Kind.EXTEND, member.group(), 0, request.encode()), request.commit())
+                        .encoded()[0]
+                & 0xff;
+        if (answer == Extension.DECLINED) {
+            inStep = false;
+            heartbeatDueNs = sentNs;
+        } else {
+            room = LEVELS[answer];
+            onStored(request.end().index(), request.commit(), !request.entries().isEmpty(), sentNs);
+        }
+    }
+
+    private boolean appendThroughRatis(long next) throws IOException {
+        TermIndex previous = getPrevious(next);
+        boolean inReach = previous != null || (next == 0 && entries.getStartIndex() == 0);
+        List<LogEntryProto> batch = inReach && placeKnown ? batchFrom(next) : List.of();
+        // Without a previous entry to match, Ratis would have the follower commit whatever it holds at index 0.
+        long commit = previous == null && batch.isEmpty() ? -1 : commitAfter(next - 1, batch);
+        AppendEntriesRequestProto request =
+                getLeaderState().newAppendEntriesRequestProto(follower, batch, previous, 0).toBuilder()
+                        .setLeaderCommit(commit)
+                        .build();
+        long sentNs = System.nanoTime();
         long argument = inReach ? IN_REACH : leastIndexInReach();
-        AppendEntriesReplyProto reply = links.call(
-                        Ids.node(getFollowerId()),
-                        new Request(Request.Kind.APPEND, member.group(), argument, request),
-                        PATIENCE,
-                        follower::updateLastRpcResponseTime)
+        AppendEntriesReplyProto reply = call(
+                        new Request(Request.Kind.APPEND, member.group(), argument, request), commit)
                 .as(AppendEntriesReplyProto.parser());
-        follower.updateLastRpcResponseTime();
-        toldCommit = request.getLeaderCommit();
-        room = DiskRoom.Level.values()[(int) reply.getServerReply().getCallId()];
+        room = LEVELS[(int) reply.getServerReply().getCallId()];
         placeKnown = inReach && reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS;
         if (reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
             getLeaderState().onFollowerTerm(follower, reply.getTerm());
@@ -144,32 +169,60 @@ final class Sender extends LogAppenderBase {
                     Math.max(inReach ? reply.getNextIndex() : 0, reply.getFollowerCommit() + 1),
                     reply.getFollowerCommit());
         }
-        if (!entries.isEmpty()) {
-            member.onAppended(Ids.node(getFollowerId()), System.nanoTime() - sentNs);
-        }
-        follower.setNextIndex(next + entries.size());
         follower.updateCommitIndex(reply.getFollowerCommit());
-        boolean matchesMore = follower.updateMatchIndex(next + entries.size() - 1);
-        if (request.getLeaderCommit() > getRaftLog().getLastCommittedIndex()) {
-            getRaftLog().updateCommitIndex(request.getLeaderCommit(), request.getLeaderTerm(), true);
-            member.leadership().onCommitted();
-        }
-        // This wakes a thread of Ratis's, which has work only for a commit, a newcomer or a handover.
-        boolean matters = follower.getMatchIndex() > getRaftLog().getLastCommittedIndex()
-                || !member.leadership().leads(request.getLeaderTerm());
-        if ((matchesMore && matters) || request.getInitializing()) {
+        onStored(next + batch.size() - 1, commit, !batch.isEmpty(), sentNs);
+        inStep = !request.getInitializing();
+        if (request.getInitializing()) {
             getLeaderState().onFollowerSuccessAppendEntries(follower);
         }
         return true;
     }
 
-    private boolean completesMajority(LogEntryProto entry, long term) {
-        return entry.getTerm() == term && member.leadership().lacksOnly(getFollowerId(), entry);
+    /** What the follower may take as committed once it has stored the batch. */
+    private long commitAfter(long previousIndex, List<LogEntryProto> batch) {
+        long lastIndex = previousIndex + batch.size();
+        boolean completesMajority = !batch.isEmpty()
+                && batch.getLast().getTerm() == term
+                && member.leadership().lacksOnly(getFollowerId(), batch.getLast());
+        return completesMajority ? lastIndex : Math.min(entries.getLastCommittedIndex(), lastIndex);
+    }
+
+    private Request.Body call(Request request, long commit) throws IOException {
+        LogFiles.Header committed = entries.header(commit);
+        // A later leader may have changed the log while the request was put together.
+        if (getServer().getInfo().getCurrentTerm() != term) {
+            throw new IOException("term " + term + " is over");
+        }
+        if (committed != null) {
+            member.beforeRevealing(new LogEnd(committed.term(), commit));
+        }
+        heartbeatDueNs = System.nanoTime() + HEARTBEAT.toNanos();
+        Request.Body answer = links.call(node, request, PATIENCE, onAlive);
+        follower.updateLastRpcResponseTime();
+        return answer;
+    }
+
+    private void onStored(long lastIndex, long commit, boolean hadEntries, long sentNs) {
+        toldCommit = commit;
+        follower.setNextIndex(lastIndex + 1);
+        boolean matchesMore = follower.updateMatchIndex(lastIndex);
+        if (entries.updateCommitIndex(commit, term, true)) {
+            member.leadership().onCommitted();
+        }
+        // This wakes a thread of Ratis's, which has work only for a commit that we could not make, or a handover.
+        if (matchesMore
+                && (lastIndex > entries.getLastCommittedIndex()
+                        || !member.leadership().leads(term))) {
+            getLeaderState().onFollowerSuccessAppendEntries(follower);
+        }
+        if (hadEntries) {
+            member.onAppended(node, System.nanoTime() - sentNs);
+        }
     }
 
     /** The log's first entry may be this leader's own, which cannot be committed until the follower has the copy. */
     private long leastIndexInReach() {
-        return Math.min(getRaftLog().getStartIndex(), getRaftLog().getLastCommittedIndex());
+        return Math.min(entries.getStartIndex(), entries.getLastCommittedIndex());
     }
 
     private boolean moveTo(long next, long followerCommit) {
@@ -182,15 +235,15 @@ final class Sender extends LogAppenderBase {
         return moved;
     }
 
-    private List<LogEntryProto> entriesFrom(long first) throws IOException {
-        List<LogEntryProto> entries = new ArrayList<>();
-        long end = getRaftLog().getNextIndex();
+    private List<LogEntryProto> batchFrom(long first) throws IOException {
+        List<LogEntryProto> batch = new ArrayList<>();
+        long end = room == DiskRoom.Level.FULL ? first : entries.getNextIndex();
         for (long index = first, bytes = 0; index < end && bytes < Pieces.BYTES; index++) {
             LogEntryProto entry = member.entries().get(index);
-            entries.add(entry);
+            batch.add(entry);
             bytes += entry.getSerializedSize();
         }
-        return entries;
+        return batch;
     }
 
     /** Ratis's own signal is lost if it comes just before the wait. */

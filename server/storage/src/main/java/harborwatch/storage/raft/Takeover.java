@@ -49,6 +49,7 @@ final class Takeover {
     private final AtomicBoolean asking = new AtomicBoolean();
     private volatile @Nullable Link leadersLink;
     private volatile long heardNs = System.nanoTime();
+    private long lastAskedHeardNs;
 
     Takeover(RaftMember member, int self, Patience patience, Succession succession, Links links, Executor executor) {
         this.member = member;
@@ -72,7 +73,14 @@ final class Takeover {
         appending.decrementAndGet();
     }
 
-    /** Nor does it while this process is paused, or an election is under way. */
+    /** Whether the leader has been heard since the last call, or is waiting for this replica. For one thread. */
+    boolean hasHeardLeader() {
+        long before = lastAskedHeardNs;
+        lastAskedHeardNs = heardNs;
+        return leadersLink != null && (lastAskedHeardNs != before || appending.get() > 0);
+    }
+
+    /** The leader's silence means nothing while this process is paused, or an election is under way. */
     void restartTimer() {
         heardNs = System.nanoTime();
         leadersLink = null;

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import javax.net.ssl.SSLContext;
-import org.apache.ratis.thirdparty.com.google.protobuf.Empty;
 import org.junit.jupiter.api.Test;
 
 final class LinksTest {
@@ -19,7 +19,7 @@ final class LinksTest {
         var links = new Links(1, any, _ -> null, SSLContext.getDefault(), _ -> true);
         var scheduled = new CompletableFuture<Void>();
         links.serve(
-                _ -> Empty.getDefaultInstance(),
+                _ -> ByteBuffer.allocate(0),
                 accept -> Thread.ofPlatform().daemon().unstarted(() -> {
                     scheduled.join();
                     accept.run();

@@ -10,6 +10,7 @@ import harborwatch.stream.log.LogMachine;
 import harborwatch.stream.log.ReplicatedLog;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -26,7 +27,8 @@ import org.HdrHistogram.Recorder;
 
 /**
  * The log's own cost: six logs on three servers in one process, with machines that do nothing. Arguments: appends a
- * second for each log, their mean size in bytes, the seconds of warm-up, and the seconds measured.
+ * second for each log, their mean size in bytes, the seconds of warm-up, and the seconds measured. With
+ * {@code -Dport=P}, two can run side by side, which is the fair comparison on a busy machine.
  */
 public final class LogBenchmark implements LogServer.Listener {
     private static final int BASE_PORT = Integer.getInteger("port", 17_900);
@@ -36,6 +38,7 @@ public final class LogBenchmark implements LogServer.Listener {
     private final Recorder onLeader = new Recorder(2);
     private final Recorder onFollower = new Recorder(2);
     private final LongAdder bytes = new LongAdder();
+    private final LongAdder appends = new LongAdder();
     private final LongAdder elections = new LongAdder();
     private final CompletableFuture<Throwable> fatal = new CompletableFuture<>();
     private final long gapNs;
@@ -99,22 +102,33 @@ public final class LogBenchmark implements LogServer.Listener {
         Thread.sleep(warmUpSeconds * 1000L);
         OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
         long cpuNs = system.getProcessCpuTime();
+        long threadsNs = threadsCpuNs();
         onLeader.reset();
         onFollower.reset();
         bytes.reset();
+        appends.reset();
         elections.reset();
         Thread.sleep(seconds * 1000L);
         if (fatal.isDone()) {
             throw new IllegalStateException(fatal.join());
         }
         System.out.printf(
-                "%.3f cores, %.1f MB/s, commit on the leader %s, on a follower %s, %d elections, %d threads%n",
+                "%.0f us an append without the compiler and collector, %.3f cores, %.1f MB/s,"
+                        + " commit on the leader %s, on a follower %s, %d elections, %d threads%n",
+                (threadsCpuNs() - threadsNs) / 1e3 / appends.sum(),
                 (system.getProcessCpuTime() - cpuNs) / 1e9 / seconds,
                 bytes.sum() / 1e6 / seconds,
                 percentiles(onLeader.getIntervalHistogram()),
                 percentiles(onFollower.getIntervalHistogram()),
                 elections.sum(),
                 ManagementFactory.getThreadMXBean().getThreadCount());
+    }
+
+    private static long threadsCpuNs() {
+        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+        return Arrays.stream(threads.getAllThreadIds())
+                .map(threads::getThreadCpuTime)
+                .sum();
     }
 
     private static String percentiles(Histogram nanos) {
@@ -161,6 +175,7 @@ public final class LogBenchmark implements LogServer.Listener {
             lastNumber = entry.getLong(8);
             (term != 0 ? onLeader : onFollower).recordValue(System.nanoTime() - entry.getLong(0));
             bytes.add(term != 0 ? entry.remaining() : 0);
+            appends.add(term != 0 ? 1 : 0);
         }
 
         @Override
