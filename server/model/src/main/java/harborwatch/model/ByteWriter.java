@@ -32,9 +32,14 @@ public final class ByteWriter {
     }
 
     public ByteWriter putInt(int value) {
-        INTS.set(room(Integer.BYTES), size, value);
-        size += Integer.BYTES;
+        size = putInt(room(Integer.BYTES), size, value);
         return this;
+    }
+
+    /** Returns where the next value goes. */
+    public static int putInt(byte[] into, int at, int value) {
+        INTS.set(into, at, value);
+        return at + Integer.BYTES;
     }
 
     public ByteWriter putLong(long value) {

@@ -1,9 +1,9 @@
 package harborwatch.stream.segment;
 
+import harborwatch.model.Identity;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Observations;
-import java.util.Arrays;
 
 /**
  * How a data lane holds an observation, without loss. A value is written as its difference from the last one in the
@@ -15,7 +15,8 @@ import java.util.Arrays;
  * changed    a bit for each optional field that follows, and one for the shape
  * seq, time  against the sensor's last
  * lat, lon   against the track's last, or the lane's for a new track
- * fields     in the order of their bits; the shape has a bit for each optional field that is present
+ * fields     the sensor's and then the track's, in the order of their bits. The shape has a bit for each optional field
+ *            that is present, and the kind above those.
  * text       of an identity that has changed, if its key needs one
  * </pre>
  */
@@ -32,60 +33,71 @@ final class Fields {
     static final int ERR_ALT = 8;
     static final int CONDITION = 9;
     static final int IDENTITY = 10;
-    static final int KIND = 11;
-    static final int COUNT = 12;
+    static final int KIND_SHIFT = 11;
+    static final int ALL = (1 << KIND_SHIFT) - 1;
 
-    /** The last values of a sensor in a lane, or of a track, take this many longs: one cache line. */
-    private static final int WORDS = 8;
+    static final int OF_SENSOR = 1 << ERR | 1 << ERR_AXIS | 1 << ERR_MINOR | 1 << SCAN | 1 << SHAPE | 1 << ERR_ALT;
 
+    // The last values of a sensor in a lane, or of a track, take a cache line. A track's first two words are free.
+    static final int SENSOR_WORDS = 8;
     static final int SENSOR_SEQ = 0;
     static final int SENSOR_TIME = 1;
-    static final int TRACK_LAT = 0;
-    static final int TRACK_LON = 1;
+    static final int TRACK_WORDS = 8;
+    static final int TRACK_POSITION = 2;
 
-    private static final int OF_SENSOR =
-            1 << ERR | 1 << ERR_AXIS | 1 << ERR_MINOR | 1 << SCAN | 1 << SHAPE | 1 << ERR_ALT;
+    /** Four bits for each field, from the lowest: which of those words holds it. */
+    private static final long WORD_BY_FIELD = 0x76756435432L;
+
     private static final int FLOATS =
             1 << ERR | 1 << ERR_AXIS | 1 << ERR_MINOR | 1 << SPEED | 1 << COURSE | 1 << ALT | 1 << ERR_ALT;
-    private static final int[] WORD = {2, 3, 4, 5, 2, 3, 6, 4, 7, 5, 6, 7};
 
     // A float's code ends in 0 if it counts tenths, and in 01 if hundredths. Any other float follows this one whole.
     private static final int WHOLE_FLOAT = 3;
 
+    private static final int LEAST_NAN = 0x7f800001;
+
     private Fields() {}
 
-    /** Where the values of a lane's sensor start, among the lane's last values. */
-    static int ofSensor(int number) {
-        return 2 * number * WORDS;
+    static int word(int field) {
+        return (int) (WORD_BY_FIELD >>> (4 * field)) & 7;
     }
 
-    static int ofTrack(int number) {
-        return ofSensor(number) + WORDS;
+    static long position(int latE7, int lonE7) {
+        return (long) latE7 << 32 | Integer.toUnsignedLong(lonE7);
     }
 
-    /** The lane's last values, with room for a sensor or track of that number. */
-    static long[] withRoom(long[] last, int number) {
-        return ofSensor(number + 1) <= last.length ? last : Arrays.copyOf(last, ofSensor(2 * number + 2));
+    static int latE7(long position) {
+        return (int) (position >> 32);
     }
 
-    /** Where a field's last value is, given where the sensor's and the track's values start. */
-    static int place(int field, int sensor, int track) {
-        return (((OF_SENSOR >> field) & 1) != 0 ? sensor : track) + WORD[field];
+    static int lonE7(long position) {
+        return (int) position;
     }
 
-    /** Copies a row's optional fields into {@code values}, floats as their bits, and returns the shape. */
-    static int get(Observations batch, int row, long[] values) {
-        return get(ERR, batch.errM[row], values)
-                | get(ERR_AXIS, batch.errAxisDeg[row], values)
-                | get(ERR_MINOR, batch.errMinorM[row], values)
-                | get(SPEED, batch.speedMps[row], values)
-                | get(COURSE, batch.courseDeg[row], values)
-                | get(ALT, batch.altM[row], values)
-                | get(ERR_ALT, batch.errAltM[row], values)
-                | get(SCAN, batch.scan[row], Observations.NO_SCAN, values)
-                | get(CONDITION, batch.condition[row], 0, values)
-                | get(IDENTITY, batch.identity[row], 0, values)
-                | get(KIND, batch.kind[row], 0, values);
+    /** Gives each row a bit for each optional field that it has, and its kind. By columns, which compile to vectors. */
+    static void findShapes(Observations batch, int[] shapes) {
+        int rows = batch.size();
+        for (int row = 0; row < rows; row++) {
+            shapes[row] = (batch.kind[row] & 0xff) << KIND_SHIFT | (-batch.condition[row] >>> 31) << CONDITION;
+        }
+        markPresent(ERR, batch.errM, rows, shapes);
+        markPresent(ERR_AXIS, batch.errAxisDeg, rows, shapes);
+        markPresent(ERR_MINOR, batch.errMinorM, rows, shapes);
+        markPresent(SPEED, batch.speedMps, rows, shapes);
+        markPresent(COURSE, batch.courseDeg, rows, shapes);
+        markPresent(ALT, batch.altM, rows, shapes);
+        markPresent(ERR_ALT, batch.errAltM, rows, shapes);
+        for (int row = 0; row < rows; row++) {
+            shapes[row] |= (batch.scan[row] == Observations.NO_SCAN ? 0 : 1 << SCAN)
+                    | (batch.identity[row] == Identity.NONE ? 0 : 1 << IDENTITY);
+        }
+    }
+
+    private static void markPresent(int field, float[] column, int rows, int[] shapes) {
+        for (int row = 0; row < rows; row++) {
+            int magnitude = Float.floatToRawIntBits(column[row]) & Integer.MAX_VALUE;
+            shapes[row] |= (magnitude - LEAST_NAN) >>> 31 << field;
+        }
     }
 
     static void set(Observations batch, int row, int field, long value) {
@@ -101,21 +113,28 @@ final class Fields {
             case SCAN -> batch.scan[row] = value;
             case CONDITION -> batch.condition[row] = (char) value;
             case IDENTITY -> batch.identity[row] = value;
-            case KIND -> batch.kind[row] = (byte) value;
             default -> throw new IllegalStateException("an observation has no field " + field);
         }
     }
 
-    static void write(ByteWriter out, int field, long last, long value) {
+    /** Takes floats as their bits, and returns where the next value goes. */
+    static int write(byte[] out, int at, int field, long last, long value) {
         if (((FLOATS >> field) & 1) == 0) {
-            out.putSignedVarint(value - last);
-        } else if (unscale(scale(value, 10), 10) == value) {
-            out.putVarint(ByteWriter.zigzag(scale(value, 10) - scale(last, 10)) << 1);
-        } else if (unscale(scale(value, 100), 100) == value) {
-            out.putVarint(ByteWriter.zigzag(scale(value, 100) - scale(last, 100)) << 2 | 1);
-        } else {
-            out.putByte(WHOLE_FLOAT).putInt((int) value);
+            return ByteWriter.putVarint(out, at, ByteWriter.zigzag(value - last));
         }
+        long tenths = scale(value, 10);
+        return unscale(tenths, 10) == value
+                ? ByteWriter.putVarint(out, at, ByteWriter.zigzag(tenths - scale(last, 10)) << 1)
+                : writeFinerFloat(out, at, last, value);
+    }
+
+    private static int writeFinerFloat(byte[] out, int at, long last, long value) {
+        long hundredths = scale(value, 100);
+        if (unscale(hundredths, 100) == value) {
+            return ByteWriter.putVarint(out, at, ByteWriter.zigzag(hundredths - scale(last, 100)) << 2 | 1);
+        }
+        out[at] = WHOLE_FLOAT;
+        return ByteWriter.putInt(out, at + 1, (int) value);
     }
 
     static long read(ByteReader in, int field, long last) {
@@ -134,16 +153,6 @@ final class Fields {
     }
 
     private static long unscale(long units, float unit) {
-        return Float.floatToRawIntBits(units / unit);
-    }
-
-    private static int get(int field, float value, long[] values) {
-        values[field] = Float.floatToRawIntBits(value);
-        return Float.isNaN(value) ? 0 : 1 << field;
-    }
-
-    private static int get(int field, long value, long absent, long[] values) {
-        values[field] = value;
-        return value == absent ? 0 : 1 << field;
+        return Float.floatToRawIntBits((int) units / unit);
     }
 }

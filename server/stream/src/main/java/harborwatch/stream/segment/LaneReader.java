@@ -1,5 +1,6 @@
 package harborwatch.stream.segment;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import harborwatch.model.ByteReader;
 import harborwatch.model.Identity;
 import harborwatch.model.Observations;
@@ -17,13 +18,13 @@ public final class LaneReader {
     private final List<String> sensorNames = new ArrayList<>();
     private final LongArrayList trackIds = new LongArrayList();
     private final List<String> identityTexts = new ArrayList<>();
-    private long[] last = {};
+    private long[] ofSensors = {};
+    private long[] ofTracks = {};
     private int sensorNumber;
     private int trackNumber;
     private int sensor;
     private int track;
-    private int latE7;
-    private int lonE7;
+    private long position;
 
     public LaneReader(ByteBuffer lane) {
         in = new ByteReader(lane);
@@ -37,17 +38,14 @@ public final class LaneReader {
         readSensor();
         readTrack();
         int changed = in.getVarintAsInt();
-        last[sensor + Fields.SENSOR_SEQ] += in.getSignedVarint();
-        last[sensor + Fields.SENSOR_TIME] += in.getSignedVarint();
-        last[track + Fields.TRACK_LAT] += in.getSignedVarint();
-        last[track + Fields.TRACK_LON] += in.getSignedVarint();
-        latE7 = (int) last[track + Fields.TRACK_LAT];
-        lonE7 = (int) last[track + Fields.TRACK_LON];
-        for (int left = changed; left != 0; left &= left - 1) {
-            int field = Integer.numberOfTrailingZeros(left);
-            int place = Fields.place(field, sensor, track);
-            last[place] = Fields.read(in, field, last[place]);
-        }
+        ofSensors[sensor + Fields.SENSOR_SEQ] += in.getSignedVarint();
+        ofSensors[sensor + Fields.SENSOR_TIME] += in.getSignedVarint();
+        long before = ofTracks[track + Fields.TRACK_POSITION];
+        position = Fields.position(
+                Fields.latE7(before) + (int) in.getSignedVarint(), Fields.lonE7(before) + (int) in.getSignedVarint());
+        ofTracks[track + Fields.TRACK_POSITION] = position;
+        readFields(changed & Fields.OF_SENSOR, ofSensors, sensor);
+        readFields(changed & ~Fields.OF_SENSOR, ofTracks, track);
         if (((changed >> Fields.IDENTITY) & 1) != 0 && Identity.needsText(value(Fields.IDENTITY))) {
             identityTexts.set(trackNumber, in.getString());
         }
@@ -59,19 +57,19 @@ public final class LaneReader {
     }
 
     public long seq() {
-        return last[sensor + Fields.SENSOR_SEQ];
+        return ofSensors[sensor + Fields.SENSOR_SEQ];
     }
 
     public long time() {
-        return last[sensor + Fields.SENSOR_TIME];
+        return ofSensors[sensor + Fields.SENSOR_TIME];
     }
 
     public int latE7() {
-        return latE7;
+        return Fields.latE7(position);
     }
 
     public int lonE7() {
-        return lonE7;
+        return Fields.lonE7(position);
     }
 
     public long track() {
@@ -84,8 +82,9 @@ public final class LaneReader {
 
     public void addTo(TrackedObservations batch) {
         Observations rows = batch.rows();
-        int row = rows.add(sensor(), seq(), time(), latE7, lonE7);
-        for (int left = (int) value(Fields.SHAPE); left != 0; left &= left - 1) {
+        int row = rows.add(sensor(), seq(), time(), latE7(), lonE7());
+        rows.kind[row] = (byte) (value(Fields.SHAPE) >> Fields.KIND_SHIFT);
+        for (int left = (int) value(Fields.SHAPE) & Fields.ALL; left != 0; left &= left - 1) {
             int field = Integer.numberOfTrailingZeros(left);
             Fields.set(rows, row, field, value(field));
         }
@@ -96,16 +95,25 @@ public final class LaneReader {
     }
 
     private long value(int field) {
-        return last[Fields.place(field, sensor, track)];
+        return ((Fields.OF_SENSOR >> field) & 1) != 0
+                ? ofSensors[sensor + Fields.word(field)]
+                : ofTracks[track + Fields.word(field)];
+    }
+
+    private void readFields(int fields, long[] last, int start) {
+        for (int left = fields; left != 0; left &= left - 1) {
+            int field = Integer.numberOfTrailingZeros(left);
+            last[start + Fields.word(field)] = Fields.read(in, field, last[start + Fields.word(field)]);
+        }
     }
 
     private void readSensor() {
         sensorNumber = in.getVarintAsInt();
         if (sensorNumber == sensorNames.size()) {
             sensorNames.add(in.getString());
-            last = Fields.withRoom(last, sensorNumber);
+            ofSensors = LongArrays.grow(ofSensors, sensorNames.size() * Fields.SENSOR_WORDS);
         }
-        sensor = Fields.ofSensor(Objects.checkIndex(sensorNumber, sensorNames.size()));
+        sensor = Objects.checkIndex(sensorNumber, sensorNames.size()) * Fields.SENSOR_WORDS;
     }
 
     private void readTrack() {
@@ -113,10 +121,9 @@ public final class LaneReader {
         if (trackNumber == trackIds.size()) {
             trackIds.add((trackIds.isEmpty() ? 0 : trackIds.topLong()) + in.getSignedVarint());
             identityTexts.add("");
-            last = Fields.withRoom(last, trackNumber);
-            last[Fields.ofTrack(trackNumber) + Fields.TRACK_LAT] = latE7;
-            last[Fields.ofTrack(trackNumber) + Fields.TRACK_LON] = lonE7;
+            ofTracks = LongArrays.grow(ofTracks, trackIds.size() * Fields.TRACK_WORDS);
+            ofTracks[trackNumber * Fields.TRACK_WORDS + Fields.TRACK_POSITION] = position;
         }
-        track = Fields.ofTrack(Objects.checkIndex(trackNumber, trackIds.size()));
+        track = Objects.checkIndex(trackNumber, trackIds.size()) * Fields.TRACK_WORDS;
     }
 }
