@@ -1,7 +1,6 @@
 package harborwatch.model;
 
 import com.google.common.geometry.S2CellId;
-import com.google.common.geometry.S2LatLng;
 
 /** S2 cells as plain ids. */
 public final class Cells {
@@ -9,7 +8,7 @@ public final class Cells {
 
     /** The smallest cell that holds a position. */
     public static long leafAt(int latE7, int lonE7) {
-        return S2CellId.fromLatLng(S2LatLng.fromE7(latE7, lonE7)).id();
+        return Leaves.at(latE7, lonE7);
     }
 
     /** The cell at {@code level} that holds a smaller cell. */

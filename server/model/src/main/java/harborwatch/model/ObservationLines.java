@@ -21,6 +21,7 @@ public final class ObservationLines {
 
     private final Observations batch;
     private final Listener listener;
+    private final ObservationReader reader = new ObservationReader();
     private long line;
     private String sensorOfInvalidLine = "";
     // The start of a line whose end has not come. Only its length is kept once it is over the limit.
@@ -35,16 +36,14 @@ public final class ObservationLines {
     /** Reads {@code bytes[from, to)}, which the caller may reuse afterwards. */
     public void feed(byte[] bytes, int from, int to) {
         int start = from;
-        for (int end = from; end < to; end++) {
-            if (bytes[end] == '\n') {
-                if (pendingLength == 0) {
-                    readLine(bytes, start, end - start);
-                } else {
-                    keep(bytes, start, end);
-                    finish();
-                }
-                start = end + 1;
+        for (int end = lineEnd(bytes, start, to); end < to; end = lineEnd(bytes, start, to)) {
+            if (pendingLength == 0) {
+                readLine(bytes, start, end - start);
+            } else {
+                keep(bytes, start, end);
+                finish();
             }
+            start = end + 1;
         }
         keep(bytes, start, to);
     }
@@ -61,6 +60,22 @@ public final class ObservationLines {
     /** During {@link Listener#onInvalid}: the sensor that the line named before it went wrong, or else empty. */
     public String sensorOfInvalidLine() {
         return sensorOfInvalidLine;
+    }
+
+    /** The first line break, or {@code to}. It looks at eight bytes at a time. */
+    private static int lineEnd(byte[] bytes, int from, int to) {
+        int at = from;
+        for (; at <= to - Long.BYTES; at += Long.BYTES) {
+            long word = ByteWriter.longAt(bytes, at) ^ 0x0a0a0a0a0a0a0a0aL;
+            long zeros = (word - 0x0101010101010101L) & ~word & 0x8080808080808080L;
+            if (zeros != 0) {
+                return at + (Long.numberOfTrailingZeros(zeros) >>> 3);
+            }
+        }
+        while (at < to && bytes[at] != '\n') {
+            at++;
+        }
+        return at;
     }
 
     private void keep(byte[] bytes, int from, int to) {
@@ -87,7 +102,7 @@ public final class ObservationLines {
             return;
         }
         try {
-            ObservationJson.read(bytes, start, to, batch);
+            reader.read(bytes, start, to, batch);
         } catch (FormatException e) {
             sensorOfInvalidLine = batch.sensor[batch.size()]; // The row that was just taken back.
             listener.onInvalid(line, String.valueOf(e.getMessage()));
@@ -97,6 +112,9 @@ public final class ObservationLines {
     }
 
     private static int skipBlanks(byte[] bytes, int from, int to) {
+        if (from < to && bytes[from] == '{') {
+            return from;
+        }
         int marked = Math.min(to, from + BYTE_ORDER_MARK.length);
         int start = Arrays.equals(bytes, from, marked, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length) ? marked : from;
         while (start < to && (bytes[start] == ' ' || bytes[start] == '\t' || bytes[start] == '\r')) {

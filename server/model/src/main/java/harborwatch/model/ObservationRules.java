@@ -56,7 +56,7 @@ public final class ObservationRules {
         }
     }
 
-    private ObservationRules() {}
+    private @Nullable String validSensor;
 
     /**
      * Checks a row and puts it in its normal form: an error ellipse is whole or absent, and an identity's key
@@ -65,10 +65,27 @@ public final class ObservationRules {
      * @throws FormatException with a detail for the sender, if the row is invalid
      */
     public static void enforce(Observations batch, int row) {
-        checkText("sensor", batch.sensor[row]);
-        if (batch.sensor[row].startsWith(Correction.SENSOR_PREFIX)) {
+        checkSensor(batch.sensor[row]);
+        enforceValues(batch, row);
+    }
+
+    /** The same, for one row after another. A run of one sensor has its name checked once. */
+    public void enforceNext(Observations batch, int row) {
+        if (!batch.sensor[row].equals(validSensor)) {
+            checkSensor(batch.sensor[row]);
+            validSensor = batch.sensor[row];
+        }
+        enforceValues(batch, row);
+    }
+
+    private static void checkSensor(String name) {
+        checkText("sensor", name);
+        if (name.startsWith(Correction.SENSOR_PREFIX)) {
             throw new FormatException("sensor must not begin with " + Correction.SENSOR_PREFIX);
         }
+    }
+
+    private static void enforceValues(Observations batch, int row) {
         SEQ.check(batch.seq[row]);
         TIME.check(batch.time[row]);
         LAT.check(Degrees.fromE7(batch.latE7[row]));

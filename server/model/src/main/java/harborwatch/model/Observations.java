@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 public final class Observations {
     public static final long NO_SCAN = -1;
 
+    /** Fewer rows than this are copied sooner one by one. */
+    private static final int FEWEST_FOR_COLUMNS = 8;
+
     public String[] sensor;
     public long[] seq;
     /** Milliseconds since 1970. */
@@ -113,25 +116,37 @@ public final class Observations {
     }
 
     public void addAll(Observations source) {
-        reserve(size + source.size);
-        System.arraycopy(source.sensor, 0, sensor, size, source.size);
-        System.arraycopy(source.seq, 0, seq, size, source.size);
-        System.arraycopy(source.time, 0, time, size, source.size);
-        System.arraycopy(source.latE7, 0, latE7, size, source.size);
-        System.arraycopy(source.lonE7, 0, lonE7, size, source.size);
-        System.arraycopy(source.errM, 0, errM, size, source.size);
-        System.arraycopy(source.errMinorM, 0, errMinorM, size, source.size);
-        System.arraycopy(source.errAxisDeg, 0, errAxisDeg, size, source.size);
-        System.arraycopy(source.altM, 0, altM, size, source.size);
-        System.arraycopy(source.errAltM, 0, errAltM, size, source.size);
-        System.arraycopy(source.speedMps, 0, speedMps, size, source.size);
-        System.arraycopy(source.courseDeg, 0, courseDeg, size, source.size);
-        System.arraycopy(source.scan, 0, scan, size, source.size);
-        System.arraycopy(source.kind, 0, kind, size, source.size);
-        System.arraycopy(source.condition, 0, condition, size, source.size);
-        System.arraycopy(source.identity, 0, identity, size, source.size);
-        System.arraycopy(source.identityText, 0, identityText, size, source.size);
-        size += source.size;
+        addAll(source, 0, source.size);
+    }
+
+    /** Adds copies of the rows {@code [from, to)}. */
+    public void addAll(Observations source, int from, int to) {
+        int count = to - from;
+        if (count < FEWEST_FOR_COLUMNS) {
+            for (int row = from; row < to; row++) {
+                add(source, row);
+            }
+            return;
+        }
+        reserve(size + count);
+        System.arraycopy(source.sensor, from, sensor, size, count);
+        System.arraycopy(source.seq, from, seq, size, count);
+        System.arraycopy(source.time, from, time, size, count);
+        System.arraycopy(source.latE7, from, latE7, size, count);
+        System.arraycopy(source.lonE7, from, lonE7, size, count);
+        System.arraycopy(source.errM, from, errM, size, count);
+        System.arraycopy(source.errMinorM, from, errMinorM, size, count);
+        System.arraycopy(source.errAxisDeg, from, errAxisDeg, size, count);
+        System.arraycopy(source.altM, from, altM, size, count);
+        System.arraycopy(source.errAltM, from, errAltM, size, count);
+        System.arraycopy(source.speedMps, from, speedMps, size, count);
+        System.arraycopy(source.courseDeg, from, courseDeg, size, count);
+        System.arraycopy(source.scan, from, scan, size, count);
+        System.arraycopy(source.kind, from, kind, size, count);
+        System.arraycopy(source.condition, from, condition, size, count);
+        System.arraycopy(source.identity, from, identity, size, count);
+        System.arraycopy(source.identityText, from, identityText, size, count);
+        size += count;
     }
 
     public void setIdentity(int row, String text) {

@@ -5,7 +5,7 @@ import harborwatch.feeds.decode.Skip;
 import harborwatch.model.Correction;
 import harborwatch.model.FormatException;
 import harborwatch.model.JsonBytes;
-import harborwatch.model.ObservationJson;
+import harborwatch.model.ObservationReader;
 import java.util.Arrays;
 
 /** Our own observation lines. They keep their sensors and numbers. */
@@ -18,6 +18,8 @@ public final class ObservationDecoder extends LineDecoder {
 
     private static final long YEAR_2001_IN_SECONDS = 1_000_000_000L;
     private static final long YEAR_2286_IN_SECONDS = 10_000_000_000L;
+
+    private final ObservationReader reader = new ObservationReader();
 
     public ObservationDecoder(Decoding out) {
         super(out);
@@ -33,7 +35,7 @@ public final class ObservationDecoder extends LineDecoder {
             return;
         }
         try {
-            ObservationJson.read(bytes, from, to, out.batch());
+            reader.read(bytes, from, to, out.batch());
         } catch (FormatException e) {
             out.skip(INVALID, () -> "line " + lineNumber() + ": " + e.getMessage());
             return;

@@ -11,12 +11,12 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** One batch of {@link ObservationCodec}. Its rows count as lines. */
 final class BinaryBody implements Body {
     private final MemoryBudget.Claim memory;
     private final List<Buffer> pieces = new ArrayList<>();
+    private int length;
 
     BinaryBody(MemoryBudget.Claim memory) {
         this.memory = memory;
@@ -25,16 +25,21 @@ final class BinaryBody implements Body {
     @Override
     public void add(Buffer piece) {
         pieces.add(piece);
+        length += piece.length();
     }
 
     @Override
     public Submission finish() {
         Observations batch = decode(joined());
-        var lines = IntArrayList.wrap(IntStream.rangeClosed(1, batch.size()).toArray());
-        var submission = new Submission(batch, lines, List.of());
+        int[] lines = new int[batch.size()];
+        for (int row = 0; row < lines.length; row++) {
+            lines[row] = row + 1;
+        }
+        var submission = new Submission(batch, IntArrayList.wrap(lines), List.of());
+        var rules = new ObservationRules();
         for (int row = 0; row < batch.size(); row++) {
             try {
-                ObservationRules.enforce(batch, row);
+                rules.enforceNext(batch, row);
             } catch (FormatException e) {
                 submission.refuse(row, row + 1, Verdict.INVALID, String.valueOf(e.getMessage()));
             }
@@ -44,7 +49,7 @@ final class BinaryBody implements Body {
     }
 
     private ByteBuffer joined() {
-        byte[] bytes = new byte[pieces.stream().mapToInt(Buffer::length).sum()];
+        byte[] bytes = new byte[length];
         int filled = 0;
         for (Buffer piece : pieces) {
             piece.getBytes(bytes, filled);

@@ -4,7 +4,6 @@ import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.stream.IntStream;
 
 /** A number for each shard that only ever rises, and starts at 0. Immutable. */
 public final class ShardCounters {
@@ -45,15 +44,18 @@ public final class ShardCounters {
 
     /** Where most are 0 it leaves those out, so that its size follows a shard's dealings and not the cluster's size. */
     public void write(ByteWriter out) {
-        int[] shards = IntStream.range(0, byShard.length)
-                .filter(shard -> byShard[shard] != 0)
-                .toArray();
-        if (2 * shards.length >= byShard.length) {
-            out.putVarint(byShard.length);
-            Arrays.stream(byShard).forEach(out::putVarint);
-        } else {
-            out.putVarint(SPARSE + shards.length);
-            Arrays.stream(shards).forEach(shard -> out.putVarint(shard).putVarint(byShard[shard]));
+        int used = 0;
+        for (long counter : byShard) {
+            used += counter == 0 ? 0 : 1;
+        }
+        boolean isSparse = 2 * used < byShard.length;
+        out.putVarint(isSparse ? SPARSE + used : byShard.length);
+        for (int shard = 0; shard < byShard.length; shard++) {
+            if (!isSparse) {
+                out.putVarint(byShard[shard]);
+            } else if (byShard[shard] != 0) {
+                out.putVarint(shard).putVarint(byShard[shard]);
+            }
         }
     }
 

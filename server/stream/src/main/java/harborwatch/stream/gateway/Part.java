@@ -4,6 +4,7 @@ import harborwatch.model.Observations;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectRBTreeMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 
@@ -37,7 +38,11 @@ record Part(Request request, int shard, Observations observations, long[] leaves
             }
             run.add(row);
         }
-        return rowsByShard.int2ObjectEntrySet().stream().map(this::select).toList();
+        var parts = new ArrayList<Part>(rowsByShard.size());
+        for (Int2ObjectMap.Entry<IntArrayList> shardRows : rowsByShard.int2ObjectEntrySet()) {
+            parts.add(select(shardRows));
+        }
+        return parts;
     }
 
     private Part select(Int2ObjectMap.Entry<IntArrayList> shardRows) {

@@ -1,8 +1,8 @@
 package harborwatch.stream.segment;
 
-import harborwatch.model.Identity;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.Identity;
 import harborwatch.model.Observations;
 
 /**

@@ -1,11 +1,11 @@
 package harborwatch.stream.segment;
 
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import harborwatch.model.ByteReader;
 import harborwatch.model.Identity;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackedObservations;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,10 +1,10 @@
 package harborwatch.stream.segment;
 
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Identity;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackedObservations;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -28,7 +28,8 @@ public final class SegmentEncoder {
 
     private static final int LONGEST_RUN = 64;
 
-    private final Lane[] lanes = Stream.generate(Lane::new).limit(Lanes.DATA_LANES).toArray(Lane[]::new);
+    private final Lane[] lanes =
+            Stream.generate(Lane::new).limit(Lanes.DATA_LANES).toArray(Lane[]::new);
     private final ByteWriter[] added = Lanes.empty();
     private final Map<String, Sensor> sensors = new HashMap<>();
     private final SegmentTracks tracks = new SegmentTracks();
@@ -145,7 +146,8 @@ public final class SegmentEncoder {
         int sensor = source.placeByLane[lane];
         long[] ofSensor = ofSensors;
         long[] ofTrack = tracks.words;
-        int changed = changedOfSensor(rows, row, shape, ofSensor, sensor) | changedOfTrack(rows, row, shape, ofTrack, track);
+        int changed =
+                changedOfSensor(rows, row, shape, ofSensor, sensor) | changedOfTrack(rows, row, shape, ofTrack, track);
         byte[] out = added[lane].room(MAX_OBSERVATION_BYTES);
         int at = ByteWriter.putVarint(out, added[lane].size(), changed);
         at = writeWhole(out, at, ofSensor, sensor + Fields.SENSOR_SEQ, rows.seq[row]);

@@ -24,6 +24,9 @@ final class Admission {
     private final Observations admitted;
     private final LoadMeter meter;
     private Group group = new Group(0, 0, "");
+    // The newest admitted rows of the slice, which are copied together.
+    private int runFrom;
+    private int runTo;
 
     /**
      * Admits into {@code admitted} and {@code recordIds}.
@@ -61,6 +64,7 @@ final class Admission {
                 answers.add(answer);
             }
         }
+        startRun(submit.observations(), 0);
         return new Pending.Reply(slice, rows, answers);
     }
 
@@ -84,8 +88,17 @@ final class Admission {
             return ifNew;
         }
         recordIds.addNew(group, batch.seq[row]);
-        admitted.add(batch, row);
+        if (row != runTo) {
+            startRun(batch, row);
+        }
+        runTo++;
         return Verdict.SAVED;
+    }
+
+    private void startRun(Observations batch, int row) {
+        admitted.addAll(batch, runFrom, runTo);
+        runFrom = row;
+        runTo = row;
     }
 
     private void enterGroup(long baseCell, long slice, String sensor) {

@@ -2,6 +2,7 @@ package harborwatch.benchmarks.requests;
 
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.Cells;
 import harborwatch.model.ObservationCodec;
 import harborwatch.model.ObservationJson;
 import harborwatch.model.ObservationLines;
@@ -37,6 +38,7 @@ public final class Codecs {
         byte[] binary = out.toBytes();
         time("JSON Lines", json.length, () -> readJson(json));
         time("binary", binary.length, () -> readBinary(binary));
+        time("finding cells", 0, () -> findCells(sample));
     }
 
     private static int readJson(byte[] json) {
@@ -56,10 +58,19 @@ public final class Codecs {
 
     private static int readBinary(byte[] binary) {
         Observations batch = ObservationCodec.read(new ByteReader(binary));
+        var rules = new ObservationRules();
         for (int row = 0; row < batch.size(); row++) {
-            ObservationRules.enforce(batch, row);
+            rules.enforceNext(batch, row);
         }
         return batch.size();
+    }
+
+    private static int findCells(Observations batch) {
+        int leaves = 0;
+        for (int row = 0; row < batch.size(); row++) {
+            leaves += Cells.leafAt(batch.latE7[row], batch.lonE7[row]) == 0 ? 0 : 1;
+        }
+        return leaves;
     }
 
     private static void time(String form, int bytes, IntSupplier read) {

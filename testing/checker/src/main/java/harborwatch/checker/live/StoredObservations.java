@@ -6,7 +6,7 @@ import harborwatch.checker.promise.ReadBack;
 import harborwatch.client.HarborClient;
 import harborwatch.client.ObservationPages;
 import harborwatch.client.RefusedException;
-import harborwatch.model.ObservationJson;
+import harborwatch.model.ObservationReader;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackedObservations;
 import java.io.IOException;
@@ -48,10 +48,11 @@ final class StoredObservations {
 
     private static TrackedObservations parse(byte[] lines, int length) {
         var page = new TrackedObservations();
+        var reader = new ObservationReader();
         String text = new String(lines, 0, length, ISO_8859_1);
         for (int start = 0, end; start < length; start = end + 1) {
             end = text.indexOf('\n', start);
-            ObservationJson.read(lines, start, end, page.rows());
+            reader.read(lines, start, end, page.rows());
             int track = text.indexOf(TRACK, start, end) + TRACK.length();
             page.tracks()
                     .add(
