@@ -11,6 +11,10 @@ public final class Cells {
         return Leaves.at(latE7, lonE7);
     }
 
+    public static long[] leavesOf(Observations batch) {
+        return Leaves.at(batch.latE7, batch.lonE7, batch.size());
+    }
+
     /** The cell at {@code level} that holds a smaller cell. */
     public static long parent(long cell, int level) {
         long lowestBit = S2CellId.lowestOnBitForLevel(level);

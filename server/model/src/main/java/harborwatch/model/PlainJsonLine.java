@@ -13,7 +13,7 @@ import tools.jackson.core.io.NumberInput;
  */
 final class PlainJsonLine implements JsonLine {
     private static final long ONES = 0x0101010101010101L;
-    private static final long HIGH_BITS = 0x80 * ONES;
+    private static final long HIGH_BITS = ONES << 7;
 
     /** Reads reach this far past the line's end. What they find there is ignored. */
     private static final int PADDING = 3 * Long.BYTES;
@@ -211,7 +211,7 @@ final class PlainJsonLine implements JsonLine {
         digits = 0;
         boolean startsWithZero = bytes[at] == '0';
         int count = readDigits();
-        require(count == 1 | (count > 1 & !startsWithZero));
+        require(count == 1 || (count > 1 && !startsWithZero));
         return count;
     }
 

@@ -66,11 +66,7 @@ public final class Codecs {
     }
 
     private static int findCells(Observations batch) {
-        int leaves = 0;
-        for (int row = 0; row < batch.size(); row++) {
-            leaves += Cells.leafAt(batch.latE7[row], batch.lonE7[row]) == 0 ? 0 : 1;
-        }
-        return leaves;
+        return Cells.leavesOf(batch).length;
     }
 
     private static void time(String form, int bytes, IntSupplier read) {
