@@ -16,6 +16,7 @@ import harborwatch.simulator.world.Plane;
 import harborwatch.simulator.world.Plane.Point;
 import harborwatch.simulator.world.Truth;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,12 +38,17 @@ public final class PictureScorer {
     private static final long LABELLED = 1L << 33;
     private static final long TIMELY = 1L << 32;
 
+    private static final int ENDED_KEPT = 100_000;
+
     private final Plane plane;
     private final Grid grid;
     private final double reachX;
     private final long startMs;
     private final SeqTable labels = new SeqTable();
     private final Long2ObjectOpenHashMap<SeenTrack> tracks = new Long2ObjectOpenHashMap<>();
+    /** Kept for a while, or an update that its track's end had overtaken would put it on the screen for good. */
+    private final Long2ObjectLinkedOpenHashMap<SeenTrack> ended = new Long2ObjectLinkedOpenHashMap<>();
+
     private final Careers careers;
     private final Doubles doubles = new Doubles();
     private final ScreenScorer screen = new ScreenScorer();
@@ -99,8 +105,9 @@ public final class PictureScorer {
         for (int row = 0; row < rows.size(); row++) {
             updated[row] = update(rows, row, nowMs);
         }
-        for (SeenTrack track : updated) {
-            if (track.mergedInto != null) {
+        for (int row = 0; row < rows.size(); row++) {
+            SeenTrack track = updated[row];
+            if (rows.status(row) == Status.MERGED && track.mergedInto != null) {
                 names.merged(track, track.mergedInto);
             }
         }
@@ -182,7 +189,13 @@ public final class PictureScorer {
     }
 
     private SeenTrack update(TrackRows rows, int row, long nowMs) {
-        SeenTrack track = tracks.computeIfAbsent(rows.id(row), (long id) -> new SeenTrack(id));
+        SeenTrack track = tracks.get(rows.id(row));
+        if (track == null) {
+            SeenTrack gone = ended.get(rows.id(row));
+            track = gone != null && rows.version(row) < gone.version
+                    ? gone
+                    : tracks.computeIfAbsent(rows.id(row), (long id) -> new SeenTrack(id));
+        }
         // Relayed streams can overtake each other when a track changes shard.
         if (rows.version(row) < track.version) {
             return track;
@@ -205,6 +218,10 @@ public final class PictureScorer {
         }
         if (status.isFinal()) {
             tracks.remove(track.id);
+            ended.put(track.id, track);
+            if (ended.size() > ENDED_KEPT) {
+                ended.removeFirst();
+            }
             track.mergedInto = status == Status.MERGED ? tracks.get(rows.mergedInto(row)) : null;
         }
         return track;

@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Scores pictures drawn straight from the truth, with one flaw planted in each. */
 class PictureScorerTest {
@@ -136,6 +138,21 @@ class PictureScorerTest {
         assertThat(score.secondsToLiveAtColdStart()).isBetween(6.5, 8.0);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, false", "3, true"})
+    void anEndedTrackComesBackOnlyWithANewerVersion(int version, boolean isShown) {
+        var scorer = new PictureScorer(SCENARIO, START_MS);
+        var rows = new TrackRows();
+        rows.setHead(rows.add(CLONE), 2, Status.ENDED, Kind.UNKNOWN, 0);
+        int row = rows.add(CLONE);
+        rows.setHead(row, version, Status.LIVE, Kind.UNKNOWN, 0);
+        rows.setPosition(row, START_MS, PLANE.latE7(0, 9_000), PLANE.lonE7(0, 9_000), 1, Float.NaN);
+        scorer.published(rows, new Lineage(), START_MS);
+        new Simulation(SCENARIO, START_MS).advanceTo(START_MS + SECONDS * 1000, _ -> {}, scorer::sample);
+
+        assertThat(scorer.score().spurious() > 0).isEqualTo(isShown);
+    }
+
     private interface Cloner {
         List<Drawn> clonesOf(long id, int second);
     }
@@ -168,8 +185,8 @@ class PictureScorerTest {
         var rowsOf = new HashMap<Integer, List<Integer>>();
         var ended = new TreeSet<>(live);
         live.clear();
+        int second = (int) (truth.timeMs() - START_MS) / 1000;
         for (int object : truth.ids()) {
-            int second = (int) (truth.timeMs() - START_MS) / 1000;
             for (Drawn drawn : object == Truth.NOBODY ? List.<Drawn>of() : painter.tracksOf(object, second)) {
                 double x = truth.x()[truth.slotOf(object)] + drawn.offsetM();
                 double y = truth.y()[truth.slotOf(object)];
@@ -182,7 +199,7 @@ class PictureScorerTest {
             }
         }
         ended.removeAll(live);
-        ended.forEach(id -> rows.setHead(rows.add(id), SECONDS, Status.ENDED, Kind.UNKNOWN, 0));
+        ended.forEach(id -> rows.setHead(rows.add(id), second, Status.ENDED, Kind.UNKNOWN, 0));
         var lineage = new Lineage();
         for (Packet packet : packets) {
             for (int report = 0; report < packet.rows().size(); report++) {
