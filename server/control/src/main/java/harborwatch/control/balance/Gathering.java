@@ -26,7 +26,7 @@ final class Gathering {
     /** Fewer and larger ranges are worth leaving their shards this far above the mean. */
     private static final double FULLEST_OVER_MEAN = 1.1;
 
-    private static final double MOST_OF_MEAN_A_ROUND = 0.1;
+    private static final double MOST_OF_MEAN_A_ROUND = 0.04;
     /** What has not moved by then is planned afresh. */
     private static final long PLAN_LASTS_MS = 60_000;
 
