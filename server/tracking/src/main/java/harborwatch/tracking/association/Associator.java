@@ -3,6 +3,7 @@ package harborwatch.tracking.association;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.edges.Edges;
 import harborwatch.tracking.existence.Score;
+import harborwatch.tracking.filtering.Trails;
 import harborwatch.tracking.filtering.Updater;
 import harborwatch.tracking.gating.Gate;
 import harborwatch.tracking.gating.TrackIndex;
@@ -18,6 +19,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which track each report of one scan belongs to. Plots are assigned jointly, at most one to a track. A
@@ -38,7 +40,7 @@ public final class Associator {
     private static final double COARSE_MARGIN = 2;
 
     private static final double GOOD_FIT_SQUARED = 8;
-    private static final int PLOTS_AT_ONCE = TrackIndex.SEARCHES_AT_ONCE;
+    private static final int REPORTS_AT_ONCE = TrackIndex.SEARCHES_AT_ONCE;
     /** A plot that fits this many tracks starts no more, or a stuck sensor would heap them up without end. */
     private static final int MOST_ON_ONE_SPOT = 48;
 
@@ -57,6 +59,7 @@ public final class Associator {
     private static final double LEAST_CERTAINTY = 0.33;
 
     private final Tracks tracks;
+    private final Changes changes;
     private final Edges edges;
     private final Updater updater;
     private final Births births;
@@ -67,19 +70,22 @@ public final class Associator {
     private final Jumps jumps;
     private final Contest contest = new Contest();
     private final Assignment assignment = new Assignment();
-    private final List<Report> plots = new ArrayList<>();
-    private final List<Track> columns = new ArrayList<>();
-    private final Track[] nearest = new Track[MOST_EDGES];
+    private final IntArrayList updated = new IntArrayList();
+    private final IntArrayList trailed = new IntArrayList();
     private final double[] nearestCosts = new double[MOST_EDGES];
     private final IntArrayList contested = new IntArrayList();
     private final IntArrayList candidates = new IntArrayList();
-    private final int[] firstCandidate = new int[PLOTS_AT_ONCE + 1];
+    private final int[] firstCandidate = new int[REPORTS_AT_ONCE + 1];
+    private List<Report> plots = List.of();
+    private List<Track> columns = List.of();
+    private Track[] nearest = {};
     private double[] worth = new double[0];
 
     public Associator(
             Tracks tracks, Changes changes, Edges edges, Updater updater, Births births, Calibration calibration) {
         this.calibration = calibration;
         this.tracks = tracks;
+        this.changes = changes;
         this.edges = edges;
         this.updater = updater;
         this.births = births;
@@ -90,8 +96,30 @@ public final class Associator {
     }
 
     public void associate(List<Report> scan) {
-        plots.clear();
-        for (int i = 0; i < scan.size(); i++) {
+        // New lists are in G1's young generation, where storing a reference needs no memory fence.
+        plots = new ArrayList<>(scan.size());
+        columns = new ArrayList<>(2 * scan.size());
+        nearest = new Track[MOST_EDGES];
+        for (int from = 0; from < scan.size(); from += REPORTS_AT_ONCE) {
+            takeFixes(scan, from, Math.min(from + REPORTS_AT_ONCE, scan.size()));
+        }
+        if (!plots.isEmpty()) {
+            assignPlots();
+        }
+    }
+
+    /** Applies the fixes among some reports, and sets the plots aside. */
+    private void takeFixes(List<Report> scan, int from, int to) {
+        forgetUpdates();
+        for (int i = from; i < to; i++) {
+            Report report = scan.get(i);
+            Track holder = report.hasIdentity() ? tracks.holders.first(report.identity) : null;
+            if (holder != null) {
+                updated.add(holder.slot);
+            }
+        }
+        fetchUpdates();
+        for (int i = from; i < to; i++) {
             Report report = scan.get(i);
             if (report.hasIdentity()) {
                 fixes.associate(report, newTrackCost(report));
@@ -99,9 +127,7 @@ public final class Associator {
                 plots.add(report);
             }
         }
-        if (!plots.isEmpty()) {
-            assignPlots();
-        }
+        changes.writeRows();
     }
 
     private void assignPlots() {
@@ -109,32 +135,70 @@ public final class Associator {
             tracks.radarCover.notePlot();
         }
         assignment.clear();
-        for (int from = 0; from < plots.size(); from += PLOTS_AT_ONCE) {
-            addRows(from, Math.min(from + PLOTS_AT_ONCE, plots.size()));
+        for (int from = 0; from < plots.size(); from += REPORTS_AT_ONCE) {
+            addRows(from, Math.min(from + REPORTS_AT_ONCE, plots.size()));
         }
         assignment.solve(columns.size());
-        tracks.prefetch.forUpdate(columns);
         learnOfSensor();
         plots.forEach(Report::findClutter);
         weighTracks();
-        for (int row = 0; row < plots.size(); row++) {
-            countRivals(row);
-            int chosen = assignment.chosenEdge(row);
-            Track winner = chosen == Assignment.NONE ? null : columns.get(assignment.column(chosen));
-            tracks.census.note(plots.get(row), winner);
-            Track explanation = plots.get(row).explainedBy;
-            if (winner == null && explanation != null) {
-                updater.list(explanation, plots.get(row));
-            } else if (winner == null) {
-                applyStray(plots.get(row));
-            } else {
-                applyChoice(row, chosen, winner);
-            }
+        for (int from = 0; from < plots.size(); from += REPORTS_AT_ONCE) {
+            applyRows(from, Math.min(from + REPORTS_AT_ONCE, plots.size()));
         }
         for (int column = 0; column < columns.size(); column++) {
             columns.get(column).column = Track.NONE;
         }
-        columns.clear();
+    }
+
+    private void applyRows(int from, int to) {
+        forgetUpdates();
+        for (int row = from; row < to; row++) {
+            Track winner = winner(row);
+            if (winner != null) {
+                updated.add(winner.slot);
+            }
+        }
+        fetchUpdates();
+        for (int row = from; row < to; row++) {
+            Track winner = winner(row);
+            if (winner != null && Trails.isChangedAt(winner, plots.get(row).timeMs)) {
+                trailed.add(winner.slot);
+            }
+        }
+        tracks.prefetch.forTrails(trailed, true);
+        for (int row = from; row < to; row++) {
+            applyRow(row);
+        }
+        changes.writeRows();
+    }
+
+    private void forgetUpdates() {
+        updated.clear();
+        trailed.clear();
+    }
+
+    private void fetchUpdates() {
+        tracks.prefetch.forGating(updated);
+        tracks.prefetch.forUpdate(updated);
+    }
+
+    private @Nullable Track winner(int row) {
+        int chosen = assignment.chosenEdge(row);
+        return chosen == Assignment.NONE ? null : columns.get(assignment.column(chosen));
+    }
+
+    private void applyRow(int row) {
+        Report plot = plots.get(row);
+        Track winner = winner(row);
+        countRivals(row);
+        tracks.census.note(plot, winner);
+        if (winner != null) {
+            applyChoice(row, assignment.chosenEdge(row), winner);
+        } else if (plot.explainedBy != null) {
+            updater.list(plot.explainedBy, plot);
+        } else {
+            applyStray(plot);
+        }
     }
 
     private void applyStray(Report plot) {
@@ -150,7 +214,7 @@ public final class Associator {
         for (int row = 0; row < plots.size(); row++) {
             Report plot = plots.get(row);
             int chosen = assignment.chosenEdge(row);
-            Track winner = chosen == Assignment.NONE ? null : columns.get(assignment.column(chosen));
+            Track winner = winner(row);
             if (!plot.isCoarse() && !plot.isLate()) {
                 plot.sensor.clutterMap.count(plot, winner != null && winner.isLive());
             }
@@ -167,7 +231,7 @@ public final class Associator {
         tracks.index.nearEach(plots, from, to, Gate.SEARCH_SIGMAS, candidates, firstCandidate);
         tracks.prefetch.forGating(candidates);
         if (plots.get(from).isLate()) {
-            tracks.prefetch.forTrails(candidates);
+            tracks.prefetch.forTrails(candidates, false);
         }
         for (int row = from; row < to; row++) {
             addRow(plots.get(row), firstCandidate[row - from], firstCandidate[row - from + 1]);

@@ -3,26 +3,24 @@ package harborwatch.tracking.association;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.tracking.filtering.Motion;
-import harborwatch.tracking.gating.Sweep;
 import harborwatch.tracking.geometry.Numbers;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
+import harborwatch.tracking.geometry.Tiling;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.sensor.Rhythm;
 import harborwatch.tracking.state.AwakeClock;
 import harborwatch.tracking.state.Track;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Finds aircraft among plots that carry no hint: strays in a straight line, evenly paced. */
 public final class FastStarter {
+    private static final Tiling TILING = new Tiling(18);
     private static final long MEMORY_MS = 25_000;
     private static final double SCANS_BACK = 2.2;
     private static final double WIDEST_SEARCH_M = 7_000;
-    private static final int MOST_PER_TILE = 100;
     private static final int MOST_TILES = 50_000;
     private static final int MOST_COMPARED = 24;
     private static final double SLOWEST_MPS = 15;
@@ -36,9 +34,10 @@ public final class FastStarter {
     private static final double LEAST_SCORE = 0;
     private static final double MOST_SCORE = 5;
 
-    private final Long2ObjectOpenHashMap<List<Stray>> byTile = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectOpenHashMap<Strays> byTile = new Long2ObjectOpenHashMap<>();
     private long sweptMs;
     private final LongArrayList tiles = new LongArrayList();
+    private final int[] chosen = new int[Strays.MOST];
     private final Offset offset = new Offset();
     // The strays being compared, measured from the new plot.
     private final double[] east = new double[MOST_COMPARED];
@@ -50,15 +49,13 @@ public final class FastStarter {
     /** A velocity for the newest plot, with the log odds that the line is one object's. */
     record Line(double eastMps, double northMps, double variance, double score) {}
 
-    private record Stray(int latE7, int lonE7, long timeMs, float variance, Track track) {}
-
     /** Remembers a plot that has started a track, and returns the best line that it completes. */
     @Nullable
     Line offer(Report plot, Track started, AwakeClock clock) {
         if (clock.awakeMs() - sweptMs > MEMORY_MS || byTile.size() > MOST_TILES) {
             sweptMs = clock.awakeMs();
             boolean full = byTile.size() > MOST_TILES;
-            byTile.values().removeIf(strays -> full || plot.timeMs - strays.getLast().timeMs > MEMORY_MS);
+            byTile.values().removeIf(strays -> full || plot.timeMs - strays.lastMs > MEMORY_MS);
         }
         gather(plot);
         remember(plot, started);
@@ -68,12 +65,8 @@ public final class FastStarter {
     /** Notes a plot that its track does not explain well. */
     public void remember(Report plot, Track track) {
         Position at = plot.position;
-        List<Stray> strays =
-                byTile.computeIfAbsent(Sweep.COARSE.tileAt(at.latE7, at.lonE7), (long _) -> new ArrayList<>());
-        if (strays.size() == MOST_PER_TILE) {
-            strays.subList(0, MOST_PER_TILE / 4).clear();
-        }
-        strays.add(new Stray(at.latE7, at.lonE7, plot.timeMs, (float) varianceOf(plot), track));
+        byTile.computeIfAbsent(TILING.tileAt(at.latE7, at.lonE7), (long _) -> new Strays())
+                .add(plot, varianceOf(plot), track);
     }
 
     private static double varianceOf(Report plot) {
@@ -87,29 +80,29 @@ public final class FastStarter {
                 rhythm.isRegular() ? Numbers.clamp(SCANS_BACK * rhythm.periodMs(), 3_000, MEMORY_MS) : MEMORY_MS;
         double radiusM = Math.min(Motion.FASTEST_AIRCRAFT_MPS * horizonMs * 1e-3, WIDEST_SEARCH_M);
         count = 0;
-        Sweep.COARSE.cover(plot.position.latE7, plot.position.lonE7, radiusM, radiusM, tiles);
+        TILING.cover(plot.position.latE7, plot.position.lonE7, radiusM, radiusM, tiles);
         for (int i = 0; i < tiles.size(); i++) {
-            List<Stray> strays = byTile.getOrDefault(tiles.getLong(i), List.of());
-            for (int newest = strays.size() - 1; newest >= 0; newest--) {
-                Stray stray = strays.get(newest);
-                if (plot.timeMs - stray.timeMs < horizonMs) {
-                    consider(stray, plot);
-                } else if (plot.timeMs - stray.timeMs > horizonMs + 2_000) {
-                    break;
+            Strays strays = byTile.get(tiles.getLong(i));
+            if (strays != null) {
+                int found = strays.select(plot, (int) horizonMs, chosen);
+                for (int j = 0; j < found; j++) {
+                    consider(strays, chosen[j], plot);
                 }
             }
         }
     }
 
-    private void consider(Stray stray, Report plot) {
-        double age = (plot.timeMs - stray.timeMs) * 1e-3;
-        double reach = Motion.FASTEST_AIRCRAFT_MPS * age;
-        if (age < SHORTEST_LEG_S || Math.abs(stray.latE7 - plot.position.latE7) * 0.011 > reach) {
+    private void consider(Strays strays, int stray, Report plot) {
+        if (strays.isExplained(stray)) {
+            strays.remove(stray, stray + 1);
             return;
         }
-        offset.between(plot.position.latE7, plot.position.lonE7, stray.latE7, stray.lonE7);
+        double age = strays.ageMs(stray, plot) * 1e-3;
+        offset.between(plot.position.latE7, plot.position.lonE7, strays.latE7(stray), strays.lonE7(stray));
         double distanceSquared = square(offset.east) + square(offset.north);
-        if (distanceSquared > square(reach) || distanceSquared < square(SLOWEST_MPS * age) || stray.track.wasEverLive) {
+        if (age < SHORTEST_LEG_S
+                || distanceSquared > square(Motion.FASTEST_AIRCRAFT_MPS * age)
+                || distanceSquared < square(SLOWEST_MPS * age)) {
             return;
         }
         int place = count;
@@ -124,7 +117,7 @@ public final class FastStarter {
         east[place] = offset.east;
         north[place] = offset.north;
         ageS[place] = age;
-        variance[place] = stray.variance;
+        variance[place] = strays.variance(stray);
     }
 
     private @Nullable Line bestLine(Report plot, double ownVariance, double clutterCost) {

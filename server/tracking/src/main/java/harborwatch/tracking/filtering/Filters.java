@@ -23,9 +23,10 @@ public final class Filters {
     /** The probability of the still model, which is not run while this is zero. */
     private static final int STILLNESS = AGILITY + 1;
 
-    private static final int STEADY = STILLNESS + 1;
-    private static final int AGILE = STEADY + Gaussian.FLOATS;
-    private static final int STILL = AGILE + Gaussian.FLOATS;
+    // A gate reads the agile model too, and no further.
+    private static final int AGILE = STILLNESS + 1;
+    private static final int STEADY = AGILE + Gaussian.FLOATS;
+    private static final int STILL = STEADY + Gaussian.FLOATS;
     private static final int STRIDE = 64;
 
     private static final double MEAN_STEADY_S = 30;
@@ -123,14 +124,15 @@ public final class Filters {
         return into.load(states, track.slot * STRIDE + MIXTURE);
     }
 
+    /** See {@code Prefetch}. */
     public int fetchMixture(int slot) {
-        return Float.floatToRawIntBits(states[slot * STRIDE + MIXTURE] + states[slot * STRIDE + STILLNESS]);
+        int at = slot * STRIDE;
+        return Float.floatToRawIntBits(states[at + MIXTURE] + states[at + STILLNESS] + states[at + STEADY - 1]);
     }
 
     public int fetchModels(int slot) {
         int at = slot * STRIDE;
-        return Float.floatToRawIntBits(
-                states[at + AGILE] + states[at + STILL] + states[at + STILL + Gaussian.FLOATS - 1]);
+        return Float.floatToRawIntBits(states[at + STILL] + states[at + STILL + Gaussian.FLOATS - 1]);
     }
 
     public double agility(Track track) {
@@ -248,7 +250,7 @@ public final class Filters {
 
     private static void weigh(
             Gaussian model, double ahead, double lag, double noise, Measurement place, Measurement velocity) {
-        model.predict(ahead, noise).update(1, -lag, place, noise * lag * lag * lag / 3);
+        model.predict(ahead, noise).update(1, -lag, place, noise * lag * lag * lag * Gaussian.THIRD);
         if (velocity.ee > 0) {
             model.update(0, 1, velocity, noise * lag);
         }

@@ -11,6 +11,8 @@ import harborwatch.tracking.geometry.Numbers;
  */
 public final class Gaussian {
     static final int FLOATS = 14;
+    /** A division takes four times as long as a multiplication, and the compiler may not swap them. */
+    static final double THIRD = 1.0 / 3;
 
     public double x;
     public double y;
@@ -112,9 +114,9 @@ public final class Gaussian {
         double added = noise * Math.abs(seconds);
         x += seconds * u;
         y += seconds * v;
-        xx += seconds * (2 * xu + seconds * (uu + added / 3));
+        xx += seconds * (2 * xu + seconds * (uu + added * THIRD));
         xy += seconds * (xv + yu + seconds * uv);
-        yy += seconds * (2 * yv + seconds * (vv + added / 3));
+        yy += seconds * (2 * yv + seconds * (vv + added * THIRD));
         xu += seconds * (uu + added / 2);
         xv += seconds * uv;
         yu += seconds * uv;
@@ -196,12 +198,12 @@ public final class Gaussian {
 
     /** The density, for each square metre, that this belief gave the last position. */
     double likelihood() {
-        return Math.exp(-Math.min(distanceSquared / 2, 30)) / (2 * Math.PI * Math.sqrt(determinant));
+        return Numbers.roughExp(-Numbers.least(distanceSquared / 2, 30)) / (2 * Math.PI * Math.sqrt(determinant));
     }
 
     /** How much better this belief foresaw the last measurements than another did. */
     double likelihoodOver(Gaussian other) {
         return Math.sqrt(other.determinant / determinant)
-                * Math.exp(Numbers.clamp((other.distanceSquared - distanceSquared) / 2, -30, 30));
+                * Numbers.roughExp(Numbers.clamp((other.distanceSquared - distanceSquared) / 2, -30, 30));
     }
 }

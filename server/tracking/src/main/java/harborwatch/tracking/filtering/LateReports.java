@@ -197,7 +197,7 @@ public final class LateReports {
                 trail.markPublished(point);
                 changes.revise(track)
                         .add(
-                                track.row,
+                                changes.rowOf(track),
                                 timeMs,
                                 trail.latE7(point),
                                 trail.lonE7(point),
@@ -208,7 +208,14 @@ public final class LateReports {
         }
         if (track.isBehind && !track.isLive()) {
             changes.revise(track)
-                    .add(track.row, track.timeMs, track.latE7, track.lonE7, track.eastMps, track.northMps, track.altM);
+                    .add(
+                            changes.rowOf(track),
+                            track.timeMs,
+                            track.latE7,
+                            track.lonE7,
+                            track.eastMps,
+                            track.northMps,
+                            track.altM);
         }
     }
 

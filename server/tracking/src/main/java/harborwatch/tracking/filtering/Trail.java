@@ -45,8 +45,20 @@ public final class Trail {
     }
 
     /** See {@link Prefetch}. */
-    public int fetch() {
+    public int fetchSize() {
+        return size;
+    }
+
+    public int fetchEstimates() {
         return estimates[0] + estimates[Prefetch.LINE] + estimates[2 * Prefetch.LINE];
+    }
+
+    public int fetchEvidence() {
+        float sum = 0;
+        for (int at = 0; at < USUAL_WAYPOINTS * EVIDENCE; at += Prefetch.LINE) {
+            sum += evidence[at];
+        }
+        return Float.floatToRawIntBits(sum);
     }
 
     /** The low bits of the time. */

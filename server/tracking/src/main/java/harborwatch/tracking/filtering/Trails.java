@@ -57,9 +57,18 @@ public final class Trails {
 
     /** Leaves a waypoint at the track's position, if one is due. Call it before the track moves on. */
     public void mark(Track track, long nextTimeMs) {
-        if (track.trail == null || (int) nextTimeMs - track.waypointMs >= SPACING_MS) {
+        if (isMarkDue(track, nextTimeMs)) {
             mark(track);
         }
+    }
+
+    /** True if a report at a time would add to a track's trail. */
+    public static boolean isChangedAt(Track track, long timeMs) {
+        return isMarkDue(track, timeMs) || track.timeMs - timeMs >= PAST_MS;
+    }
+
+    private static boolean isMarkDue(Track track, long nextTimeMs) {
+        return track.trail == null || (int) nextTimeMs - track.waypointMs >= SPACING_MS;
     }
 
     /** Takes in a report's place, given from where the trail was thought to be at its time. */

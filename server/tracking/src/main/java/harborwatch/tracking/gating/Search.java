@@ -138,7 +138,7 @@ public final class Search {
     private int select(Ellipse ellipse, int from, int[] slots, int first) {
         int latE7 = ellipse.latE7;
         int lonE7 = ellipse.lonE7;
-        boolean flat = !Earth.isPolar(latE7) && Math.abs(lonE7) < Earth.FULL_TURN_E7 / 2 - Earth.POLE_E7 / 9;
+        boolean flat = Earth.isFlatAround(latE7, lonE7);
         float eastScale = (float) Earth.metresPerLonE7(latE7);
         float northScale = (float) Earth.metresPerLatE7(latE7);
         int[] words = listings.words;

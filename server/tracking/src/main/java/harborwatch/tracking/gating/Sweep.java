@@ -10,7 +10,7 @@ import harborwatch.tracking.state.Track;
 /** Where reports of a track could lie: within a reach of a straight course, over a span of time. */
 public final class Sweep {
     static final Tiling FINE = new Tiling(15);
-    public static final Tiling COARSE = new Tiling(18);
+    private static final Tiling COARSE = new Tiling(18);
 
     private static final Tiling WIDE = new Tiling(21);
 

@@ -36,8 +36,8 @@ public final class TrackIndex {
     private static final int TRAIL_MS = 4_500;
 
     private static final double REACH_M = 8;
-    private static final double REACH_SHARE = 1.25;
-    private static final double LEAD_S = 1.5;
+    private static final double REACH_SHARE = 1;
+    private static final double LEAD_S = 0.5;
 
     private final Tracks tracks;
     private final AwakeClock clock;
@@ -140,7 +140,7 @@ public final class TrackIndex {
 
     /** Call it after a step's reports. It lists the trails that they have made longer. */
     public void followGrownTrails() {
-        tracks.prefetch.forTrails(movedOn);
+        tracks.prefetch.forTrails(movedOn, false);
         for (int i = 0; i < movedOn.size(); i++) {
             Track track = tracks.at(movedOn.getInt(i));
             if (track != null && isTrailDue(track)) {

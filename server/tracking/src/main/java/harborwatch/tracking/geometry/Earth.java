@@ -31,6 +31,11 @@ public final class Earth {
         return Math.abs(latE7) > POLAR_E7;
     }
 
+    /** True away from the poles and the antimeridian, where a difference of longitudes can be scaled to metres. */
+    public static boolean isFlatAround(int latE7, int lonE7) {
+        return !isPolar(latE7) && Math.abs(lonE7) < FULL_TURN_E7 / 2 - POLE_E7 / 9;
+    }
+
     public static double metresPerLatE7(int latE7) {
         return NORTH_SCALE[(POLE_E7 - Math.abs(latE7)) >> STEP_BITS];
     }

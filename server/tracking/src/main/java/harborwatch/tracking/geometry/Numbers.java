@@ -25,6 +25,11 @@ public final class Numbers {
         return first < second ? first : second;
     }
 
+    /** For a value well within the range of ints. The addition leaves it, rounded, in the low bits. */
+    public static int nearestInt(double value) {
+        return (int) Double.doubleToRawLongBits(value + 0x1.8p52);
+    }
+
     /** The natural logarithm of a positive number, to within 0.004. */
     public static double roughLog(double value) {
         long bits = Double.doubleToRawLongBits(value);

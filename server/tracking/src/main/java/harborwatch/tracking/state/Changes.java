@@ -10,15 +10,13 @@ import harborwatch.model.TrackedObservations;
 import harborwatch.tracking.identity.Identities;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.sensor.ScanQueue;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One step's rows and lineage. A track gets its row and its next version when it first changes in the step. */
 public final class Changes {
-    private static final int ROWS_AT_ONCE = 64;
     private static final long STALE_MS = 3_000;
     private static final double SHARP_FIX_REACH_M = 100;
 
@@ -32,7 +30,14 @@ public final class Changes {
     private final LongSupplier newTrackIds;
 
     private final RowCodec codec;
-    private final List<Track> changed = new ArrayList<>();
+    // These hold no references, since storing one makes G1 wait for all earlier stores to reach the cache.
+    private final IntArrayList unwritten = new IntArrayList();
+    /** A track's row and an observation's, for each entry of the lineage. */
+    private final LongArrayList applied = new LongArrayList();
+
+    /** Rows are numbered on from step to step, so a track's number lapses without the track being read. */
+    private long firstRow;
+
     private boolean sealed;
 
     public Changes(Tracks tracks, ScanQueue queue, LongSupplier newTrackIds) {
@@ -46,6 +51,7 @@ public final class Changes {
     /** Drops the last step's output, which its reader is done with. */
     public void reopen() {
         if (sealed) {
+            firstRow += rows.size();
             rows.clear();
             lineage.clear();
             revisions.clear();
@@ -56,26 +62,35 @@ public final class Changes {
     }
 
     public void touch(Track track) {
-        if (track.row == Track.NONE) {
+        if (!hasRow(track)) {
             if (track.isCandidate()) {
                 tracks.name(track, newTrackIds.getAsLong());
             }
             tracks.skipReviews(track, 0);
             track.version++;
-            track.row = rows.add(track.id);
-            changed.add(track);
+            track.row = firstRow + rows.add(track.id);
         }
+        if (!track.isUnwritten) {
+            track.isUnwritten = true;
+            unwritten.add(track.slot);
+        }
+    }
+
+    /** Of a track that has changed in this step. */
+    public int rowOf(Track track) {
+        return (int) (track.row - firstRow);
+    }
+
+    private boolean hasRow(Track track) {
+        return track.row >= firstRow;
     }
 
     public void apply(Track track, Report report) {
         touch(track);
-        lineage.add(track.row, report.sensor.name, queue.observations.seq[report.row]);
-        appliedTo.size(queue.observations.size());
-        appliedTo.set(report.row, track.id);
+        applied.add((long) rowOf(track) << Integer.SIZE | report.row);
     }
 
     public TrackedObservations observations() {
-        appliedTo.size(queue.observations.size());
         return new TrackedObservations(queue.observations, appliedTo);
     }
 
@@ -152,6 +167,7 @@ public final class Changes {
             }
             heir.row = holder.row;
             holder.row = Track.NONE;
+            touch(heir);
         } else {
             closeId(holder, Status.ENDED, 0);
         }
@@ -185,7 +201,7 @@ public final class Changes {
     /** Writes the last row of a track's id, and leaves the track with none. */
     public void closeId(Track track, Status last, long survivor) {
         touch(track);
-        int row = track.row;
+        int row = rowOf(track);
         Status status = track.status;
         track.status = last;
         flush(track);
@@ -198,10 +214,26 @@ public final class Changes {
 
     /** Writes the track's row now, if it has changed, since the track is about to leave. */
     public void flush(Track track) {
-        if (track.row != Track.NONE) {
-            codec.writeChange(track, rows, track.row);
-            track.row = Track.NONE;
+        write(track);
+        track.row = Track.NONE;
+    }
+
+    /** Writes the rows of the tracks that have changed, while those are in the cache. Call it between reports. */
+    public void writeRows() {
+        for (int i = 0; i < unwritten.size(); i++) {
+            Track track = tracks.at(unwritten.getInt(i));
+            if (track != null) {
+                write(track);
+            }
         }
+        unwritten.clear();
+    }
+
+    private void write(Track track) {
+        if (track.isUnwritten && hasRow(track)) {
+            codec.writeChange(track, rows, rowOf(track));
+        }
+        track.isUnwritten = false;
     }
 
     public void finish(Track track, Status status, long survivor) {
@@ -262,12 +294,15 @@ public final class Changes {
     }
 
     public void seal() {
-        for (int from = 0; from < changed.size(); from += ROWS_AT_ONCE) {
-            List<Track> some = changed.subList(from, Math.min(from + ROWS_AT_ONCE, changed.size()));
-            tracks.prefetch.forRows(some);
-            some.forEach(this::flush);
+        writeRows();
+        appliedTo.size(queue.observations.size());
+        for (int i = 0; i < applied.size(); i++) {
+            int row = (int) (applied.getLong(i) >>> Integer.SIZE);
+            int observation = (int) applied.getLong(i);
+            lineage.add(row, queue.observations.sensor[observation], queue.observations.seq[observation]);
+            appliedTo.set(observation, rows.id(row));
         }
-        changed.clear();
+        applied.clear();
         sealed = true;
     }
 }

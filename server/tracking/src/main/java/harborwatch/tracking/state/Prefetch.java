@@ -1,7 +1,8 @@
 package harborwatch.tracking.state;
 
+import harborwatch.tracking.filtering.Trail;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a word from each cache line that the next batch of work will need. These reads do not depend on each other,
@@ -21,51 +22,60 @@ public final class Prefetch {
     }
 
     public void forGating(IntArrayList slots) {
-        int sum = 0;
+        int sum = fetchEstimates(slots);
         for (int i = 0; i < slots.size(); i++) {
-            int slot = slots.getInt(i);
-            Track track = tracks.at(slot);
-            sum += tracks.filters.fetchMixture(slot)
-                    + tracks.detections.fetch(slot)
-                    + (track == null ? 0 : track.fetchEstimate());
+            sum += tracks.filters.fetchMixture(slots.getInt(i)) + tracks.detections.fetch(slots.getInt(i));
         }
         checksum += sum;
     }
 
-    public void forTrails(IntArrayList slots) {
+    /** With {@code toChange}, the waypoints' evidence too. */
+    public void forTrails(IntArrayList slots, boolean toChange) {
         int sum = 0;
         for (int i = 0; i < slots.size(); i++) {
-            Track track = tracks.at(slots.getInt(i));
-            sum += track == null || track.trail == null ? 0 : track.trail.fetch();
+            Trail trail = trailAt(slots.getInt(i));
+            sum += trail == null ? 0 : trail.fetchSize();
+        }
+        for (int i = 0; i < slots.size(); i++) {
+            Trail trail = trailAt(slots.getInt(i));
+            sum += trail == null ? 0 : trail.fetchEstimates() + (toChange ? trail.fetchEvidence() : 0);
         }
         checksum += sum;
     }
 
     public void forListing(IntArrayList slots) {
+        int sum = fetchEstimates(slots);
+        for (int i = 0; i < slots.size(); i++) {
+            sum += tracks.index.fetchListings(slots.getInt(i));
+        }
+        checksum += sum;
+    }
+
+    /** What {@link #forGating} leaves out. */
+    public void forUpdate(IntArrayList slots) {
         int sum = 0;
         for (int i = 0; i < slots.size(); i++) {
             Track track = tracks.at(slots.getInt(i));
-            sum += track == null ? 0 : track.fetch() + tracks.index.fetchListings(slots.getInt(i));
+            sum += track == null ? 0 : track.fetch();
+        }
+        for (int i = 0; i < slots.size(); i++) {
+            sum += tracks.filters.fetchModels(slots.getInt(i)) + tracks.index.fetchListings(slots.getInt(i));
         }
         checksum += sum;
     }
 
-    public void forUpdate(List<Track> winners) {
+    private int fetchEstimates(IntArrayList slots) {
         int sum = 0;
-        for (int i = 0; i < winners.size(); i++) {
-            int slot = winners.get(i).slot;
-            sum += winners.get(i).fetch() + tracks.filters.fetchModels(slot) + tracks.index.fetchListings(slot);
+        for (int i = 0; i < slots.size(); i++) {
+            Track track = tracks.at(slots.getInt(i));
+            sum += track == null ? 0 : track.fetchEstimate();
         }
-        checksum += sum;
+        return sum;
     }
 
-    void forRows(List<Track> changed) {
-        int sum = 0;
-        for (int i = 0; i < changed.size(); i++) {
-            Track track = changed.get(i);
-            sum += track.fetch() + tracks.filters.fetchMixture(track.slot);
-        }
-        checksum += sum;
+    private @Nullable Trail trailAt(int slot) {
+        Track track = tracks.at(slot);
+        return track == null ? null : track.trail;
     }
 
     public void forReview(IntArrayList slots, int from, int to) {

@@ -10,7 +10,6 @@ import harborwatch.tracking.filtering.Gaussian;
 import harborwatch.tracking.geometry.Numbers;
 import harborwatch.tracking.sensor.Report;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.Arrays;
 
 /**
  * Packs a track into a row, and back. The memo holds the covariance as a Cholesky factor in half floats, which is
@@ -50,9 +49,6 @@ public final class RowCodec {
     private final Tracks tracks;
     private final Gaussian belief = new Gaussian();
 
-    /** By slot: a hash of what decides on a new memo, plus the version, as of the last change. */
-    private long[] stamps = {};
-
     public RowCodec(Tracks tracks) {
         this.tracks = tracks;
     }
@@ -74,19 +70,23 @@ public final class RowCodec {
                 | (track.wasEverLive ? 1 : 0);
         long stamp = HashCommon.murmurHash3(
                 HashCommon.murmurHash3(track.id + track.identity * 31) + (period << 32 | standing));
-        if (track.slot >= stamps.length) {
-            stamps = Arrays.copyOf(stamps, 2 * track.slot + 2);
-        }
-        // A version that was published by another tracker meanwhile breaks the count.
-        boolean isAsBefore = stamps[track.slot] + 1 == stamp + track.version;
-        stamps[track.slot] = stamp + track.version;
-        if (!track.status.isFinal() && !(isAsBefore && track.isLive())) {
+        // A version that was published by another tracker meanwhile breaks the count, as does writing a row again.
+        boolean isAsBefore = track.memoStamp + 1 == stamp + track.version;
+        track.memoStamp = stamp + track.version;
+        if (track.status.isFinal()) {
+            for (int word = 0; word < TrackRows.MEMO_WORDS; word++) {
+                rows.setMemo(row, word, 0);
+            }
+        } else if (!(isAsBefore && track.isLive())) {
             writeMemo(track, rows, row);
         }
     }
 
     private static boolean flies(Track track) {
-        return track.kind == Kind.UNKNOWN && track.isLive() && track.speedMps() > SURELY_FLYING_MPS + 3 * track.errMps;
+        return track.kind == Kind.UNKNOWN
+                && track.isLive()
+                && track.isFlying()
+                && track.speedMps() > SURELY_FLYING_MPS + 3 * track.errMps;
     }
 
     private static void writeUpdate(Track track, TrackRows rows, int row) {

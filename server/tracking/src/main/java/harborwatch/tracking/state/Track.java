@@ -159,8 +159,12 @@ public final class Track extends Estimate {
     /** When its fixes last put it on an object that may have a track already. */
     public long correctedMs;
 
-    /** This step's row. */
-    public int row = NONE;
+    /** The number of its newest row, and whether it has changed since that was written; see {@link Changes}. */
+    long row = NONE;
+
+    boolean isUnwritten;
+    /** A hash of what decides on a new memo, plus the version, as of the last change. */
+    long memoStamp;
 
     /** The identity is {@link Identity#NONE} if it has been cleared. */
     public record Label(long identity, @Nullable String text) {}
@@ -172,10 +176,10 @@ public final class Track extends Estimate {
     /** Reads fields from all over the object. The JVM lays them out by size, and in this order within a size. */
     int fetch() {
         return fetchEstimate()
-                + (int) (id + hiddenAwakeMs + namedMs + correctedMs)
+                + (int) (id + hiddenAwakeMs + namedMs + row)
                 + Float.floatToRawIntBits(pullEast)
                 + missesInARow
-                + row;
+                + fixBefore;
     }
 
     /** Starts its clocks. */

@@ -1,0 +1,91 @@
+package harborwatch.tracking.association;
+
+import harborwatch.tracking.filtering.Motion;
+import harborwatch.tracking.geometry.Earth;
+import harborwatch.tracking.sensor.Report;
+import harborwatch.tracking.state.Track;
+import java.util.Arrays;
+
+/** The recent plots in one tile that no shown track explained, in the order that they came. */
+final class Strays {
+    static final int MOST = 100;
+
+    /** How far plots may be out of order. */
+    private static final int DISORDER_MS = 2_000;
+    /** A little more than any aircraft flies, to allow for the flat Earth of {@link #select}. */
+    private static final float REACH_M_PER_MS = (float) (1.02e-3 * Motion.FASTEST_AIRCRAFT_MPS);
+
+    private static final int LAT = 0;
+    private static final int LON = 1;
+    private static final int TIME = 2;
+    private static final int VARIANCE = 3;
+    private static final int STRIDE = 4;
+
+    private int[] words = {};
+    private Track[] tracks = {};
+    private int size;
+    /** The time of the last that came. */
+    long lastMs;
+
+    void add(Report plot, double variance, Track track) {
+        if (size == MOST) {
+            remove(0, MOST / 4);
+        } else if (size == tracks.length) {
+            tracks = Arrays.copyOf(tracks, Math.min(2 * size + 4, MOST));
+            words = Arrays.copyOf(words, tracks.length * STRIDE);
+        }
+        lastMs = plot.timeMs;
+        words[size * STRIDE + LAT] = plot.position.latE7;
+        words[size * STRIDE + LON] = plot.position.lonE7;
+        words[size * STRIDE + TIME] = (int) plot.timeMs;
+        words[size * STRIDE + VARIANCE] = Float.floatToRawIntBits((float) variance);
+        tracks[size++] = track;
+    }
+
+    /** Lists, newest first, those from which an aircraft may have reached a plot in time. Returns how many. */
+    int select(Report plot, int horizonMs, int[] chosen) {
+        int latE7 = plot.position.latE7;
+        int lonE7 = plot.position.lonE7;
+        float eastScale = Earth.isFlatAround(latE7, lonE7) ? 0.9f * (float) Earth.metresPerLonE7(latE7) : 0;
+        float northScale = (float) Earth.metresPerLatE7(latE7);
+        int count = 0;
+        for (int stray = size - 1; stray >= 0 && ageMs(stray, plot) <= horizonMs + DISORDER_MS; stray--) {
+            int ageMs = ageMs(stray, plot);
+            float east = (lonE7(stray) - lonE7) * eastScale;
+            float north = (latE7(stray) - latE7) * northScale;
+            float reach = REACH_M_PER_MS * ageMs;
+            // No branch: each test leaves its answer in a sign bit.
+            int isWithin = Float.floatToRawIntBits(east * east + north * north - reach * reach);
+            chosen[count] = stray;
+            count += (isWithin & -ageMs & (ageMs - horizonMs)) >>> 31;
+        }
+        return count;
+    }
+
+    int latE7(int stray) {
+        return words[stray * STRIDE + LAT];
+    }
+
+    int lonE7(int stray) {
+        return words[stray * STRIDE + LON];
+    }
+
+    int ageMs(int stray, Report plot) {
+        return (int) plot.timeMs - words[stray * STRIDE + TIME];
+    }
+
+    float variance(int stray) {
+        return Float.intBitsToFloat(words[stray * STRIDE + VARIANCE]);
+    }
+
+    /** True once its track has been shown. */
+    boolean isExplained(int stray) {
+        return tracks[stray].wasEverLive;
+    }
+
+    void remove(int from, int to) {
+        System.arraycopy(words, to * STRIDE, words, from * STRIDE, (size - to) * STRIDE);
+        System.arraycopy(tracks, to, tracks, from, size - to);
+        size -= to - from;
+    }
+}
