@@ -1,11 +1,13 @@
 package harborwatch.client;
 
 import harborwatch.client.Packet.Part;
+import harborwatch.model.ClosedAreas;
 import harborwatch.model.ObservationFormat;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 
 /**
@@ -28,6 +30,8 @@ final class Lane {
     private static final long LONGEST_WAIT_IN_OVERLOAD_MS = 250;
     private static final long OLDEST_RESEND_IN_OVERLOAD_MS = 2_000;
 
+    private static final long CLOSED_FOR_MS = 1_000;
+
     /** An answer came at {@code time}, when {@code added} fresh parts had joined. */
     private record Mark(long added, long time) {}
 
@@ -41,6 +45,9 @@ final class Lane {
     private int requests;
     private long lastRequestAt;
     private long overloadAt = Long.MIN_VALUE / 2;
+
+    private Map<Integer, ClosedAreas> closedAreas = Map.of();
+    private long closedAt;
 
     synchronized void add(Part part) {
         waitingRows += part.rows().size();
@@ -83,6 +90,16 @@ final class Lane {
 
     synchronized void onOverload(long now) {
         overloadAt = now;
+    }
+
+    synchronized void onClosedAreas(Map<Integer, ClosedAreas> byShard, long now) {
+        closedAreas = byShard;
+        closedAt = now;
+    }
+
+    /** By shard, as the last answer gave them. They lapse, since a lane that is sent nothing gets no answers. */
+    synchronized Map<Integer, ClosedAreas> closedAreas(long now) {
+        return Math.abs(now - closedAt) < CLOSED_FOR_MS ? closedAreas : Map.of();
     }
 
     /** The parts that have waited too long. */

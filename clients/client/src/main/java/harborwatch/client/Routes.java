@@ -31,8 +31,7 @@ record Routes(CellMap cells, List<Integer> workers, Map<Integer, URI> addresses)
                 addresses);
     }
 
-    int workerAt(int latE7, int lonE7) {
-        int shard = cells.ownerAt(latE7, lonE7);
+    int workerOf(int shard) {
         return shard < workers.size() ? workers.get(shard) : ANY_NODE;
     }
 }

@@ -4,8 +4,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import harborwatch.client.Packet.Part;
+import harborwatch.model.Cells;
+import harborwatch.model.ClosedAreas;
 import harborwatch.model.ObservationFormat;
 import harborwatch.model.Observations;
+import harborwatch.model.Verdict;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -13,6 +16,7 @@ import java.net.URI;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -57,7 +61,8 @@ public final class Sender implements AutoCloseable {
     /**
      * Sends a copy of a packet. Its rows for one node stay in one request, so pass a radar's sector in one call.
      * Blocks only while four million rows are unanswered. Overload is reported, not retried; it is also the
-     * verdict for rows that have queued here for a second behind a node that is answering.
+     * verdict for rows that have queued here for a second behind a node that is answering, and for those in an area
+     * that an overloaded worker has closed.
      *
      * @return fails only with a {@link RefusedException}, as for a bad token
      */
@@ -85,13 +90,27 @@ public final class Sender implements AutoCloseable {
     private void enqueue(Part part) {
         Routes current = routes;
         Observations observations = part.packet().observations;
+        // Only the worker can settle a row that is in doubt.
+        Map<Integer, ClosedAreas> closed = part.failedAttempts() == 0 ? closedAreas() : Map.of();
         var rowsByWorker = new Int2ObjectOpenHashMap<IntList>();
-        part.rows()
-                .forEach(row -> rowsByWorker
-                        .computeIfAbsent(
-                                current.workerAt(observations.latE7[row], observations.lonE7[row]),
-                                (int worker) -> new IntArrayList())
-                        .add(row));
+        int refused = 0;
+        for (int i = 0; i < part.rows().size(); i++) {
+            int row = part.rows().getInt(i);
+            long leaf = Cells.leafAt(observations.latE7[row], observations.lonE7[row]);
+            int shard = current.cells().ownerOf(leaf);
+            if (!closed.isEmpty()
+                    && closed.getOrDefault(shard, ClosedAreas.NONE).refuses(observations, row, leaf)) {
+                part.packet().record(row, Verdict.OVERLOAD, "the worker for this area has no time for it");
+                refused++;
+            } else {
+                rowsByWorker
+                        .computeIfAbsent(current.workerOf(shard), (int worker) -> new IntArrayList())
+                        .add(row);
+            }
+        }
+        if (refused > 0) {
+            part.packet().settled(refused);
+        }
         rowsByWorker.forEach((worker, rows) -> {
             Lane lane = lanes.computeIfAbsent(worker, id -> new Lane());
             for (int from = 0; from < rows.size(); from += ObservationFormat.MAX_PER_REQUEST) {
@@ -99,6 +118,12 @@ public final class Sender implements AutoCloseable {
                 lane.add(part.withRows(rows.subList(from, to)));
             }
         });
+    }
+
+    private Map<Integer, ClosedAreas> closedAreas() {
+        var byShard = new HashMap<Integer, ClosedAreas>();
+        lanes.values().forEach(lane -> byShard.putAll(lane.closedAreas(clock.millis())));
+        return byShard;
     }
 
     private void dispatch() {
@@ -126,6 +151,14 @@ public final class Sender implements AutoCloseable {
         var _ = watchdog.watch(node, exchange, shipment.failedAttempts())
                 .whenComplete((reply, failure) -> {
                     lane.onRequestEnded(failure == null && reply.statusCode() < 500, clock.millis());
+                    if (failure == null) {
+                        lane.onClosedAreas(
+                                reply.headers()
+                                        .firstValue(ClosedAreas.HEADER)
+                                        .map(ClosedAreas::fromHeader)
+                                        .orElse(Map.of()),
+                                clock.millis());
+                    }
                     if (failure == null && reply.statusCode() == 200) {
                         lane.detour.onAnswer(isDetour, monotonicMs() - sentAtMs, monotonicMs());
                     }

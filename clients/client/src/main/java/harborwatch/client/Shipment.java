@@ -2,6 +2,7 @@ package harborwatch.client;
 
 import harborwatch.client.Packet.Part;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.ClosedAreas;
 import harborwatch.model.ObservationCodec;
 import harborwatch.model.ObservationFormat;
 import harborwatch.model.ObservationJson;
@@ -123,6 +124,7 @@ final class Shipment {
 
     private static HttpRequest post(HttpRequest.Builder request, String type, byte[] body, int length) {
         return request.header("Content-Type", type)
+                .header(ClosedAreas.HEADER, "?")
                 .POST(HttpRequest.BodyPublishers.ofByteArray(body, 0, length))
                 .build();
     }

@@ -10,6 +10,8 @@ import com.sun.net.httpserver.HttpHandler;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.CellMap;
+import harborwatch.model.Cells;
+import harborwatch.model.ClosedAreas;
 import harborwatch.model.ObservationCodec;
 import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
@@ -17,6 +19,7 @@ import java.io.IOException;
 import java.net.http.HttpClient;
 import java.time.Instant;
 import java.util.Base64;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -192,6 +195,26 @@ class SenderTest {
         Receipt receipt = sender.send(packet(1)).join();
         assertThat(receipt.verdict(0)).isNull();
         assertThat(receipt.detail(0)).contains("no quorum");
+    }
+
+    @Test
+    void rowsInAClosedAreaAreRefusedUnsentUntilThatLapses() {
+        var bits = new BitSet();
+        bits.set(ClosedAreas.bit(ClosedAreas.areaOf(Cells.leafAt(0, 10_000_000)), false));
+        bothNodes(exchange -> {
+            exchange.getResponseHeaders()
+                    .add(ClosedAreas.HEADER, ClosedAreas.toHeader(Map.of(0, new ClosedAreas(bits))));
+            save(exchange);
+        });
+        assertThat(sender.send(packet(3)).join().saved()).isEqualTo(3);
+
+        Receipt receipt = sender.send(packet(3)).join();
+        assertThat(IntStream.range(0, 3).mapToObj(receipt::verdict))
+                .containsExactly(Verdict.SAVED, Verdict.OVERLOAD, Verdict.SAVED);
+        assertThat(received).map(Observations::size).containsExactly(3, 2);
+
+        now.addAndGet(1_000);
+        assertThat(sender.send(packet(3)).join().saved()).isEqualTo(3);
     }
 
     @Test

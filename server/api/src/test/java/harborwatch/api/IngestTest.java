@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harborwatch.api.http.Limits;
 import harborwatch.api.http.Replies;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.ClosedAreas;
 import harborwatch.model.Identity;
 import harborwatch.model.ObservationCodec;
 import harborwatch.model.ObservationFormat;
@@ -20,6 +21,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
@@ -158,6 +160,18 @@ class IngestTest {
         assertThat(postBinary(new byte[] {99}).statusCode()).isEqualTo(429);
         server.hasCredit = true;
         assertThat(post(line("r", 1)).body()).startsWith("{\"saved\":1,");
+    }
+
+    @Test
+    void closedAreasAreToldToThoseWhoAskEvenWithA429() {
+        var asking =
+                server.post("/v1/observations", TestServer.ADMIN, line("r", 1)).header(ClosedAreas.HEADER, "?");
+        assertThat(server.send(asking).headers().firstValue(ClosedAreas.HEADER)).isEmpty();
+        server.closedAreas = Map.of(3, ClosedAreas.fromBytes(new byte[] {1}));
+        assertThat(post(line("r", 1)).headers().firstValue(ClosedAreas.HEADER)).isEmpty();
+        assertThat(server.send(asking).headers().firstValue(ClosedAreas.HEADER)).hasValue("3:AQ==");
+        server.hasCredit = false;
+        assertThat(server.send(asking).headers().firstValue(ClosedAreas.HEADER)).hasValue("3:AQ==");
     }
 
     @Test

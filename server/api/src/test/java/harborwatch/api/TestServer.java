@@ -11,6 +11,7 @@ import harborwatch.api.ingest.IngestEndpoints;
 import harborwatch.api.monitoring.MonitoringEndpoints;
 import harborwatch.api.sensors.SensorLedger;
 import harborwatch.api.tokens.TokenEndpoints;
+import harborwatch.model.ClosedAreas;
 import harborwatch.model.Observations;
 import harborwatch.stream.gateway.Outcome;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -23,6 +24,7 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +35,7 @@ import tools.jackson.databind.JsonNode;
 /** The real server on a free port, with workers that the test plays. */
 final class TestServer implements AutoCloseable {
     public volatile boolean hasCredit = true;
+    public volatile Map<Integer, ClosedAreas> closedAreas = Map.of();
     static final String ADMIN = Tokens.mint();
     static final String OTHER_NODE = "http://127.0.0.1:9";
     static final Limits ROOMY = Limits.forHeap(1L << 30);
@@ -62,6 +65,7 @@ final class TestServer implements AutoCloseable {
                 new IngestEndpoints(
                         recorded,
                         _ -> hasCredit,
+                        _ -> closedAreas,
                         new SensorLedger(limits.sensors(), InstantSource.system()),
                         limits,
                         metrics),

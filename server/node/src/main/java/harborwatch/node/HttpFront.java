@@ -73,7 +73,13 @@ final class HttpFront implements AutoCloseable {
                 metrics);
         NodeConfig.Chart chart = config.chart();
         endpoints = List.of(
-                new IngestEndpoints(data.router()::submit, data.router()::hasCredit, ledger, limits, metrics),
+                new IngestEndpoints(
+                        data.router()::submit,
+                        data.router()::hasCredit,
+                        data.router()::closedAreas,
+                        ledger,
+                        limits,
+                        metrics),
                 new PictureEndpoints(data.picture()),
                 new SearchEndpoint(data.picture(), data.history()::tracksOf, data.names()),
                 new BackupEndpoints(

@@ -7,6 +7,7 @@ import harborwatch.api.http.Limits;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.api.sensors.SensorLedger;
+import harborwatch.model.ClosedAreas;
 import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
 import harborwatch.stream.gateway.Outcome;
@@ -14,7 +15,9 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.vertx.core.Future;
 import io.vertx.ext.web.RoutingContext;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 
 /** {@code POST /v1/observations}: read and check the lines, hand them to their workers, account for each. */
@@ -23,6 +26,7 @@ public final class IngestEndpoints implements Endpoints {
 
     private final Workers workers;
     private final IntPredicate hasCredit;
+    private final IntFunction<Map<Integer, ClosedAreas>> closedAreas;
     private final SensorLedger sensors;
     private final MemoryBudget budget;
     private final IngestMetrics metrics;
@@ -33,9 +37,15 @@ public final class IngestEndpoints implements Endpoints {
     }
 
     public IngestEndpoints(
-            Workers workers, IntPredicate hasCredit, SensorLedger sensors, Limits limits, PrometheusRegistry registry) {
+            Workers workers,
+            IntPredicate hasCredit,
+            IntFunction<Map<Integer, ClosedAreas>> closedAreas,
+            SensorLedger sensors,
+            Limits limits,
+            PrometheusRegistry registry) {
         this.workers = workers;
         this.hasCredit = hasCredit;
+        this.closedAreas = closedAreas;
         this.sensors = sensors;
         budget = new MemoryBudget(limits.inFlightBytes());
         metrics = new IngestMetrics(registry, budget);
@@ -51,9 +61,19 @@ public final class IngestEndpoints implements Endpoints {
         MemoryBudget.Claim memory = budget.claim();
         Future.fromCompletionStage(Upload.receive(request, memory, hasCredit.test(Senders.idOf(request))))
                 .compose(submission -> save(request, submission))
+                .andThen(_ -> tellClosedAreas(request))
                 .compose(submission -> Replies.send(request, "application/json", submission.toReply()))
                 .andThen(sent -> memory.release())
                 .onFailure(request::fail);
+    }
+
+    private void tellClosedAreas(RoutingContext request) {
+        if (request.request().headers().contains(ClosedAreas.HEADER)) {
+            Map<Integer, ClosedAreas> closed = closedAreas.apply(Senders.idOf(request));
+            if (!closed.isEmpty()) {
+                request.response().putHeader(ClosedAreas.HEADER, ClosedAreas.toHeader(closed));
+            }
+        }
     }
 
     private Future<Submission> save(RoutingContext request, Submission submission) {

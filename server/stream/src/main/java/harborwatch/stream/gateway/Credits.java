@@ -1,8 +1,10 @@
 package harborwatch.stream.gateway;
 
+import harborwatch.model.ClosedAreas;
 import harborwatch.stream.message.Message.Answered;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * What each sender has unanswered at each shard, against the credit that the shard's worker last gave it. Nothing here
@@ -15,6 +17,7 @@ final class Credits {
     private static final class Account {
         long unanswered;
         int credit = Answered.USUAL_CREDIT;
+        ClosedAreas closed = ClosedAreas.NONE;
         double recentRows;
         long usedAtMs;
         long creditedAtMs;
@@ -54,6 +57,17 @@ final class Credits {
         return exhausted <= MOSTLY * all;
     }
 
+    /** By shard, for those that have lately closed any. */
+    synchronized Map<Integer, ClosedAreas> closedAreas(int sender, long nowMs) {
+        var closed = new TreeMap<Integer, ClosedAreas>();
+        bySenderAndShard.getOrDefault(sender, Map.of()).forEach((shard, account) -> {
+            if (!account.closed.isEmpty() && nowMs - account.creditedAtMs <= VALID_MS) {
+                closed.put(shard, account.closed);
+            }
+        });
+        return closed;
+    }
+
     /** Takes a negative number for rows that are no longer with the worker. */
     synchronized void addUnanswered(Part part, int rows, long nowMs) {
         Account account = account(part, nowMs);
@@ -66,9 +80,10 @@ final class Credits {
         }
     }
 
-    synchronized void grant(Part part, int credit, long nowMs) {
+    synchronized void grant(Part part, Answered answer, long nowMs) {
         Account account = account(part, nowMs);
-        account.credit = credit;
+        account.credit = answer.credit();
+        account.closed = answer.closed();
         account.creditedAtMs = nowMs;
     }
 

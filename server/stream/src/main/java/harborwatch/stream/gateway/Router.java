@@ -2,6 +2,7 @@ package harborwatch.stream.gateway;
 
 import harborwatch.model.CellMap;
 import harborwatch.model.Cells;
+import harborwatch.model.ClosedAreas;
 import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
 import harborwatch.stream.cluster.Directory;
@@ -75,6 +76,11 @@ public final class Router {
         return credits.hasRoom(sender, nowMs());
     }
 
+    /** By shard, what the workers are refusing from this sender. */
+    public Map<Integer, ClosedAreas> closedAreas(int sender) {
+        return credits.closedAreas(sender, nowMs());
+    }
+
     /**
      * Saves a batch of valid observations, which the caller must not change afterwards.
      *
@@ -84,10 +90,9 @@ public final class Router {
         if (batch.size() == 0) {
             return CompletableFuture.completedFuture(new Outcome(List.of()));
         }
-        long[] leaves = new long[batch.size()];
+        long[] leaves = Cells.leavesOf(batch);
         int[] rows = new int[batch.size()];
         for (int row = 0; row < rows.length; row++) {
-            leaves[row] = Cells.leafAt(batch.latE7[row], batch.lonE7[row]);
             rows[row] = row;
         }
         CellMap cells = directory.cells();
@@ -193,7 +198,7 @@ public final class Router {
     }
 
     private void settle(Part part, Answered answered) {
-        credits.grant(part, answered.credit(), nowMs());
+        credits.grant(part, answered, nowMs());
         var refusals = new ArrayList<Refusal>();
         for (int i = 0; i < answered.rows().length; i++) {
             int answer = answered.answers()[i];

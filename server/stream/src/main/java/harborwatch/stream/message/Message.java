@@ -1,6 +1,7 @@
 package harborwatch.stream.message;
 
 import harborwatch.model.CellMap;
+import harborwatch.model.ClosedAreas;
 import harborwatch.model.Observations;
 import harborwatch.stream.commit.Transfer;
 
@@ -39,9 +40,11 @@ public sealed interface Message {
      * The committed answer to a {@link Submit}. Rows that are not listed are saved.
      *
      * @param credit how many rows the gateway may have unanswered here for this sender
+     * @param closed what this sender need not send for now
      * @param answers for each listed row, a verdict's code, or {@link #redirectTo} a shard that should know better
      */
-    record Answered(long requestId, long sequence, long logTime, int credit, int[] rows, int[] answers)
+    record Answered(
+            long requestId, long sequence, long logTime, int credit, ClosedAreas closed, int[] rows, int[] answers)
             implements ToRouter {
         /** While a worker says nothing else. It takes a burst, and bounds what piles up for a worker that is away. */
         public static final int USUAL_CREDIT = 30_000;

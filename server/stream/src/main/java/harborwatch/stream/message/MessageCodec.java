@@ -3,6 +3,7 @@ package harborwatch.stream.message;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.CellMap;
+import harborwatch.model.ClosedAreas;
 import harborwatch.model.FormatException;
 import harborwatch.model.ObservationCodec;
 import harborwatch.model.Observations;
@@ -47,7 +48,8 @@ public final class MessageCodec {
                         .putLong(m.requestId())
                         .putVarint(m.sequence())
                         .putLong(m.logTime())
-                        .putInt(m.credit());
+                        .putInt(m.credit())
+                        .putBlob(m.closed().toBytes());
                 out.putVarint(m.rows().length).putInts(m.rows(), m.rows().length);
                 out.putInts(m.answers(), m.rows().length);
             }
@@ -125,10 +127,11 @@ public final class MessageCodec {
         long sequence = in.getVarint();
         long logTime = in.getLong();
         int credit = in.getInt();
+        ClosedAreas closed = ClosedAreas.fromBytes(in.getBlob());
         int[] rows = new int[in.getCount()];
         int[] answers = new int[rows.length];
         in.getInts(rows, rows.length);
         in.getInts(answers, rows.length);
-        return new Answered(requestId, sequence, logTime, credit, rows, answers);
+        return new Answered(requestId, sequence, logTime, credit, closed, rows, answers);
     }
 }

@@ -1,5 +1,6 @@
 package harborwatch.stream.shard;
 
+import harborwatch.model.ClosedAreas;
 import harborwatch.model.Verdict;
 import harborwatch.stream.message.Message.Answered;
 import harborwatch.stream.message.Message.Submit;
@@ -24,6 +25,7 @@ final class FairQueue {
     /** A new worker runs code that is not compiled yet, which doing the work cures. */
     private static final long COLD_FOR_MS = 10_000;
 
+    private static final double RECENT_MS = 300;
     private static final long FORGET_SENDER_AFTER_MS = 10_000;
 
     private final Map<Integer, SenderQueue> senders = new TreeMap<>();
@@ -32,6 +34,7 @@ final class FairQueue {
     private double virtualMs;
 
     private double predictedMs;
+    private double recentIdleMs;
     private long lastEventMs;
     private long awakeMs;
     private long warmAtMs = Long.MAX_VALUE;
@@ -48,7 +51,7 @@ final class FairQueue {
         if (awakeMs < warmAtMs) {
             queue.allowBurst();
         }
-        queue.add(new Batch(submit, nowMs), logTime, virtualMs, awakeMs);
+        queue.add(new Batch(submit, nowMs, logTime), virtualMs, awakeMs);
     }
 
     boolean isEmpty() {
@@ -94,18 +97,32 @@ final class FairQueue {
     /** Charges the step to its senders, in proportion to what their rows were expected to cost. */
     void onStepDone(double tookMs, long nowMs) {
         advanceTo(nowMs);
-        double sumOfSquares = served.stream()
-                .mapToDouble(queue -> queue.predictedMs() * queue.predictedMs())
-                .sum();
-        served.forEach(queue -> queue.endStep(tookMs, predictedMs, sumOfSquares, awakeMs));
+        double elapsedMs = (double) (awakeMs - stepEndedAtMs);
+        double fading = StrictMath.exp(-elapsedMs / RECENT_MS);
+        recentIdleMs = recentIdleMs * fading + Math.max(0, elapsedMs - tookMs);
+        double sumOfSquares = 0;
+        for (SenderQueue queue : served) {
+            sumOfSquares += queue.predictedMs() * queue.predictedMs();
+        }
+        double mostMs = 0;
+        for (SenderQueue queue : served) {
+            queue.charge(tookMs, predictedMs, sumOfSquares, fading);
+            mostMs = Math.max(mostMs, queue.recentMs());
+        }
+        for (SenderQueue queue : served) {
+            // It could have had the idle time, and drawn level with the sender who had most.
+            queue.endStep(tookMs, elapsedMs, recentIdleMs + (mostMs - queue.recentMs()) / 2, awakeMs);
+        }
         served.clear();
         stepEndedAtMs = awakeMs;
     }
 
-    /** How many rows one gateway may have unanswered for a sender. */
-    int credit(int sender) {
-        SenderQueue queue = senders.get(sender);
-        return queue == null ? Answered.USUAL_CREDIT : queue.credit();
+    /** The answer also says how much more its sender may send, and from where. */
+    Answered answer(Batch batch, long sequence, long logTime) {
+        SenderQueue queue = senders.get(batch.submit.sender());
+        return queue == null
+                ? batch.answer(sequence, logTime, Answered.USUAL_CREDIT, ClosedAreas.NONE)
+                : batch.answer(sequence, logTime, queue.credit(), queue.closed());
     }
 
     Stream<Batch> waiting() {

@@ -1,9 +1,9 @@
 package harborwatch.stream.shard;
 
+import harborwatch.model.ClosedAreas;
 import harborwatch.model.Verdict;
 import harborwatch.stream.message.Message.Answered;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.stream.Stream;
@@ -18,14 +18,18 @@ final class SenderQueue {
 
     private static final long LIVE_DELAY_MS = 1_000;
     private static final long STANDING_DELAY_MS = 300;
-    /** Credit aims at a delay. A row is refused once it has waited this much longer. */
+    /** Whatever its rank, a row is refused once it has waited this much longer than a live queue or a burst may be. */
     private static final long GRACE_MS = 400;
     /** A shorter wait limits no credit. */
     private static final long HARMLESS_DELAY_MS = 150;
 
     private static final long OLD_AFTER_MS = 1_000;
     private static final long MEMORY_MS = 1_000;
-    private static final double OVERDRAFT = 1.25;
+    /** A queue that is too long is trimmed to this much work. Less would cut into every radar's burst. */
+    private static final long TRIMMED_MS = 500;
+    /** A gateway refuses blindly. So it lets this many times more through than is served, for the worker to choose from. */
+    private static final int ROOM_TO_CHOOSE = 6;
+
     private static final int FEWEST_ROWS = 32;
     /** A step's upkeep looks like the cost of its rows. With fewer than these, it would make them ever dearer, and fewer. */
     private static final int USEFUL_ROWS = 1_000;
@@ -34,50 +38,41 @@ final class SenderQueue {
     /** Dear, since a step that is too short costs little. */
     private static final double FIRST_MS_PER_ROW = 0.5;
 
-    private record Queued(Batch batch, long sinceMs, long targetDelayMs) {}
+    private record Queued(Batch batch, long sinceMs, long longestDelayMs) {}
 
     private final Deque<Queued> queue = new ArrayDeque<>();
-    private final List<Batch> beyondCredit = new ArrayList<>();
+    private final Triage triage = new Triage();
     private int waitingRows;
     private int takenRows;
     private double msPerRow = FIRST_MS_PER_ROW;
     private double usedMs;
+    private double recentMs;
     private long activeAtMs;
     private boolean inBurst;
     private long standingUntilMs;
     private boolean backlogged;
-    private boolean limited;
     private int gateways = 1;
     private int credit = Answered.USUAL_CREDIT;
     // The rate at which it is served while it is backlogged. Both fade.
     private double servedRows;
     private double servedMs;
 
-    void add(Batch batch, long logTime, double virtualMs, long nowMs) {
+    void add(Batch batch, double virtualMs, long nowMs) {
         if (queue.isEmpty()) {
             usedMs = Math.max(usedMs, virtualMs);
             activeAtMs = nowMs;
         }
-        // A gateway cannot refuse unread a body that is also for other shards.
-        if (limited && waitingRows > OVERDRAFT * credit && batch.rows() > 0) {
-            beyondCredit.add(batch);
-            return;
-        }
-        inBurst |= isMostlyOld(batch, logTime);
-        queue.add(new Queued(batch, nowMs, targetDelayMs(nowMs)));
-        waitingRows += batch.rows();
+        triage.screen(batch);
+        inBurst |= isMostlyOld(batch);
+        queue.add(new Queued(batch, nowMs, longestDelayMs()));
+        waitingRows += batch.wantedRows();
     }
 
     /** Refuses what is overdue. Not after a step that left nothing behind: then the worker was away, not overloaded. */
     void beginStep(List<Slice> slices, long nowMs) {
         takenRows = 0;
-        for (Batch batch : beyondCredit) {
-            slices.add(new Slice(batch, 0, batch.rows(), Verdict.OVERLOAD));
-            batch.next = batch.rows();
-        }
-        beyondCredit.clear();
         while (backlogged && !queue.isEmpty() && isOverdue(queue.getFirst(), nowMs)) {
-            slices.add(next(Integer.MAX_VALUE, Verdict.OVERLOAD));
+            addNext(slices, Integer.MAX_VALUE, Verdict.OVERLOAD);
         }
     }
 
@@ -86,14 +81,15 @@ final class SenderQueue {
         double useful = Math.clamp(HARMLESS_DELAY_MS / msPerRow, FEWEST_ROWS, USEFUL_ROWS);
         int room = (int) Math.min(budgetRows, Math.max(useful, budgetMs / msPerRow));
         while (!queue.isEmpty() && takenRows < room) {
-            slices.add(next(room - takenRows, ifNew));
-            takenRows += slices.getLast().rows();
+            takenRows += addNext(slices, room - takenRows, ifNew);
         }
         return takenRows;
     }
 
     /** Corrects the cost of a row by normalised least mean squares, in logarithms. */
-    void endStep(double stepMs, double predictedStepMs, double sumOfSquares, long nowMs) {
+    void charge(double stepMs, double predictedStepMs, double sumOfSquares, double fading) {
+        // A step with no rows is all upkeep, which no sender could have used.
+        recentMs = recentMs * fading + stepMs * (predictedStepMs > 0 ? predictedMs() / predictedStepMs : 1);
         if (takenRows > 0) {
             double share = predictedMs() / predictedStepMs;
             double error = Math.clamp(stepMs / predictedStepMs, 1.0 / 8, 64);
@@ -104,13 +100,21 @@ final class SenderQueue {
             msPerRow = Math.max(
                     msPerRow * StrictMath.pow(error, gain * predictedMs() * predictedStepMs / sumOfSquares), 1e-4);
         }
-        double fading = backlogged ? StrictMath.exp((double) (activeAtMs - nowMs) / MEMORY_MS) : 0;
+    }
+
+    /** The sender has lately left {@code spareMs} unused, beside its {@link #recentMs}. */
+    void endStep(double stepMs, double elapsedMs, double spareMs, long nowMs) {
+        double fading =
+                backlogged || triage.isClosing() ? StrictMath.exp((double) (activeAtMs - nowMs) / MEMORY_MS) : 0;
         servedRows = servedRows * fading + takenRows;
         servedMs = servedMs * fading + (backlogged ? (double) (nowMs - activeAtMs) : stepMs);
         activeAtMs = nowMs;
         backlogged = !queue.isEmpty();
         inBurst &= backlogged;
-        setCredit(backlogged ? nowMs - queue.getFirst().sinceMs() : 0, nowMs);
+        long delayMs = backlogged ? nowMs - queue.getFirst().sinceMs() : 0;
+        double spare = !backlogged && spareMs > 0 ? spareMs / (spareMs + recentMs) : 0;
+        triage.steer(Math.min(delayMs, TRIMMED_MS) - HARMLESS_DELAY_MS, spare, elapsedMs);
+        limit(delayMs, nowMs);
     }
 
     void allowBurst() {
@@ -134,6 +138,10 @@ final class SenderQueue {
         return usedMs;
     }
 
+    double recentMs() {
+        return recentMs;
+    }
+
     double waitingMs() {
         return waitingRows * msPerRow;
     }
@@ -147,53 +155,76 @@ final class SenderQueue {
         return credit / gateways;
     }
 
-    Stream<Batch> waiting() {
-        return Stream.concat(queue.stream().map(Queued::batch), beyondCredit.stream());
+    ClosedAreas closed() {
+        return triage.closed();
     }
 
-    private void setCredit(long delayMs, long nowMs) {
-        if (delayMs > targetDelayMs(nowMs) * (nowMs < standingUntilMs ? 0.5 : 1)) {
+    Stream<Batch> waiting() {
+        return queue.stream().map(Queued::batch);
+    }
+
+    private void limit(long delayMs, long nowMs) {
+        boolean tooLong = delayMs > targetDelayMs(nowMs);
+        if (tooLong || triage.isClosing() || (nowMs < standingUntilMs && delayMs > HARMLESS_DELAY_MS)) {
             standingUntilMs = nowMs + STANDING_FOR_MS;
         }
-        limited = backlogged && (delayMs > HARMLESS_DELAY_MS || nowMs < standingUntilMs) && servedRows > 0;
-        credit = limited
-                ? (int) (servedRows / servedMs * (double) (targetDelayMs(nowMs) + HARMLESS_DELAY_MS))
-                : (int) Math.max(Answered.USUAL_CREDIT, BURST_DELAY_MS / msPerRow);
-        gateways = limited
-                ? Math.max(1, (int) waiting()
-                        .mapToInt(batch -> batch.submit.replyNode())
-                        .distinct()
-                        .count())
-                : 1;
+        boolean limited = servedRows > 0
+                && (triage.isClosing() || (backlogged && (delayMs > HARMLESS_DELAY_MS || nowMs < standingUntilMs)));
+        if (!limited) {
+            credit = (int) Math.max(Answered.USUAL_CREDIT, BURST_DELAY_MS / msPerRow);
+            gateways = 1;
+            return;
+        }
+        double rowsPerMs = servedRows / Math.max(servedMs, 1);
+        int keptRows = (int) (rowsPerMs * TRIMMED_MS);
+        if (tooLong && waitingRows > keptRows) {
+            triage.trim(waiting().toList(), keptRows, rowsPerMs * (double) delayMs);
+            waitingRows = waiting().mapToInt(Batch::wantedRows).sum();
+        }
+        credit = (int) (rowsPerMs * (double) creditMs(delayMs, nowMs));
+        gateways = Math.max(1, (int)
+                waiting().mapToInt(batch -> batch.submit.replyNode()).distinct().count());
+    }
+
+    /** Enough for a queue to pass its limit. One that stands is held at its limit, unless there is something to choose. */
+    private long creditMs(long delayMs, long nowMs) {
+        if (triage.hasChoice()) {
+            return targetDelayMs(nowMs) + ROOM_TO_CHOOSE * (delayMs + HARMLESS_DELAY_MS);
+        }
+        return nowMs < standingUntilMs ? STANDING_DELAY_MS : longestDelayMs() + HARMLESS_DELAY_MS;
     }
 
     private boolean isOverdue(Queued head, long nowMs) {
-        return nowMs - head.sinceMs() > Math.max(head.targetDelayMs(), targetDelayMs(nowMs)) + GRACE_MS;
+        return nowMs - head.sinceMs() > Math.max(head.longestDelayMs(), longestDelayMs()) + GRACE_MS;
     }
 
     private long targetDelayMs(long nowMs) {
-        if (nowMs < standingUntilMs) {
-            return STANDING_DELAY_MS;
-        }
+        return nowMs < standingUntilMs ? STANDING_DELAY_MS : longestDelayMs();
+    }
+
+    private long longestDelayMs() {
         return inBurst ? BURST_DELAY_MS : LIVE_DELAY_MS;
     }
 
-    private Slice next(int mostRows, Verdict ifNew) {
+    /** Returns how many rows it took that were not shed. */
+    private int addNext(List<Slice> slices, int mostRows, Verdict ifNew) {
         Batch batch = queue.getFirst().batch();
-        var slice = new Slice(batch, batch.next, batch.next + Math.min(mostRows, batch.rows() - batch.next), ifNew);
-        batch.next = slice.to();
-        waitingRows -= slice.rows();
+        boolean wanted = batch.nextWanted(batch.next) == batch.next;
+        Slice slice = batch.take(mostRows, ifNew);
+        slices.add(slice);
         if (slice.isLast()) {
             queue.removeFirst();
         }
-        return slice;
+        int rows = wanted ? slice.rows() : 0;
+        waitingRows -= rows;
+        return rows;
     }
 
-    private static boolean isMostlyOld(Batch batch, long logTime) {
+    private static boolean isMostlyOld(Batch batch) {
         long[] times = batch.submit.observations().time;
         int old = 0;
         for (int row = 0; row < batch.rows(); row++) {
-            old += times[row] < logTime - OLD_AFTER_MS ? 1 : 0;
+            old += times[row] < batch.logTime - OLD_AFTER_MS ? 1 : 0;
         }
         return 3 * old > batch.rows();
     }

@@ -133,9 +133,8 @@ final class Worker {
             batch.noteCommitted(reply.rows(), reply.answers());
             if (reply.slice().isLast()) {
                 meter.noteLag(progressAtMs - batch.arrivedAtMs);
-                int credit = queue.credit(batch.submit.sender());
                 context.network()
-                        .send(batch.submit.replyNode(), batch.answer(record.sequence, commit.logTime(), credit));
+                        .send(batch.submit.replyNode(), queue.answer(batch, record.sequence, commit.logTime()));
             }
         }
         outgoing.onCommit(record.announced);

@@ -3,6 +3,7 @@ package harborwatch.stream.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.CellMap;
+import harborwatch.model.ClosedAreas;
 import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
 import harborwatch.stream.cluster.Directory.Leader;
@@ -103,7 +104,8 @@ class RouterTest {
     }
 
     private void answer(int[] rows, int... answers) {
-        router.receive(new Answered(sent.getLast().requestId(), 1, 0, Integer.MAX_VALUE, rows, answers));
+        router.receive(
+                new Answered(sent.getLast().requestId(), 1, 0, Integer.MAX_VALUE, ClosedAreas.NONE, rows, answers));
     }
 
     private static Observations twoReports() {

@@ -1,6 +1,12 @@
 package harborwatch.stream.shard;
 
 import harborwatch.model.CellMap;
+import harborwatch.model.Cells;
+import harborwatch.model.ClosedAreas;
+import harborwatch.model.Condition;
+import harborwatch.model.Emergency;
+import harborwatch.model.Identity;
+import harborwatch.model.NavStatus;
 import harborwatch.model.Observations;
 import harborwatch.stream.cluster.SoleNodeDirectory;
 import harborwatch.stream.gateway.Outcome;
@@ -11,16 +17,22 @@ import harborwatch.tracking.Tracking;
 import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /** A real router and worker under simulated time, with a tracker that only takes time. */
 final class LoadRig {
     private static final double MS_PER_ROW = 0.1;
     private static final long COMMIT_MS = 4;
+
+    /** Longitudes on the equator, a degree apart. */
+    private static final int[] PLACES =
+            IntStream.range(0, 60).map(area -> area * 10_000_000).toArray();
 
     private record Event(long atMs, Runnable action) {}
 
@@ -46,12 +58,19 @@ final class LoadRig {
         shard.replica.onLeader(term);
     }
 
-    /** One sender, whose requests come at random moments and in random sizes. */
+    /** One sensor, whose requests come at random moments and in random sizes. It has a sender to itself unless told. */
     final class Feed {
         int rowsPerSecond;
         double cost = 1;
         long ageMs;
         int longestUploadMs;
+        int firstArea;
+        int areas = 1;
+        boolean sendsFixes;
+        Emergency emergency = Emergency.NONE;
+        boolean heedsClosedAreas;
+        final long[] offeredByArea = new long[PLACES.length];
+        final long[] savedByArea = new long[PLACES.length];
         long saved;
         long refusedUnread;
         long refusedByWorker;
@@ -59,14 +78,28 @@ final class LoadRig {
         Outcome lastAnswer = new Outcome(List.of());
 
         private final int id = feeds.size();
+        private int sender = id;
         private long seq;
         private double owedRows;
+
+        Feed covering(int first, int count) {
+            firstArea = first;
+            areas = count;
+            return this;
+        }
+
+        Feed sentBy(Feed other) {
+            sender = other.sender;
+            return this;
+        }
 
         long refused() {
             return refusedUnread + refusedByWorker;
         }
 
         void resetCounts() {
+            Arrays.fill(offeredByArea, 0);
+            Arrays.fill(savedByArea, 0);
             saved = 0;
             refusedUnread = 0;
             refusedByWorker = 0;
@@ -75,13 +108,24 @@ final class LoadRig {
 
         Observations send(int rows) {
             var batch = new Observations(0);
-            if (!router.hasCredit(id)) {
-                refusedUnread += rows;
-                return batch;
-            }
+            boolean hasCredit = router.hasCredit(sender);
+            ClosedAreas closed =
+                    heedsClosedAreas ? router.closedAreas(sender).getOrDefault(0, ClosedAreas.NONE) : ClosedAreas.NONE;
+            var made = new Observations(rows);
             String sensor = Integer.toString(id);
-            while (batch.size() < rows) {
-                batch.add(sensor, seq++, nowMs - ageMs, 0, 0);
+            for (int row = 0; row < rows; row++) {
+                int area = firstArea + (int) (seq % areas);
+                made.add(sensor, seq++, nowMs - ageMs, 0, PLACES[area]);
+                made.identity[row] = sendsFixes ? Identity.mmsi(240_000_000) : Identity.NONE;
+                made.condition[row] = Condition.of(emergency, NavStatus.UNKNOWN, Double.NaN);
+                offeredByArea[area]++;
+                if (hasCredit && !closed.refuses(made, row, Cells.leafAt(0, PLACES[area]))) {
+                    batch.add(made, row);
+                }
+            }
+            refusedUnread += rows - batch.size();
+            if (batch.size() == 0) {
+                return batch;
             }
             if (longestUploadMs == 0) {
                 submit(batch);
@@ -93,9 +137,13 @@ final class LoadRig {
 
         void submit(Observations batch) {
             long sentAtMs = nowMs;
-            var _ = router.submit(id, batch).whenComplete((outcome, failure) -> {
+            var _ = router.submit(sender, batch).whenComplete((outcome, failure) -> {
                 int refused = failure == null ? outcome.refusals().size() : batch.size();
                 lastAnswer = failure == null ? outcome : lastAnswer;
+                if (failure == null) {
+                    IntStream.range(0, batch.size()).forEach(row -> savedByArea[areaOf(batch, row)]++);
+                    outcome.refusals().forEach(refusal -> savedByArea[areaOf(batch, refusal.row())]--);
+                }
                 saved += batch.size() - refused;
                 refusedByWorker += refused;
                 longestWaitMs = refused == batch.size() ? longestWaitMs : Math.max(longestWaitMs, nowMs - sentAtMs);
@@ -109,6 +157,10 @@ final class LoadRig {
                 owedRows %= 1;
             }
         }
+    }
+
+    private static int areaOf(Observations batch, int row) {
+        return Arrays.binarySearch(PLACES, batch.lonE7[row]);
     }
 
     Feed feed(int rowsPerSecond) {
