@@ -90,7 +90,7 @@ def audit_remote(options: Namespace) -> None:
 
 def main() -> int:
     options = parse()
-    if any(name.endswith("-link") for name in options.faults):
+    if any(name.endswith(("partition", "-link")) for name in options.faults):
         links.isolate()
     if options.run:
         if options.folder.exists():

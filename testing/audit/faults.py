@@ -271,6 +271,7 @@ FAULTS: dict[str, Callable[[Faults, list[int]], None]] = {
 CRASHES = list(FAULTS)
 FAULTS |= {
     "backup": Faults.back_up,
+    "partition": lambda faults, victims: faults.impair(victims, "drop", links.PEER_PORTS, links.LOG_PORTS),
     "peer-link": lambda faults, victims: faults.impair(victims, "drop", links.PEER_PORTS),
     "log-link": lambda faults, victims: faults.impair(victims, "drop", links.LOG_PORTS),
     "slow-link": lambda faults, victims: faults.impair(victims, links.TRICKLE, links.PEER_PORTS, links.LOG_PORTS),
@@ -281,5 +282,5 @@ FAULTS |= {
 }
 SUITES = {
     "crashes": CRASHES,
-    "ailments": ["backup", "peer-link", "log-link", "slow-link", "slow-cpu", "wrong-clock", "most-clocks", "backup"],
+    "ailments": ["backup", "partition", "peer-link", "log-link", "slow-link", "slow-cpu", "wrong-clock", "most-clocks", "backup"],
 }
