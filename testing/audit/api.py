@@ -9,6 +9,8 @@ from dataclasses import dataclass
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from urllib.parse import urlsplit
 
+from audit.binary import OBSERVATIONS_TYPE
+
 NO_REPLY = 0
 KEEPALIVE_S = 5
 GZIP_FORMAT = 16 + zlib.MAX_WBITS
@@ -26,18 +28,20 @@ class Api:
 
     @contextmanager
     def open(
-        self, node: int, path: str, timeout_s: float, body: bytes | None = None, gzip: bool = False
+        self, node: int, path: str, timeout_s: float, body: bytes | None = None, gzip: bool = False, method: str = ""
     ) -> Iterator[HTTPResponse]:
         headers = {"Authorization": f"Bearer {self.token}", "Accept-Encoding": "gzip" if gzip else "identity"}
+        if body and not body.startswith(b"{"):
+            headers["Content-Type"] = OBSERVATIONS_TYPE
         with closing(self._connect(self.urls[node % len(self.urls)], timeout_s)) as connection:
-            connection.request("GET" if body is None else "POST", path, body, headers)
+            connection.request(method or ("GET" if body is None else "POST"), path, body, headers)
             _keep_alive(connection.sock)
             with connection.getresponse() as response:
                 yield response
 
-    def ask(self, node: int, path: str, timeout_s: float, body: bytes | None = None) -> tuple[int, bytes]:
+    def ask(self, node: int, path: str, timeout_s: float, body: bytes | None = None, method: str = "") -> tuple[int, bytes]:
         try:
-            with self.open(node, path, timeout_s, body) as response:
+            with self.open(node, path, timeout_s, body, method=method) as response:
                 return response.status, response.read()
         except BROKEN:
             return NO_REPLY, b""

@@ -201,6 +201,7 @@ class Faults:
                 self._log.write("failure", what="restore")
             api = replace(new.api(), token=old.api().token)
             Archivist(api, self._log).everything(self._began, saved_by=self._backed_up)
+            Archivist(api, self._log).by_index(self._began, saved_by=self._backed_up)
             self._archivist.trails(api)
         finally:
             new.stop()

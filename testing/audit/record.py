@@ -83,9 +83,12 @@ class ReadBack(NamedTuple):
     box: Box
     span: tuple[int, int]
     lines: list[Json]
+    only: Json = {}
+    """The fields that were asked for by value."""
 
     def covers(self, report: Json) -> bool:
-        return self.span[0] <= report["time"] <= self.span[1] and self.box.holds(report["lat"], report["lon"])
+        inside = self.span[0] <= report["time"] <= self.span[1] and self.box.holds(report["lat"], report["lon"])
+        return inside and all(report.get(name) == value for name, value in self.only.items())
 
 
 @dataclass
@@ -106,6 +109,8 @@ class Record:
     trails: dict[str, list[Json]] = field(default_factory=dict)
     """The replies to each request, in order."""
     failures: list[str] = field(default_factory=list)
+    barred: list[tuple[float, str, int]] = field(default_factory=list)
+    """The time, kind and status of each request that had to be turned away."""
     upgraded: float = 0
     resumes: int = 0
     faults: int = 0
@@ -152,7 +157,10 @@ def load(folder: Path) -> Record:
                 found = next(map(_update, event["lines"]), None)
                 record.lookups.append(Lookup(event["track"], event["asked"], event["at"], found))
             case "observations":
-                record.read_backs.append(ReadBack(event["saved_by"], Box(*event["box"]), event["span"], event["lines"]))
+                asked = event["saved_by"], Box(*event["box"]), event["span"]
+                record.read_backs.append(ReadBack(*asked, event["lines"], event.get("only", {})))
+            case "barred":
+                record.barred.append((event["at"], event["what"], event["status"]))
             case "trail":
                 record.trails.setdefault(event["path"], []).append(event["lines"][0])
             case "failure":

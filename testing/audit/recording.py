@@ -10,7 +10,9 @@ from audit.api import Api
 from audit.clients.archivist import Archivist
 from audit.clients.officer import Officer
 from audit.clients.reader import Reader
+from audit.clients.sampler import Sampler
 from audit.clients.sender import Sender
+from audit.clients.warden import Warden
 from audit.log import Log
 
 HEAD_START_S = 4
@@ -34,6 +36,8 @@ def recording(api: Api, folder: Path, seed: int) -> Iterator[None]:
     for node in range(len(api.urls)):
         readers.append(start("pinned", Reader(api, Log(folder, f"stream-node-{node + 1}")).pinned, stop_reading, node))
         readers.append(start("officer", Officer(api, Log(folder, f"officer-{node + 1}"), node).run, stop_reading))
+    readers.append(start("sampler", Sampler(api, Log(folder, "stream-binary")).run, stop_reading))
+    readers.append(start("warden", Warden(api, Log(folder, "warden")).run, stop_reading))
     archivist, began = Archivist(api, Log(folder, "archivist")), time.time()
     readers.append(start("archivist", archivist.run, stop_reading))
     time.sleep(HEAD_START_S)
@@ -48,3 +52,4 @@ def recording(api: Api, folder: Path, seed: int) -> Iterator[None]:
         if client.exitcode:
             raise RuntimeError(f"the {client.name} client failed, so the record is incomplete")
     archivist.everything(began)
+    archivist.by_index(began)

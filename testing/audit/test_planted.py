@@ -40,6 +40,7 @@ def sound_record() -> Record:
         lookups=[Lookup("a", 10.5, 10.6, update(11)._replace(applied=()))],
         read_backs=[ReadBack(9.5, HERE, (5000, 40_000), [report(second) | {"track": "a"} for second in range(5, 10)])],
         trails={"a": [{"trail": [[1, 2]]}, {"trail": [[1, 2]]}]},
+        barred=[(5, "a token just revoked", 401)],
         upgraded=-1,
     )
 
@@ -121,6 +122,8 @@ PLANTS: dict[str, Callable[[Record], object]] = {
     "read back but not asked for": lambda r: r.read_backs[0].lines.insert(0, report(4)),
     "read back with another track": lambda r: r.read_backs[0].lines[0].update(track="b"),
     "read back changed": lambda r: r.read_backs[0].lines[0].update(err_m=7.31),
+    "read back without its track": lambda r: r.read_backs[0].lines[0].pop("track"),
+    "served what it should bar": lambda r: r.barred.append((5, "a token just revoked", 200)),
     "trail changed": lambda r: r.trails["a"].append({"trail": []}),
     "step failed": lambda r: r.failures.append("restore"),
 }
@@ -144,6 +147,13 @@ class PlantedBreachTest(unittest.TestCase):
         for slow, expected in ((1, set()), (2, {"slow"})):
             record = sound_record()
             slow_node(record, slow)
+            self.assertEqual(expected, breaches(record))
+
+    def test_a_read_by_track_holds_that_track_and_no_other(self) -> None:
+        for track, lines, expected in (("a", 5, set()), ("a", 4, {"not read back"}), ("b", 5, {"read back but not asked for"})):
+            record = sound_record()
+            read = record.read_backs[0]
+            record.read_backs[0] = read._replace(lines=read.lines[:lines], only={"track": track})
             self.assertEqual(expected, breaches(record))
 
     def test_each_planted_breach_is_named(self) -> None:

@@ -1,15 +1,17 @@
 """Holds a record against every promise, and prints what it found."""
 
+import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 
-from audit.judges import duplicates, exactly_once, fencing, lookups, reads, stored, timeliness, versions
+from audit.judges import access, duplicates, exactly_once, fencing, lookups, reads, stored, timeliness, versions
 from audit.judges.evidence import Breach, Evidence, verdicts
 from audit.record import Record
 from audit.scenes import SCENES
 
 EXAMPLES = 8
 SETTLE_S = 30
+STRETCH_S = 10
 
 PROMISES: dict[str, Callable[[Evidence], Iterator[Breach]]] = {
     "1. applied exactly once": exactly_once.judge,
@@ -20,6 +22,7 @@ PROMISES: dict[str, Callable[[Evidence], Iterator[Breach]]] = {
     "3. timely, or truly refused": timeliness.judge,
     "4. one track an object": duplicates.judge,
     "5. a replaced worker is silent": fencing.judge,
+    "tokens bar what they should": access.judge,
 }
 
 
@@ -55,10 +58,25 @@ def _print_counts(evidence: Evidence) -> None:
         "faults": f"{record.faults}, with {record.cell_moves} cell moves",
         "workers": len({(update.shard, update.epoch) for update in evidence.first_seen}),
         "latency": f"p50 {waits[len(waits) // 2]:.2f} s, p99 {waits[len(waits) * 99 // 100]:.2f} s, max {waits[-1]:.2f} s",
+        "over 3 s": _slow_stretches(evidence),
+        "binary": f"{sum(len(s.updates) for s in record.streams if s.reader == 'stream-binary')} updates",
+        "barred": dict(Counter(status for _, _, status in record.barred)),
         "shown": _share_shown(evidence),
     }
     for name, count in counts.items():
         print(f"{name:14}{count}")
+
+
+def _slow_stretches(evidence: Evidence) -> str:
+    """How many were slow and the worst wait, by when they were sent, to hold against the faults' times."""
+    slow = defaultdict(list)
+    for sent, wait in timeliness.timings(evidence):
+        if wait > timeliness.DEADLINE_S:
+            slow[sent // STRETCH_S * STRETCH_S, evidence.record.in_outage(sent)].append(wait)
+    return "\n              ".join(
+        f"{time.strftime('%T', time.localtime(at))} {len(waits)}, up to {max(waits):.1f} s{', in an outage' * left_out}"
+        for (at, left_out), waits in sorted(slow.items())
+    )
 
 
 def _share_shown(evidence: Evidence) -> str:

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from itertools import count, pairwise, product
 from multiprocessing.synchronize import Event
 from random import Random
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
 from audit.api import Api
 from audit.geo import Box
@@ -14,6 +14,7 @@ from audit.log import Log
 from audit.scenes import SCENES
 
 BESIDE_STORM = (Box(-180, -90, 180, 30), Box(-180, 40, 180, 90))
+WORLD = Box(-180, -90, 180, 90)
 FUTURE_S = 7200
 FINAL_AFTER_S = 40
 """By then the watermark has passed a minute."""
@@ -45,6 +46,17 @@ class Archivist:
         if not all(read.result() for read in reads):
             self._log.write("failure", what="the observations could not be read back")
 
+    def by_index(self, began: float, saved_by: float | None = None) -> None:
+        """Reads all that is kept of one track and one identity of each scene."""
+        for node, scene in enumerate(SCENES):
+            start_ms, end_ms = round(began * 1000), round((saved_by or time.time()) * 1000)
+            path = f"/v1/observations?from={end_ms - 40_000}&to={end_ms - 37_000}&{scene.box().query()}"
+            lines = [json.loads(line) for line in (self._insist(node, path, 5) or b"").splitlines()]
+            for name in ("track", "identity"):
+                only = next(({name: line[name]} for line in lines if name in line), None)
+                if only and not self._observations(node, WORLD, start_ms, end_ms, 5, 100, saved_by, only):
+                    self._log.write("failure", what=f"the observations of {only} could not be read back")
+
     def choose_trails(self, began: float) -> None:
         """Picks tracks of each scene, and the minutes that are final by now."""
         span = f"from={round(began * 1000)}&to={int((time.time() - FINAL_AFTER_S) // 60) * 60_000 - 1}"
@@ -61,16 +73,25 @@ class Archivist:
                 self._log.write("trail", [(reply or b"{}").strip()], path=path)
 
     def _observations(
-        self, node: int, box: Box, start_ms: int, end_ms: int, tries: int, limit: int, saved_by: float | None = None
+        self,
+        node: int,
+        box: Box,
+        start_ms: int,
+        end_ms: int,
+        tries: int,
+        limit: int,
+        saved_by: float | None = None,
+        only: dict[str, str] | None = None,
     ) -> bool:
         asked, after = time.time(), ""
         lines: list[bytes] = []
-        path = f"/v1/observations?from={start_ms}&to={end_ms}&{box.query()}&limit={limit}"
+        path = f"/v1/observations?from={start_ms}&to={end_ms}&{urlencode(only) if only else box.query()}&limit={limit}"
         while reply := self._insist(node, path + after, tries):
             *page, last = reply.splitlines()
             lines += page
             if "next" not in json.loads(last):
-                self._log.write("observations", lines, saved_by=saved_by or asked, box=box, span=(start_ms, end_ms))
+                span = start_ms, end_ms
+                self._log.write("observations", lines, saved_by=saved_by or asked, box=box, span=span, only=only or {})
                 return True
             after = "&after=" + quote(json.loads(last)["next"], safe="")
         return False

@@ -7,6 +7,7 @@ from multiprocessing.synchronize import Event
 from random import Random
 
 from audit.api import NO_REPLY, Api
+from audit.binary import encode_observations
 from audit.log import Log
 from audit.traffic import Report, Traffic
 
@@ -16,6 +17,7 @@ SHUN_S = 3
 GIVE_UP_S = 60
 REPEAT_AFTER_S = (0, 0, 0.05, 2, 20, 45)
 REPEAT_SHARE = 0.15
+BINARY_SHARE = 0.5
 
 
 class Sender:
@@ -44,7 +46,9 @@ class Sender:
                 delivery.result()
 
     def _deliver(self, reports: list[Report]) -> None:
-        body = "\n".join(json.dumps(report.fields) for report in reports).encode()
+        fields = [report.fields for report in reports]
+        binary = self._random.random() < BINARY_SHARE
+        body = encode_observations(fields) if binary else "\n".join(map(json.dumps, fields)).encode()
         rows = [[r.fields["sensor"], r.fields["seq"], r.fields["time"], r.source, r.fields["lat"] != 91] for r in reports]
         first, pause_s = time.time(), 0.05
         while time.time() < first + GIVE_UP_S:

@@ -54,6 +54,9 @@ class Evidence:
                 if at < self.first_seen.get(update, math.inf):
                     self.first_seen[update] = at
 
+        self.applied_at = {id: at for update, at in self.first_seen.items() for id in update.applied}
+        """When any stream first listed each observation."""
+
         self.histories: dict[str, list[Update]] = defaultdict(list)
         """Each track's updates on any stream, by version."""
         for update in sorted(self.first_seen, key=lambda update: update.version):

@@ -10,6 +10,7 @@ from audit.record import Json, ObservationId, ReadBack
 
 DEGREES_KEPT = 1e-7
 FLOAT32 = 1.2e-7
+MOST_MERGES = 100
 
 
 def judge(evidence: Evidence) -> Iterator[Breach]:
@@ -30,7 +31,7 @@ def judge(evidence: Evidence) -> Iterator[Breach]:
         first, last = bisect_left(kept, (read.span[0],)), bisect_left(kept, (read.span[1] + 1,))
         for _, id in kept[first:last]:
             saved_at = evidence.fates[id].saved_at
-            if id not in given and saved_at < read.saved_by and read.covers(record.reports[id]):
+            if id not in given and saved_at < read.saved_by and read.covers(record.reports[id] | {"track": tracks.get(id)}):
                 yield Breach("not read back", f"{id}, saved at {saved_at:.3f}, is not in a read as of {read.saved_by:.3f}")
         for line in read.lines:
             if kind := _fault_in(line, read, evidence, tracks):
@@ -50,13 +51,24 @@ def _fault_in(line: Json, read: ReadBack, evidence: Evidence, tracks: dict[Obser
         return "read back but never sent"
     if id not in tracks and not evidence.fates[id].saved:
         return "read back but not saved"
-    if not read.covers(line):
+    if not read.covers(line | {"track": _survivor(line.get("track"), read.only.get("track"), evidence)}):
         return "read back but not asked for"
     if "track" in line and line["track"] != tracks.get(id):
         return "read back with another track"
+    if "track" not in line and evidence.applied_at.get(id, math.inf) < read.saved_by:
+        return "read back without its track"
     sent = evidence.record.reports[id]
     names = (sent.keys() | line.keys()) - {"track"}
     return None if all(_same(name, sent.get(name), line.get(name)) for name in names) else "read back changed"
+
+
+def _survivor(track: str | None, wanted: str | None, evidence: Evidence) -> str | None:
+    """Follows merges, as far as the track that was asked for."""
+    for _ in range(MOST_MERGES):
+        if not wanted or track == wanted or track not in evidence.histories:
+            break
+        track = evidence.histories[track][-1].into
+    return track
 
 
 def _same(name: str, sent: object, given: object) -> bool:

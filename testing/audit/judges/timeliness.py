@@ -14,7 +14,12 @@ CLOCK_SLACK_S = 1
 
 
 def latencies(evidence: Evidence) -> list[float]:
-    """Sorted times from an observation's first send until the steady reader had it, outages aside.
+    """Sorted, outages aside."""
+    return sorted(wait for sent, wait in timings(evidence) if not evidence.record.in_outage(sent))
+
+
+def timings(evidence: Evidence) -> list[tuple[float, float]]:
+    """When each saved observation was first sent, and how long it then took until the steady reader had it.
 
     A client must leave a slow node, which the steady reader does not. So while one is slow, the time is that of
     the last of the readers at the other nodes.
@@ -29,11 +34,7 @@ def latencies(evidence: Evidence) -> list[float]:
                 times = at_nodes.setdefault(stream.reader, {})
                 times |= {id: at for at, update in stream.updates for id in update.applied if id in due}
         seen |= {id: max((times.get(id, math.inf) for times in at_nodes.values()), default=math.inf) for id in due}
-    return sorted(
-        seen.get(id, math.inf) - fate.first_sent
-        for id, fate in evidence.fates.items()
-        if fate.saved and not record.in_outage(fate.first_sent)
-    )
+    return [(fate.first_sent, seen.get(id, math.inf) - fate.first_sent) for id, fate in evidence.fates.items() if fate.saved]
 
 
 def judge(evidence: Evidence) -> Iterator[Breach]:

@@ -1,0 +1,118 @@
+"""The binary forms of observations and of the update stream, as the manual gives them."""
+
+import math
+import struct
+from itertools import groupby
+from typing import Any
+
+OBSERVATIONS_TYPE = "application/vnd.harborwatch.observations"
+FLOATS = ("err_m", "err_minor_m", "err_axis_deg", "alt_m", "err_alt_m", "speed_mps", "course_deg")
+KINDS = (None, "vessel", "aircraft", "drone")
+STATUSES = ("tentative", "live", "merged", "ended")
+NAV_STATUSES = (None, *"under_way at_anchor not_under_command restricted_manoeuvrability constrained_by_draught".split(),
+                *"moored aground fishing sailing towing pushing beacon_test".split())
+EMERGENCIES = (None, *"sart man_overboard epirb squawk_7500 squawk_7600 squawk_7700 distress".split())
+UPDATES = 1
+
+Json = dict[str, Any]
+
+
+def encode_observations(rows: list[Json]) -> bytes:
+    def column(code: str, values: list[Any]) -> bytes:
+        return struct.pack(f"<{len(values)}{code}", *values)
+
+    def optional(code: str, name: str, absent: float) -> bytes:
+        return b"\1" + column(code, [row.get(name, absent) for row in rows]) if any(name in row for row in rows) else b"\0"
+
+    out = b"\2" + _varint(len(rows))
+    sensors: list[str] = []
+    for name, run in groupby(row["sensor"] for row in rows):
+        out += _varint(len(list(run)))
+        out += _varint(sensors.index(name)) if name in sensors else _varint(len(sensors)) + _text(name)
+        sensors += [name] * (name not in sensors)
+    out += b"".join(column("q", [row[name] for row in rows]) for name in ("seq", "time"))
+    out += b"".join(column("i", [round(row[name] * 1e7) for row in rows]) for name in ("lat", "lon"))
+    out += b"".join(optional("f", name, math.nan) for name in FLOATS) + optional("q", "scan", -1)
+    out += bytes(KINDS.index(row.get("kind")) for row in rows)
+    keys = [_identity_key(row.get("identity", "")) for row in rows]
+    out += b"\1" + column("q", keys)
+    out += b"".join(_varint(k + 1) + _text(row["identity"]) for k, row in enumerate(rows) if "identity" in row and not keys[k])
+    return out + b"\0" + column("H", [_condition(row) for row in rows])
+
+
+def decode_updates(frame: bytes) -> list[Json]:
+    """The rows of a frame of version 2, less its length, with those fields of their JSON form that are judged."""
+    take = _Input(frame, 2)
+    shard, epoch = take.varint(), take.varint()
+    rows: list[Json] = []
+    sums = [0] * 5
+    for _ in range(take.varint()):
+        head = take.raw(1)[0]
+        track, version, time, lat, lon = sums = [before + take.svarint() for before in sums]
+        for _ in range(3):
+            take.varint()
+        take.raw(bool(head & 16))
+        for _ in range(bool(head & 32) + bool(head & 64)):
+            take.varint()
+        if head & 128 and not any(take.raw(4)):
+            take.text()
+        row = {"track": f"{track % 2**64:x}", "version": version, "status": STATUSES[head & 3], "time": time, "applied": {}}
+        if row["status"] == "merged":
+            row["into"] = f"{(track + take.svarint()) % 2**64:x}"
+        rows.append(row | {"lat": lat / 1e7, "lon": lon / 1e7, "shard": shard, "epoch": epoch})
+    entries, sensors = take.varint(), list[str]()
+    names: list[str] = []
+    while len(sensors) < entries:
+        length, number = take.varint(), take.varint()
+        if number == len(names):
+            names.append(take.text())
+        sensors += [names[number]] * length
+    index = seq = 0
+    for sensor in sensors:
+        index, seq = index + take.svarint(), seq + take.svarint()
+        rows[index]["applied"].setdefault(sensor, []).append(seq)
+    return rows
+
+
+class _Input:
+    def __init__(self, data: bytes, at: int) -> None:
+        self._data, self._at = data, at
+
+    def raw(self, length: int) -> bytes:
+        self._at += length
+        return self._data[self._at - length : self._at]
+
+    def varint(self) -> int:
+        value = shift = 0
+        while True:
+            byte = self._data[self._at]
+            self._at += 1
+            value |= (byte & 127) << shift
+            shift += 7
+            if byte < 128:
+                return value
+
+    def svarint(self) -> int:
+        value = self.varint()
+        return value >> 1 ^ -(value & 1)
+
+    def text(self) -> str:
+        return self.raw(self.varint()).decode()
+
+
+def _varint(value: int) -> bytes:
+    return bytes([value]) if value < 128 else bytes([value & 127 | 128]) + _varint(value >> 7)
+
+
+def _text(text: str) -> bytes:
+    return _varint(len(text.encode())) + text.encode()
+
+
+def _identity_key(identity: str) -> int:
+    scheme, _, code = identity.partition(":")
+    return 2**32 + int(code) if scheme == "mmsi" else 2**33 + int(code, 16) if scheme == "icao" else 0
+
+
+def _condition(row: Json) -> int:
+    heading: int = row.get("heading_deg", -1) + 1
+    return EMERGENCIES.index(row.get("emergency")) << 13 | NAV_STATUSES.index(row.get("nav_status")) << 9 | heading

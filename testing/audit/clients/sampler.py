@@ -1,0 +1,44 @@
+"""Reads the binary update stream in short spells, since Python cannot decode all of a storm's."""
+
+import json
+import time
+from itertools import count
+from multiprocessing.synchronize import Event
+
+from audit.api import BROKEN, Api
+from audit.binary import UPDATES, decode_updates
+from audit.log import Log
+
+SPELL_S = 0.3
+REST_S = 3
+
+
+class Sampler:
+    def __init__(self, api: Api, log: Log) -> None:
+        self._api, self._log = api, log
+
+    def run(self, stop: Event) -> None:
+        for node in count():
+            if stop.wait(REST_S):
+                return
+            if frames := self._spell(node):
+                self._log.write("start")
+            for frame in frames:
+                if rows := [row for row in decode_updates(frame) if not 30 <= row["lat"] < 40]:
+                    self._log.write("batch", [json.dumps(row).encode() for row in rows])
+
+    def _spell(self, node: int) -> list[bytes]:
+        frames: list[bytes] = []
+        try:
+            with self._api.open(node, "/v1/updates?lineage=true&format=binary&version=2", 2) as response:
+                leave_at = time.time() + SPELL_S
+                while response.status == 200 and time.time() < leave_at:
+                    length = int.from_bytes(response.read(4), "little")
+                    frame = response.read(length)
+                    if not frame or len(frame) < length:
+                        break
+                    if frame[1] == UPDATES:
+                        frames.append(frame)
+        except BROKEN:
+            pass
+        return frames
