@@ -74,7 +74,8 @@ def audit_local(options: Namespace) -> None:
     try:
         cluster.start()
         faults = Faults(cluster, Log(options.folder, "faults"), options.seed)
-        with recording(cluster.api(), options.folder, options.seed), storm(options, "--data", str(cluster.data)):
+        clients = recording(cluster.api(), options.folder, options.seed, newest_binary=1 if options.upgrade_from else 2)
+        with clients, storm(options, "--data", str(cluster.data)):
             faults.run(["upgrade"] * bool(options.upgrade_from) + options.faults)
         faults.restore()
     finally:

@@ -12,9 +12,14 @@ STATUSES = ("tentative", "live", "merged", "ended")
 NAV_STATUSES = (None, *"under_way at_anchor not_under_command restricted_manoeuvrability constrained_by_draught".split(),
                 *"moored aground fishing sailing towing pushing beacon_test".split())
 EMERGENCIES = (None, *"sart man_overboard epirb squawk_7500 squawk_7600 squawk_7700 distress".split())
-UPDATES = 1
+UPDATES_V2 = b"\2\1"
 
 Json = dict[str, Any]
+
+
+def version_for(rows: list[Json]) -> int:
+    """The lowest that can hold these observations."""
+    return 2 if any(map(_condition, rows)) else 1
 
 
 def encode_observations(rows: list[Json]) -> bytes:
@@ -24,7 +29,7 @@ def encode_observations(rows: list[Json]) -> bytes:
     def optional(code: str, name: str, absent: float) -> bytes:
         return b"\1" + column(code, [row.get(name, absent) for row in rows]) if any(name in row for row in rows) else b"\0"
 
-    out = b"\2" + _varint(len(rows))
+    out = bytes([version_for(rows)]) + _varint(len(rows))
     sensors: list[str] = []
     for name, run in groupby(row["sensor"] for row in rows):
         out += _varint(len(list(run)))
@@ -37,7 +42,7 @@ def encode_observations(rows: list[Json]) -> bytes:
     keys = [_identity_key(row.get("identity", "")) for row in rows]
     out += b"\1" + column("q", keys)
     out += b"".join(_varint(k + 1) + _text(row["identity"]) for k, row in enumerate(rows) if "identity" in row and not keys[k])
-    return out + b"\0" + column("H", [_condition(row) for row in rows])
+    return out + b"\0" + (column("H", [_condition(row) for row in rows]) if out[0] == 2 else b"")
 
 
 def decode_updates(frame: bytes) -> list[Json]:

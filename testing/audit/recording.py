@@ -21,7 +21,8 @@ FORK = multiprocessing.get_context("fork")
 
 
 @contextmanager
-def recording(api: Api, folder: Path, seed: int) -> Iterator[None]:
+def recording(api: Api, folder: Path, seed: int, newest_binary: int = 2) -> Iterator[None]:
+    """Releases before 0.5.0 read only version 1 of binary observations."""
     stop_sending, stop_reading = FORK.Event(), FORK.Event()
 
     def start(name: str, work: Callable[..., None], *arguments: object) -> multiprocessing.process.BaseProcess:
@@ -41,7 +42,7 @@ def recording(api: Api, folder: Path, seed: int) -> Iterator[None]:
     archivist, began = Archivist(api, Log(folder, "archivist")), time.time()
     readers.append(start("archivist", archivist.run, stop_reading))
     time.sleep(HEAD_START_S)
-    sender = start("sender", Sender(api, Log(folder, "sender"), seed).run, stop_sending)
+    sender = start("sender", Sender(api, Log(folder, "sender"), seed, newest_binary).run, stop_sending)
     yield
     stop_sending.set()
     sender.join()

@@ -14,7 +14,6 @@ from audit.log import Log
 from audit.scenes import SCENES
 
 BESIDE_STORM = (Box(-180, -90, 180, 30), Box(-180, 40, 180, 90))
-WORLD = Box(-180, -90, 180, 90)
 FUTURE_S = 7200
 FINAL_AFTER_S = 40
 """By then the watermark has passed a minute."""
@@ -47,14 +46,15 @@ class Archivist:
             self._log.write("failure", what="the observations could not be read back")
 
     def by_index(self, began: float, saved_by: float | None = None) -> None:
-        """Reads all that is kept of one track and one identity of each scene."""
+        """Reads all that is kept of one track and one identity of each scene. The storm has ships with the same MMSIs."""
         for node, scene in enumerate(SCENES):
+            side = BESIDE_STORM[scene.centre.lat > 35]
             start_ms, end_ms = round(began * 1000), round((saved_by or time.time()) * 1000)
             path = f"/v1/observations?from={end_ms - 40_000}&to={end_ms - 37_000}&{scene.box().query()}"
             lines = [json.loads(line) for line in (self._insist(node, path, 5) or b"").splitlines()]
             for name in ("track", "identity"):
                 only = next(({name: line[name]} for line in lines if name in line), None)
-                if only and not self._observations(node, WORLD, start_ms, end_ms, 5, 100, saved_by, only):
+                if only and not self._observations(node, side, start_ms, end_ms, 5, 100, saved_by, only):
                     self._log.write("failure", what=f"the observations of {only} could not be read back")
 
     def choose_trails(self, began: float) -> None:
@@ -85,7 +85,7 @@ class Archivist:
     ) -> bool:
         asked, after = time.time(), ""
         lines: list[bytes] = []
-        path = f"/v1/observations?from={start_ms}&to={end_ms}&{urlencode(only) if only else box.query()}&limit={limit}"
+        path = f"/v1/observations?from={start_ms}&to={end_ms}&{box.query()}&" + urlencode({"limit": limit, **(only or {})})
         while reply := self._insist(node, path + after, tries):
             *page, last = reply.splitlines()
             lines += page

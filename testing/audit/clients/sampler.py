@@ -6,7 +6,7 @@ from itertools import count
 from multiprocessing.synchronize import Event
 
 from audit.api import BROKEN, Api
-from audit.binary import UPDATES, decode_updates
+from audit.binary import UPDATES_V2, decode_updates
 from audit.log import Log
 
 SPELL_S = 0.3
@@ -37,7 +37,7 @@ class Sampler:
                     frame = response.read(length)
                     if not frame or len(frame) < length:
                         break
-                    if frame[1] == UPDATES:
+                    if frame.startswith(UPDATES_V2):
                         frames.append(frame)
         except BROKEN:
             pass

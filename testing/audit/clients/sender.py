@@ -7,7 +7,7 @@ from multiprocessing.synchronize import Event
 from random import Random
 
 from audit.api import NO_REPLY, Api
-from audit.binary import encode_observations
+from audit.binary import encode_observations, version_for
 from audit.log import Log
 from audit.traffic import Report, Traffic
 
@@ -21,8 +21,8 @@ BINARY_SHARE = 0.5
 
 
 class Sender:
-    def __init__(self, api: Api, log: Log, seed: int) -> None:
-        self._api, self._log, self._seed = api, log, seed
+    def __init__(self, api: Api, log: Log, seed: int, newest_binary: int) -> None:
+        self._api, self._log, self._seed, self._newest_binary = api, log, seed, newest_binary
         self._random = Random(seed)
         self._shunned_until = [0.0] * len(api.urls)
 
@@ -47,7 +47,7 @@ class Sender:
 
     def _deliver(self, reports: list[Report]) -> None:
         fields = [report.fields for report in reports]
-        binary = self._random.random() < BINARY_SHARE
+        binary = self._random.random() < BINARY_SHARE and version_for(fields) <= self._newest_binary
         body = encode_observations(fields) if binary else "\n".join(map(json.dumps, fields)).encode()
         rows = [[r.fields["sensor"], r.fields["seq"], r.fields["time"], r.source, r.fields["lat"] != 91] for r in reports]
         first, pause_s = time.time(), 0.05
