@@ -202,3 +202,43 @@ and a scene of nine rafts keeps the case. Since 60271d4 hides a raft's radar tra
 
 *Changes to the audit.* While a node is made slow, latency is that of the last reader at the other nodes, since a client must leave a slow one. In the first run of `ailments`, the slow link
 hit two nodes by mistake, and cut links were timed in that way too. Both were corrected before the full-size runs.
+
+**The audit repeated, after the fix to catching up** (29cc4aa). Each run was made once, on three nodes, and the four ran side by side on machines of their own.
+
+| run (seed) | storm | saved | p99 | broken |
+| --- | --- | --- | --- | --- |
+| Separate machines (610600) | full | 382,228 | 1.25 s | 4: one raft |
+| Upgrade from 0.4.0, wrong clocks, a restore (610604) | 20,000 | 224,579 | 0.59 s | One point of one trail changed |
+| One machine of 8 cores: links, slow nodes, kills (610605) | 20,000 | 217,322 | 0.39 s | 4: two rafts |
+| The same: bad disks, long freezes, outages (610606) | 20,000 | 348,203 | 1.28 s | None |
+
+The separate machines had the shape and the faults of the run before, and also a disk held to 20 operations a second and a clock an hour behind. The third promise is kept again:
+70 reports took over 3 s, all as a link became slow. With the power cut of all nodes left in, 1.2% did. A reader that stayed with a hurt node was up to 22 s behind,
+and caught up each time. They were other machines than before, so the old fault was not shown on them.
+
+*The rafts* were doubled on an idle cluster too. A raft drifts at 1 m/s under a radar with errors of 20 m. Its radar track settled on being at rest, claimed an error of 6 m, and fell
+30 m behind the beacon, so it no longer counted as close to it. Commit 730f549 keeps doubting such a track. Given that scene alone for 400 s, `harbor-watch track` doubled a raft
+for 3 of 30 new seeds before, and for none after.
+
+*The trail* had two points for the moment of a handoff, one from each shard and 0.6 m apart. 0.4.0 gave whichever came first, and 0.5.0 chooses by place. That is
+meant, and is in the changelog. The judge was left as it is, so it will name such a point in some upgrades.
+
+**Closing gaps before the work on speed.** That work rewrites the binary formats, the stores' indexes and the HTTP layer, none of which the audit reached. Now half of its requests are binary,
+samples of the binary stream must equal the JSON streams, observations are read back by track and by identity, and revoked tokens are tried at every node. One machine can also be partitioned.
+The first two runs reported 416 observations that were never sent. That was the audit's own fault: the storm has ships with the same MMSIs, so reads by identity now name a box.
+
+*An upgrade to cda8c6f* (seed 215007, 1,000 objects), followed by cell moves, an empty disk and a kill of every node, **broke two checks.**
+
+- 22 trails of minutes that 0.4.0 had written changed: 21 by 0.1 m/s of velocity, and one gained a point. They were still unchanged just after the upgrade. The same run on 29cc4aa
+  was clean, and so was cda8c6f with no upgrade. The likely cause, not proven, is that old records are replayed with the rounding that came with ad8310e.
+- Eight reads by id went back, all of one track that had been demoted, had changed shard and had ended under 0.4.0. That release probably never stored its last two updates.
+
+**The earlier changes to tests, reviewed.**
+
+| change | verdict |
+| --- | --- |
+| Latency beside a slow node (cd58261, ff8e1ba, 4733ac7) | Sound. It applies only to faults that were new, takes the slower of the other readers, and counts a missing report as slow. The two corrections made it stricter, or hit the intended node. |
+| Ordinary MMSIs for the audit's ships (dce671c, 0fe0ef0) | It removed a failing workload, but one that asked beacons to behave as ships. The rafts put the case back and went on failing, and an allowance left the judge. No test now has beacons at a harbor's density. |
+| `CellMapTest` lost its refusal of a cell above the base level (8d38850) | Right, since such cells are now valid, and the random moves cover them. But the refusal that users meet, in `AdminEndpoints`, has no test. |
+| `ControllerTest` | As strict. No assertion went, and one case was added. Its reports are now pushed, and asking for one fails the test. |
+| `BalancerTest` (03e6aa5) | The two changed cases keep their limits, and one gains two assertions. The time to gather grew from 20 to 50 s by design. |

@@ -13,6 +13,7 @@ NAV_STATUSES = (None, *"under_way at_anchor not_under_command restricted_manoeuv
                 *"moored aground fishing sailing towing pushing beacon_test".split())
 EMERGENCIES = (None, *"sart man_overboard epirb squawk_7500 squawk_7600 squawk_7700 distress".split())
 UPDATES_V2 = b"\2\1"
+BLOCK_ROWS, COLUMNS, NO_VALUES = 64, 14, 127
 
 Json = dict[str, Any]
 
@@ -50,21 +51,16 @@ def decode_updates(frame: bytes) -> list[Json]:
     take = _Input(frame, 2)
     shard, epoch = take.varint(), take.varint()
     rows: list[Json] = []
-    sums = [0] * 5
-    for _ in range(take.varint()):
-        head = take.raw(1)[0]
-        track, version, time, lat, lon = sums = [before + take.svarint() for before in sums]
-        for _ in range(3):
-            take.varint()
-        take.raw(bool(head & 16))
-        for _ in range(bool(head & 32) + bool(head & 64)):
-            take.varint()
-        if head & 128 and not any(take.raw(4)):
-            take.text()
-        row = {"track": f"{track % 2**64:x}", "version": version, "status": STATUSES[head & 3], "time": time, "applied": {}}
-        if row["status"] == "merged":
-            row["into"] = f"{(track + take.svarint()) % 2**64:x}"
-        rows.append(row | {"lat": lat / 1e7, "lon": lon / 1e7, "shard": shard, "epoch": epoch})
+    count = take.varint()
+    for first in range(0, count, BLOCK_ROWS):
+        columns = [take.column(min(BLOCK_ROWS, count - first)) for _ in range(COLUMNS)]
+        for high, low, version, state, time, lat, lon, *_, into in zip(*columns):
+            row = {"track": f"{(high * 4096 + low) % 2**64:x}", "version": version, "status": STATUSES[state & 3], "applied": {}}
+            if row["status"] == "merged":
+                row["into"] = f"{into % 2**64:x}"
+            rows.append(row | {"time": time, "lat": lat / 1e7, "lon": lon / 1e7, "shard": shard, "epoch": epoch})
+    while take.varint():
+        take.text()
     entries, sensors = take.varint(), list[str]()
     names: list[str] = []
     while len(sensors) < entries:
@@ -100,6 +96,18 @@ class _Input:
     def svarint(self) -> int:
         value = self.varint()
         return value >> 1 ^ -(value & 1)
+
+    def column(self, rows: int) -> list[int]:
+        """A row with no value gives 0."""
+        head = self.raw(1)[0]
+        if head == NO_VALUES:
+            return [0] * rows
+        width = head & 127
+        mask = int.from_bytes(self.raw(8), "little") if head & 128 else (1 << rows) - 1
+        least = self.svarint()
+        bits = int.from_bytes(self.raw((mask.bit_count() * width + 7) // 8), "little")
+        values = (least + (bits >> k * width) % (1 << width) for k in range(rows))
+        return [next(values) if mask >> row & 1 else 0 for row in range(rows)]
 
     def text(self) -> str:
         return self.raw(self.varint()).decode()
