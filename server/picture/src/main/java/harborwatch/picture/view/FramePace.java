@@ -1,14 +1,21 @@
 package harborwatch.picture.view;
 
+import java.util.stream.LongStream;
+
 /**
- * When frames are due. They thin out if making them takes much of the time, or if the thread has to wait for a core, so
- * on a node that is short of CPU they give way before its other work suffers.
+ * When frames are due. Workers cut their records on a common beat of the cluster's clock, and a frame follows as soon as
+ * those of its beat are in. Frames thin out if making them takes much of the time, or if the thread has to wait for a
+ * core, so on a node that is short of CPU they give way before its other work suffers.
  */
 final class FramePace {
-    private static final long SHORTEST_MS = 50;
+    private static final long BEAT_MS = 50;
     private static final long LONGEST_MS = 250;
-    /** Polls come at their own pace, so one that is a little early is taken. */
-    private static final long EARLY_MS = 12;
+    /** The nodes' clocks differ a little. */
+    private static final long EARLY_MS = 5;
+    /** How long after its beat a frame waits for a shard's commit. */
+    private static final long PATIENCE_MS = 35;
+    /** A shard whose last commit is older than this has no work, or no worker. */
+    private static final long BUSY_WITHIN_MS = 2 * BEAT_MS + EARLY_MS;
 
     private static final int TIME_OVER_COST = 3;
     private static final int TIME_OVER_WAIT = 20;
@@ -18,16 +25,24 @@ final class FramePace {
     private static final long FOR_LARGE_JSON_MS = 1_000;
 
     private double wantedMs;
-    private long dueAtMs = Long.MIN_VALUE;
+    /** By the cluster's clock. */
+    private long beatMs;
+
     private long largeBinaryDueAtMs = Long.MIN_VALUE;
     private long largeJsonDueAtMs = Long.MIN_VALUE;
 
-    boolean isDue(long nowMs) {
-        return nowMs + EARLY_MS >= dueAtMs;
+    /** {@code logTimes} are those of the shards' newest commits. */
+    boolean isDue(long clusterTimeMs, LongStream logTimes) {
+        long lateMs = clusterTimeMs - beatMs;
+        boolean clockWentBack = lateMs < -2 * LONGEST_MS;
+        return clockWentBack
+                || lateMs >= PATIENCE_MS
+                || (lateMs >= 0
+                        && logTimes.noneMatch(time -> time >= beatMs - BUSY_WITHIN_MS && time < beatMs - EARLY_MS));
     }
 
     boolean takeForLargeBinary(long nowMs) {
-        boolean isDue = nowMs + EARLY_MS >= largeBinaryDueAtMs;
+        boolean isDue = nowMs + BEAT_MS / 2 >= largeBinaryDueAtMs;
         if (isDue) {
             largeBinaryDueAtMs = nowMs + Math.max(SHORTEST_FOR_LARGE_MS, FRAMES_PER_LARGE_FRAME * intervalMs());
         }
@@ -35,7 +50,7 @@ final class FramePace {
     }
 
     boolean takeForLargeJson(long nowMs) {
-        boolean isDue = nowMs + EARLY_MS >= largeJsonDueAtMs;
+        boolean isDue = nowMs + BEAT_MS / 2 >= largeJsonDueAtMs;
         if (isDue) {
             largeJsonDueAtMs = nowMs + FOR_LARGE_JSON_MS;
         }
@@ -43,13 +58,15 @@ final class FramePace {
     }
 
     /** One long frame is a pause of the process, and counts for no more than a slow one. */
-    void onFrame(long startedAtMs, double tookMs, double waitedMs) {
+    void onFrame(long clusterTimeMs, double tookMs, double waitedMs) {
         double forThisFrameMs = Math.max(TIME_OVER_COST * tookMs, TIME_OVER_WAIT * waitedMs);
         wantedMs += (Math.min(forThisFrameMs, 1.5 * LONGEST_MS) - wantedMs) / 20;
-        dueAtMs = startedAtMs + intervalMs();
+        // A frame that came after the next beat has not got that beat's commits.
+        boolean wasInTime = clusterTimeMs >= beatMs && clusterTimeMs < beatMs + BEAT_MS + PATIENCE_MS;
+        beatMs = (wasInTime ? beatMs : Math.floorDiv(clusterTimeMs, BEAT_MS) * BEAT_MS) + intervalMs();
     }
 
     private long intervalMs() {
-        return Math.clamp(Math.round(wantedMs), SHORTEST_MS, LONGEST_MS);
+        return Math.clamp(Math.round(wantedMs / BEAT_MS) * BEAT_MS, BEAT_MS, LONGEST_MS);
     }
 }

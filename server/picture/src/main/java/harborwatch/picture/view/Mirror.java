@@ -8,6 +8,7 @@ import harborwatch.stream.commit.Commit;
 import harborwatch.stream.shard.ShardSnapshot;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the {@link TileTable} current for the shards that somebody wants: a snapshot first, then every commit. */
@@ -64,6 +65,11 @@ final class Mirror {
     long logTime(int shard) {
         Shard state = shards.get(shard);
         return state == null ? 0 : state.logTime;
+    }
+
+    /** For each shard, that of the newest commit that has come, applied or not. */
+    LongStream newestLogTimes() {
+        return shards.keySet().intStream().mapToLong(shard -> feeds.tail(shard).logTime());
     }
 
     /** Those that have a track in a box, or have been sent one. */

@@ -35,29 +35,35 @@ public final class Views {
         starting.add(new Viewer(query, subscriber, query.binary() ? binary : json, table, mirror));
     }
 
-    /** A read keeps its shards in the mirror. Between frames, commits are applied only for those who wait for them. */
+    /** A read keeps its shards in the mirror. A frame waits for its commits. */
     public Loop.Need need() {
-        if (!starting.isEmpty() || reads.isWaiting()) {
+        if (!started.isEmpty() || isAnyWaiting()) {
             return Loop.Need.EACH_COMMIT;
         }
-        return started.isEmpty() && mirror.isIdle() ? Loop.Need.NOTHING : Loop.Need.POLLS;
+        return mirror.isIdle() ? Loop.Need.NOTHING : Loop.Need.POLLS;
     }
 
+    /** Between frames, commits are applied only for those who wait for them. */
     public void poll() {
         long now = feeds.loop().nowMs();
-        boolean isFrameDue = pace.isDue(now);
-        if (isFrameDue || need() == Loop.Need.EACH_COMMIT) {
+        long clusterTime = feeds.loop().context().wallTimeMs().getAsLong();
+        boolean isFrameDue = pace.isDue(clusterTime, mirror.newestLogTimes());
+        if (isFrameDue || isAnyWaiting()) {
             mirror.poll(now);
             reads.poll(now);
             starting.removeIf(viewer -> !viewer.poll(now));
             if (isFrameDue) {
-                sendFrame(now);
+                sendFrame(now, clusterTime);
             }
             startViewers(now);
         }
     }
 
-    private void sendFrame(long nowMs) {
+    private boolean isAnyWaiting() {
+        return !starting.isEmpty() || reads.isWaiting();
+    }
+
+    private void sendFrame(long nowMs, long clusterTimeMs) {
         PictureContext context = feeds.loop().context();
         long fromNanos = context.nanoTime().getAsLong();
         long waitedBefore = context.waitedNanos().getAsLong();
@@ -68,7 +74,7 @@ public final class Views {
         started.forEach(viewer -> viewer.onFrame(frame, isForLargeBinary, isForLargeJson));
         starting.forEach(viewer -> viewer.onFrame(frame, isForLargeBinary, isForLargeJson));
         pace.onFrame(
-                nowMs,
+                clusterTimeMs,
                 (context.nanoTime().getAsLong() - fromNanos) / 1e6,
                 (context.waitedNanos().getAsLong() - waitedBefore) / 1e6);
     }

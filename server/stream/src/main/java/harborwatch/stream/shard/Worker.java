@@ -38,9 +38,6 @@ final class Worker {
     // A shard with no tracks only marks time. A reader who wants it sooner asks for a barrier.
     private static final long RESTING_TICK_MS = 2_000;
     private static final long REST_AFTER_MS = 10_000;
-    // Much of a record's cost is the same whatever it holds. Above this load the tick grows, to twice its length at
-    // most.
-    private static final double HEAVY_ROWS_PER_MS = 25;
     private static final int MAX_PENDING_RECORDS = 3;
     // The log hands over sooner when it can see the cause. This catches an append that was lost in silence.
     private static final long STALL_LIMIT_MS = 5_000;
@@ -249,9 +246,7 @@ final class Worker {
         double tookMs = (context.nanoTime().getAsLong() - startNanos) / 1e6;
         queue.onStepDone(restores ? 0 : tookMs, context.monotonicMs());
         meter.noteStep(tookMs, context.monotonicMs());
-        double load = meter.load(false).observationsPerSecond() / 1000 / HEAVY_ROWS_PER_MS;
-        tickMs = Math.max(
-                config.tickMs(), Math.min(IDLE_TICK_MS, Math.round((double) config.tickMs() * Math.min(load, 2))));
+        tickMs = Tick.msToNext(clusterTime, config.tickMs(), meter.load(false).observationsPerSecond());
     }
 
     private List<Slice> takeStep() {
