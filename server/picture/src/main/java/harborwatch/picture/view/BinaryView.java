@@ -14,6 +14,7 @@ import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.picture.view.Tombstones.Tombstone;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A view in about 14 bytes for each changed track. The layout is in docs/picture.md. */
@@ -26,6 +27,7 @@ final class BinaryView implements ViewFormat {
     private static final int PLOT_TILE = 2;
     private static final int GONE = 3;
     private static final int UNCONFIRMED_TILE = 4;
+    private static final int LONGEST_SHORT_RECORD = 7 + 4 * ByteWriter.MAX_VARINT_BYTES;
     private static final int LEFT = 0;
     private static final int ENDED = 1;
     private static final int MERGED = 2;
@@ -33,29 +35,36 @@ final class BinaryView implements ViewFormat {
     private static final int IN_DISTRESS = 8;
     private static final int SHOWN_FLAGS = TrackRows.FLAG_IDENTITY_CONFLICT | TrackRows.FLAG_COASTING;
     private static final float VELOCITY_STEPS_PER_MPS = 20;
-    private static final double ERROR_STEPS_PER_LOG = 16 / Math.log(2);
+    private static final int ERROR_STEPS_PER_DOUBLING = 16;
+    private static final int MANTISSA_BITS = Float.PRECISION - 1;
+    private static final int TABLE_BITS = 8;
+    /** By the first bits of a mantissa. */
+    private static final int[] ERROR_STEPS = IntStream.range(0, 1 << TABLE_BITS)
+            .map(bits -> (int) Math.round(
+                    ERROR_STEPS_PER_DOUBLING * Math.log(1 + (bits + 0.5) / (1 << TABLE_BITS)) / Math.log(2)))
+            .toArray();
 
     private final ByteWriter out = new ByteWriter();
 
     @Override
-    public void track(Entry entry, boolean full, long now) {
-        TrackRows rows = entry.tile.rows;
-        int row = entry.slot;
+    public void track(Tile tile, int row, boolean full, long now) {
+        TrackRows rows = tile.rows;
         out.putVarint(1 + 2L * row + (full ? 1 : 0));
         if (full) {
-            introduce(entry);
+            introduce(tile.entry(row));
         }
-        out.putByte((int) rows.version(row)).putSignedVarint(now - rows.time(row));
-        out.putInt(withinTile(rows.latE7(row)) | withinTile(rows.lonE7(row)) << Short.SIZE);
-        out.putSignedVarint(Math.round(rows.eastMps(row) * VELOCITY_STEPS_PER_MPS));
-        out.putSignedVarint(Math.round(rows.northMps(row) * VELOCITY_STEPS_PER_MPS));
-        out.putByte(Math.clamp(Math.round(Math.log(rows.errM(row) * 4) * ERROR_STEPS_PER_LOG), 0, 255));
+        byte[] into = out.room(LONGEST_SHORT_RECORD);
+        int at = out.size();
+        into[at++] = (byte) rows.version(row);
+        at = putSigned(into, at, now - rows.time(row));
+        at = putWithinTile(into, putWithinTile(into, at, rows.latE7(row)), rows.lonE7(row));
+        at = putSigned(into, at, Math.round(rows.eastMps(row) * VELOCITY_STEPS_PER_MPS));
+        at = putSigned(into, at, Math.round(rows.northMps(row) * VELOCITY_STEPS_PER_MPS));
+        into[at++] = (byte) errorStep(rows.errM(row));
         boolean hasAltitude = Float.isFinite(rows.altM(row));
         int distress = Condition.emergency(rows.condition(row)) == Emergency.NONE ? 0 : IN_DISTRESS;
-        out.putByte((rows.flags(row) & SHOWN_FLAGS) | distress | (hasAltitude ? HAS_ALTITUDE : 0));
-        if (hasAltitude) {
-            out.putSignedVarint(Math.round(rows.altM(row)));
-        }
+        into[at++] = (byte) ((rows.flags(row) & SHOWN_FLAGS) | distress | (hasAltitude ? HAS_ALTITUDE : 0));
+        out.extendTo(hasAltitude ? putSigned(into, at, Math.round(rows.altM(row))) : at);
     }
 
     @Override
@@ -132,8 +141,19 @@ final class BinaryView implements ViewFormat {
         }
     }
 
-    private static int withinTile(int degreesE7) {
-        return (degreesE7 >> (Tile.SIZE_BITS - Short.SIZE)) & 0xffff;
+    private static int errorStep(float errM) {
+        int mantissa = Float.floatToRawIntBits(errM) >> (MANTISSA_BITS - TABLE_BITS) & (ERROR_STEPS.length - 1);
+        return Math.clamp(ERROR_STEPS_PER_DOUBLING * Math.getExponent(errM * 4) + ERROR_STEPS[mantissa], 0, 255);
+    }
+
+    private static int putSigned(byte[] into, int at, long value) {
+        return ByteWriter.putVarint(into, at, ByteWriter.zigzag(value));
+    }
+
+    private static int putWithinTile(byte[] into, int at, int degreesE7) {
+        into[at] = (byte) (degreesE7 >> (Tile.SIZE_BITS - Short.SIZE));
+        into[at + 1] = (byte) (degreesE7 >> (Tile.SIZE_BITS - Byte.SIZE));
+        return at + Short.BYTES;
     }
 
     @Override

@@ -11,8 +11,6 @@ final class Entry {
     int slot;
     int shard;
     long epoch;
-    /** The stamp of the last change that a short record cannot carry. */
-    long introducedAt;
     /** Set from when its shard sends it to another, until that one publishes it. */
     @Nullable
     Transit transit;

@@ -21,8 +21,9 @@ final class JsonView implements ViewFormat {
     private final JsonBytes out = new JsonBytes();
 
     @Override
-    public void track(Entry entry, boolean full, long now) {
-        UpdateJson.openObject(out, entry.tile.rows, entry.slot, entry.shard, entry.epoch, entry.name);
+    public void track(Tile tile, int slot, boolean full, long now) {
+        Entry entry = tile.entry(slot);
+        UpdateJson.openObject(out, tile.rows, slot, entry.shard, entry.epoch, entry.name);
         out.put(END);
     }
 

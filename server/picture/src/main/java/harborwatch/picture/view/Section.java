@@ -29,17 +29,16 @@ final class Section {
         // A short loop first, so that its cache misses overlap.
         for (int change = 0; change < size; change++) {
             int slot = slots[change];
-            fields[change * FIELDS + SLOT] = tile.entry(slot).introducedAt > since ? ~slot : slot;
+            fields[change * FIELDS + SLOT] = tile.isIntroduced(slot, since) ? ~slot : slot;
             fields[change * FIELDS + LAT] = tile.rows.latE7(slot);
             fields[change * FIELDS + LON] = tile.rows.lonE7(slot);
         }
         format.openTile(tile);
         for (int change = 0; change < size; change++) {
-            Entry entry = tile.entry(slots[change]);
             fields[change * FIELDS + START] = format.size();
-            format.track(entry, isIntroduced(change), now);
+            format.track(tile, slots[change], isIntroduced(change), now);
             if (isIntroduced(change)) {
-                introduced.add(entry.id);
+                introduced.add(tile.rows.id(slots[change]));
             }
         }
         fields[size * FIELDS + START] = format.size();

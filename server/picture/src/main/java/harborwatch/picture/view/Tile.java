@@ -31,8 +31,13 @@ final class Tile {
     /** The stamp of the last change or departure. */
     long changedAt;
 
-    /** By slot; 0 where it is free. Every frame looks at all of these, and at little else. */
+    /**
+     * By slot; 0 where it is free. Every frame looks at all of these, and at little else: the stamp of the last change,
+     * and that of the last one that a short record cannot carry.
+     */
     private final LongArrayList slotChangedAt = new LongArrayList();
+
+    private final LongArrayList slotIntroducedAt = new LongArrayList();
 
     private final IntArrayList freeSlots = new IntArrayList();
     private final Deque<Departure> departures = new ArrayDeque<>();
@@ -76,6 +81,7 @@ final class Tile {
         if (freeSlots.isEmpty()) {
             entries.add(entry);
             slotChangedAt.add(0);
+            slotIntroducedAt.add(0);
             return rows.add(entry.id);
         }
         int slot = freeSlots.popInt();
@@ -98,6 +104,14 @@ final class Tile {
     void markChanged(int slot, long stamp) {
         slotChangedAt.elements()[slot] = stamp;
         changedAt = stamp;
+    }
+
+    void markIntroduced(int slot, long stamp) {
+        slotIntroducedAt.elements()[slot] = stamp;
+    }
+
+    boolean isIntroduced(int slot, long afterStamp) {
+        return slotIntroducedAt.elements()[slot] > afterStamp;
     }
 
     boolean hasChanged(int slot, long afterStamp) {

@@ -242,16 +242,18 @@ final class TileTable {
             return;
         }
         long key = Tile.keyOf(rows, row);
+        boolean isNew = isReintroduced;
         if (entry == null || entry.tile.key != key) {
             entry = place(entry, id, tiles.computeIfAbsent(key, Tile::new));
+            isNew = true;
         }
-        if (entry.introducedAt == stamp || entry.shard != shard || isReintroduced) {
-            entry.introducedAt = stamp;
+        if (isNew || entry.shard != shard) {
+            entry.tile.markIntroduced(entry.slot, stamp);
             rename(entry, nameOf(rows, row), logTime);
         } else if (logTime - entry.namedAt > NAME_REFRESH_MS) {
             rename(entry, nameOf(rows, row), logTime);
         }
-        entry.tile.rows.set(entry.slot, rows, row);
+        entry.tile.rows.update(entry.slot, rows, row);
         entry.shard = shard;
         entry.epoch = epoch;
         if (entry.transit != null) {
@@ -277,7 +279,7 @@ final class TileTable {
         entry.namedAt = logTime;
         if (!Objects.equals(name, entry.name)) {
             entry.name = name;
-            entry.introducedAt = stamp;
+            entry.tile.markIntroduced(entry.slot, stamp);
         }
     }
 
@@ -290,7 +292,7 @@ final class TileTable {
         }
         entry.tile = tile;
         entry.slot = tile.admit(entry);
-        entry.introducedAt = stamp;
+        tile.markIntroduced(entry.slot, stamp);
         return entry;
     }
 

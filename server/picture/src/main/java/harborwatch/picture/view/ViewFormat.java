@@ -22,7 +22,7 @@ interface ViewFormat {
     record Header(State state, long logTime, long now, List<StaleShard> staleShards, List<StaleArea> staleAreas) {}
 
     /** A track's record. It is full if the client cannot know the track from before. */
-    void track(Entry entry, boolean full, long now);
+    void track(Tile tile, int slot, boolean full, long now);
 
     /** The records of one tile come between these two. */
     void openTile(Tile tile);

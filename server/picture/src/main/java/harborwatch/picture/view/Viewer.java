@@ -161,13 +161,13 @@ final class Viewer {
                 if (isAsBefore || section.isIntroduced(change)) {
                     section.copy(change, format);
                 } else {
-                    format.track(tile.entry(slot), true, frame.now);
+                    format.track(tile, slot, true, frame.now);
                 }
             }
             if (!isAsBefore) {
                 slots.set(slot, isInside);
                 LongCollection goesTo = isInside ? shown : outside;
-                goesTo.add(tile.entry(slot).id);
+                goesTo.add(tile.rows.id(slot));
             }
         }
         close();
@@ -186,7 +186,7 @@ final class Viewer {
             } else if (shown.contains(entry.id) ? tile.hasChanged(entry.slot, since) : !scope.withholds(entry)) {
                 boolean isNew = shown.add(entry.id);
                 open(tile);
-                format.track(entry, isNew || entry.introducedAt > since, frame.now);
+                format.track(tile, entry.slot, isNew || tile.isIntroduced(entry.slot, since), frame.now);
             }
             slots.set(entry.slot, isInside && shown.contains(entry.id));
         }
