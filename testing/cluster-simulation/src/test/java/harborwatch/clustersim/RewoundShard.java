@@ -38,6 +38,10 @@ final class RewoundShard {
         cluster.sensors.stop();
         moves.endAll();
         cluster.scheduler.runFor(3_000);
+        for (int waitedMs = 0; hasUnconfirmedTransfers(cluster); waitedMs += 10) {
+            require(waitedMs < QUIET_MS, Promise.RECOVERS, "the outboxes never empty");
+            cluster.scheduler.runFor(10);
+        }
 
         holders.forEach(host -> host.replaceDisk(shard, old.copy()));
         cluster.scheduler.runFor(OUTAGE_MS);
@@ -73,5 +77,12 @@ final class RewoundShard {
             }
         }
         return cluster.record;
+    }
+
+    /** Coasting tracks cross edges even while no sensor sends. */
+    private static boolean hasUnconfirmedTransfers(SimulatedCluster cluster) {
+        return cluster.hosts.stream()
+                .flatMap(host -> Objects.requireNonNull(host.process()).logs.values().stream())
+                .anyMatch(log -> log.machine.report().outboxTransfers() > 0);
     }
 }

@@ -40,8 +40,8 @@ final class BinaryView implements ViewFormat {
     private static final int TABLE_BITS = 8;
     /** By the first bits of a mantissa. */
     private static final int[] ERROR_STEPS = IntStream.range(0, 1 << TABLE_BITS)
-            .map(bits -> (int) Math.round(
-                    ERROR_STEPS_PER_DOUBLING * Math.log(1 + (bits + 0.5) / (1 << TABLE_BITS)) / Math.log(2)))
+            .map(bits -> (int)
+                    Math.round(ERROR_STEPS_PER_DOUBLING * Math.log(1 + (bits + 0.5) / (1 << TABLE_BITS)) / Math.log(2)))
             .toArray();
 
     private final ByteWriter out = new ByteWriter();

@@ -19,8 +19,12 @@ class FramePaceTest {
         assertThat(pace.isDue(1_040, LongStream.of(1_025, 1_000))).isFalse();
         assertThat(pace.isDue(1_060, LongStream.of(1_050, 1_000))).isFalse();
         assertThat(pace.isDue(1_060, LongStream.of(1_050, 1_049))).isTrue();
-        assertThat(pace.isDue(1_060, LongStream.of(1_050, 800))).as("an idle shard").isTrue();
-        assertThat(pace.isDue(1_085, LongStream.of(1_050, 1_000))).as("a late shard").isTrue();
+        assertThat(pace.isDue(1_060, LongStream.of(1_050, 800)))
+                .as("an idle shard")
+                .isTrue();
+        assertThat(pace.isDue(1_085, LongStream.of(1_050, 1_000)))
+                .as("a late shard")
+                .isTrue();
     }
 
     @Test
