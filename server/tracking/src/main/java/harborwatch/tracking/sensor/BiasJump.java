@@ -1,6 +1,7 @@
 package harborwatch.tracking.sensor;
 
 import harborwatch.tracking.geometry.Measurement;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -35,7 +36,17 @@ final class BiasJump {
     /** A log likelihood ratio that chance does not reach among a few hundred shifts. */
     private static final double CONVINCING = 25;
 
+    /** If no shift could gain more than this for each sample, a routine test ends. */
+    private static final double PLAINLY_UNSHIFTED = 0.3;
+
+    private static final Shift NO_SHIFT = new Shift(0, 0);
+
     private final List<Sample> samples = new ArrayList<>(0);
+    private final LongArrayList objects = new LongArrayList(0);
+    /** The samples' log likelihood ratio with no shift, and about what the right shift would give. */
+    private double unshifted;
+
+    private double attainable;
     private double misfitShare;
     private boolean isUrgent;
     private int plots;
@@ -82,6 +93,19 @@ final class BiasJump {
                 double squared = distanceSquared(residual, shift);
                 density += squared < 4 * MATCH_SQUARED ? Math.exp(-residual.cost(squared)) : 0;
             }
+            return logRatio(density);
+        }
+
+        /** What it gives on average under the right shift. */
+        double usualLogRatio() {
+            double least = Double.MAX_VALUE;
+            for (Measurement residual : residuals) {
+                least = Math.min(least, residual.cost(2));
+            }
+            return logRatio(Math.exp(-least));
+        }
+
+        private double logRatio(double density) {
             return Math.log(1 - MATCHED_SHARE + MATCHED_SHARE * density / tracksPerM2);
         }
     }
@@ -111,12 +135,18 @@ final class BiasJump {
     /** Returns the jump once the samples show one. */
     @Nullable
     Shift offer(Sample sample, @Nullable Known known, long awakeMs) {
-        boolean isNewObject = samples.stream().noneMatch(earlier -> earlier.nearestId == sample.nearestId);
-        if (!isNewObject && !isRecent(known, awakeMs)) {
+        if (!isRecent(known, awakeMs) && objects.contains(sample.nearestId)) {
             return null;
         }
         samples.add(sample);
+        objects.add(sample.nearestId);
+        unshifted += sample.logRatio(NO_SHIFT);
+        attainable += sample.usualLogRatio();
         if (samples.size() < (isRecent(known, awakeMs) ? 2 : LEAST_SAMPLES) || Integer.bitCount(samples.size()) != 1) {
+            return null;
+        }
+        if (!isUrgent && attainable - unshifted < PLAINLY_UNSHIFTED * samples.size()) {
+            rest(awakeMs + REST_MS);
             return null;
         }
         Shift found = known != null && isRecent(known, awakeMs) ? find(known::isLike, CONVINCING_IF_KNOWN) : null;
@@ -134,6 +164,8 @@ final class BiasJump {
     /** The plots in hand were corrected by the old bias, so they must not be tested again. */
     private void rest(long awakeMs) {
         samples.clear();
+        objects.clear();
+        unshifted = attainable = 0;
         searches = 0;
         isUrgent = false;
         startAwakeMs = awakeMs + REST_MS;
@@ -143,8 +175,12 @@ final class BiasJump {
     private @Nullable Shift find(Predicate<Shift> isAllowed, double leastLogRatio) {
         // A shift towards where tracks merely lie thicker gains a little on every plot, so the bar rises with their
         // number.
+        double gainNeeded = Math.max(leastLogRatio, samples.size());
+        double bar = Math.max(0, unshifted) + gainNeeded;
+        if (attainable + gainNeeded / 2 < bar) {
+            return null;
+        }
         record Scored(Shift shift, double logRatio) {}
-        double unshifted = Math.max(0, logRatio(new Shift(0, 0)));
         return samples.stream()
                 .sorted(Comparator.comparingInt(sample -> sample.residuals.size()))
                 .limit(PROPOSING_SAMPLES)
@@ -153,8 +189,7 @@ final class BiasJump {
                 .map(shift -> new Scored(shift, logRatio(shift)))
                 .max(Comparator.comparingDouble(Scored::logRatio))
                 .map(best -> refine(refine(best.shift)))
-                .filter(shift ->
-                        logRatio(shift) - unshifted > Math.max(leastLogRatio, samples.size()) && matchesMost(shift))
+                .filter(shift -> logRatio(shift) > bar && matchesMost(shift))
                 .orElse(null);
     }
 
@@ -183,6 +218,10 @@ final class BiasJump {
     }
 
     private double logRatio(Shift shift) {
-        return samples.stream().mapToDouble(sample -> sample.logRatio(shift)).sum();
+        double sum = 0;
+        for (Sample sample : samples) {
+            sum += sample.logRatio(shift);
+        }
+        return sum;
     }
 }
