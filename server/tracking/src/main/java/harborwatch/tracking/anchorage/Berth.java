@@ -102,9 +102,8 @@ final class Berth {
         lastScanMs = Long.MAX_VALUE;
     }
 
-    /** Takes in a plot, with the probability that it is this berth's. */
-    void pullTowards(Measurement plot, double probability) {
-        double weight = probability / plot.determinant();
+    /** Takes in a plot, weighted by the probability that it is this berth's, over its determinant. */
+    void pullTowards(Measurement plot, double weight) {
         double east = plot.east - x;
         double north = plot.north - y;
         pull.east += weight * (plot.nn * east - plot.en * north);

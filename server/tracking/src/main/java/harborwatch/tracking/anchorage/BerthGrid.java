@@ -1,11 +1,12 @@
 package harborwatch.tracking.anchorage;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import static harborwatch.tracking.geometry.Numbers.square;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** A area's berths, listed by place in a grid that wraps round. */
+/** An area's berths, listed by place in a grid that wraps round. */
 final class BerthGrid {
     private static final double CELLS_PER_M = 1.0 / 64;
     private static final int SIDE = 128;
@@ -14,22 +15,22 @@ final class BerthGrid {
     final List<Berth> all = new ArrayList<>();
 
     // Copied here in the order of the cells, so that a search reads one run for each row. Those added since come last.
-    private final int[] startOfCell = new int[SIDE * SIDE + 2];
-    private int[] indices = {};
-    private float[] places = {};
-    private int sorted;
-    private int[] inside = {};
-    private int count;
+    Berth[] listed = {};
+    float[] east = {};
+    float[] north = {};
+    float[] variance = {};
 
-    private final IntArrayList found = new IntArrayList();
+    private final int[] startOfCell = new int[SIDE * SIDE + 2];
+    private int sorted;
+    private final int[] runs = new int[4 * SIDE + 2];
     private final List<Berth> inCircle = new ArrayList<>();
 
     void add(Berth berth) {
         all.add(berth);
-        if (all.size() > sorted + MOST_UNSORTED || all.size() > indices.length) {
+        if (all.size() > sorted + MOST_UNSORTED || all.size() > listed.length) {
             sort();
         } else {
-            list(all.size() - 1, all.size() - 1);
+            list(all.size() - 1, berth);
         }
     }
 
@@ -39,9 +40,9 @@ final class BerthGrid {
         sort();
     }
 
-    /** The indices of the berths in a box; valid until the next search. */
-    IntArrayList near(double x, double y, double halfWidthM, double halfHeightM) {
-        count = 0;
+    /** Finds the runs of the lists that hold the berths in a box, and returns how many there are. */
+    int findRuns(double x, double y, double halfWidthM, double halfHeightM) {
+        int count = 0;
         int firstColumn = cell(x - halfWidthM) & (SIDE - 1);
         int columns = Math.min(cell(x + halfWidthM) - cell(x - halfWidthM) + 1, SIDE);
         int unwrapped = Math.min(columns, SIDE - firstColumn);
@@ -49,65 +50,66 @@ final class BerthGrid {
                 row <= lastRow;
                 row++) {
             int first = index(firstColumn, row);
-            scan(startOfCell[first], startOfCell[first + unwrapped], x, y, halfWidthM, halfHeightM);
+            setRun(count++, startOfCell[first], startOfCell[first + unwrapped]);
             if (unwrapped < columns) {
                 first = index(0, row);
-                scan(startOfCell[first], startOfCell[first + columns - unwrapped], x, y, halfWidthM, halfHeightM);
+                setRun(count++, startOfCell[first], startOfCell[first + columns - unwrapped]);
             }
         }
-        scan(sorted, all.size(), x, y, halfWidthM, halfHeightM);
-        found.clear();
-        found.addElements(0, inside, 0, count);
-        return found;
+        if (sorted < all.size()) {
+            setRun(count++, sorted, all.size());
+        }
+        return count;
+    }
+
+    int startOf(int run) {
+        return runs[2 * run];
+    }
+
+    int endOf(int run) {
+        return runs[2 * run + 1];
     }
 
     /** The berths in a circle; valid until the next search. */
     List<Berth> within(double x, double y, double radiusM) {
         inCircle.clear();
-        IntArrayList indices = near(x, y, radiusM, radiusM);
-        for (int i = 0; i < indices.size(); i++) {
-            Berth berth = all.get(indices.getInt(i));
-            if (berth.distanceTo(x, y) <= radiusM) {
-                inCircle.add(berth);
+        for (int run = 0, count = findRuns(x, y, radiusM, radiusM); run < count; run++) {
+            for (int at = startOf(run); at < endOf(run); at++) {
+                if (square(east[at] - x) + square(north[at] - y) <= square(radiusM)) {
+                    inCircle.add(listed[at]);
+                }
             }
         }
         return inCircle;
     }
 
-    private void scan(int from, int to, double x, double y, double halfWidthM, double halfHeightM) {
-        int size = count;
-        for (int at = from; at < to; at++) {
-            // No branch, since which berths are inside cannot be foreseen.
-            inside[size] = indices[at];
-            size += (int) ((Double.doubleToRawLongBits(Math.abs(places[2 * at] - x) - halfWidthM)
-                            & Double.doubleToRawLongBits(Math.abs(places[2 * at + 1] - y) - halfHeightM))
-                    >>> 63);
-        }
-        count = size;
+    private void setRun(int run, int from, int to) {
+        runs[2 * run] = from;
+        runs[2 * run + 1] = to;
     }
 
     /** A counting sort. */
     private void sort() {
         sorted = all.size();
-        if (indices.length < sorted + MOST_UNSORTED) {
-            indices = new int[2 * sorted + MOST_UNSORTED];
-            places = new float[2 * indices.length];
-            inside = new int[indices.length + 1];
+        if (listed.length < sorted + MOST_UNSORTED) {
+            listed = new Berth[2 * sorted + MOST_UNSORTED];
+            east = new float[listed.length];
+            north = new float[listed.length];
+            variance = new float[listed.length];
         }
         Arrays.fill(startOfCell, 0);
         all.forEach(berth -> startOfCell[cellOf(berth) + 2]++);
         for (int cell = 1; cell < startOfCell.length; cell++) {
             startOfCell[cell] += startOfCell[cell - 1];
         }
-        for (int index = 0; index < sorted; index++) {
-            list(startOfCell[cellOf(all.get(index)) + 1]++, index);
-        }
+        all.forEach(berth -> list(startOfCell[cellOf(berth) + 1]++, berth));
     }
 
-    private void list(int at, int index) {
-        indices[at] = index;
-        places[2 * at] = (float) all.get(index).x;
-        places[2 * at + 1] = (float) all.get(index).y;
+    private void list(int at, Berth berth) {
+        listed[at] = berth;
+        east[at] = (float) berth.x;
+        north[at] = (float) berth.y;
+        variance[at] = (float) berth.variance;
     }
 
     private static int cellOf(Berth berth) {

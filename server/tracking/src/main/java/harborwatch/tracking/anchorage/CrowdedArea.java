@@ -107,6 +107,7 @@ final class CrowdedArea {
         scans.sort(Comparator.comparingLong(scan -> scan.firstMs));
         double roundMs = ROUND_SHARE_OF_AGE * ageMs();
         plotsPerMs = keptPlots() / Numbers.clamp(roundMs, SHORTEST_ROUND_MS, LONGEST_ROUND_MS);
+        berths.relist();
         berths.all.forEach(Berth::beginRound);
         radars.clear();
         plotsDue = next = 0;

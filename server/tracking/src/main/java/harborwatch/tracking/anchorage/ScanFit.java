@@ -2,11 +2,7 @@ package harborwatch.tracking.anchorage;
 
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Numbers;
-import harborwatch.tracking.state.Track;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * Shares one scan's plots among the berths, at most one to each, by belief propagation (Williams and Lau, 2014). Each
@@ -19,9 +15,9 @@ final class ScanFit {
 
     private static final double CLUTTER_PER_M2 = 1e-6;
     private static final double PASSING_PER_M2 = 1e-4;
-    private static final double GATE_SQUARED = 11;
+    private static final float GATE_SQUARED = 11;
     /** A scan covers the berths that lie this near one of its plots. */
-    private static final double COVER_SQUARED = 32;
+    private static final float COVER_SQUARED = 32;
 
     private static final double SEARCH_M2 = 20;
     private static final double PASSING_SQUARED = 6;
@@ -30,96 +26,133 @@ final class ScanFit {
     private static final double FIRST_OFFER = 0.01;
 
     private final Measurement plot = new Measurement();
-    private final Measurement residual = new Measurement();
-    private final List<Berth> covered = new ArrayList<>();
     private double detection;
 
     // By edge, which joins a plot to a berth.
     private int edges;
-    private int[] column = new int[64];
-    private double[] weight = new double[64];
+    private int[] column = {};
+    /** The determinant of the covariance between the two, and their squared distance times that. */
+    private float[] determinant = {};
+
+    private float[] scaledDistance = {};
+    private double[] weight = {};
     /** How freely the plot's other berths give it up. */
-    private double[] offer = new double[64];
+    private double[] offer = {};
     /** How much the berth needs the plot. */
-    private double[] claim = new double[64];
+    private double[] claim = {};
 
     private int[] firstEdge = new int[1];
 
-    // By column, which is a covered berth.
-    private double[] supply = new double[0];
-    private boolean[] occupied = new boolean[0];
+    // By column, which is a berth's place in the grid's lists. Flags are numbers, since no branch on them can be
+    // foreseen.
+    private int[] isCovered = {};
+    private double[] isOccupied = {};
+    private double[] supply = {};
+    private int[] covered = {};
+    private int coveredCount;
 
     void weigh(Scan scan, int radar, BerthGrid berths) {
         detection = SHARP_DETECTION / (1 + Math.sqrt(scan.plot(0, plot).determinant()) / BLUR_M2);
-        edges = 0;
-        covered.clear();
-        firstEdge = firstEdge.length > scan.size ? firstEdge : new int[2 * scan.size];
+        prepare(scan, berths);
         for (int row = 0; row < scan.size; row++) {
-            link(scan, row, berths);
+            link(scan.plot(row, plot), berths);
+            firstEdge[row + 1] = edges;
         }
-        prepareColumns(scan.firstMs);
+        for (int i = 0; i < coveredCount; i++) {
+            supply[covered[i]] = 1;
+            isOccupied[covered[i]] = berths.listed[covered[i]].isOccupiedAt(scan.firstMs) ? 1 : 0;
+        }
+        makeFirstOffers(scan);
         for (int pass = 0; pass < PASSES; pass++) {
             for (int row = 0; row < scan.size; row++) {
                 bargain(firstEdge[row], firstEdge[row + 1]);
             }
         }
         for (int row = 0; row < scan.size; row++) {
-            share(scan, row);
+            share(scan, row, berths);
         }
-        for (Berth berth : covered) {
-            berth.count(scan.firstMs, radar, detection, (supply[berth.column] - 1) * (1 - detection) / detection);
-            berth.column = Track.NONE;
+        double missOdds = (1 - detection) / detection;
+        for (int i = 0; i < coveredCount; i++) {
+            berths.listed[covered[i]].count(scan.firstMs, radar, detection, (supply[covered[i]] - 1) * missOdds);
+            isCovered[covered[i]] = 0;
         }
     }
 
-    private void link(Scan scan, int row, BerthGrid berths) {
-        scan.plot(row, plot);
-        double otherwise = scan.isPassing(row) ? PASSING_PER_M2 : CLUTTER_PER_M2;
-        double scale = detection / ((1 - detection) * 2 * Math.PI * otherwise);
-        IntArrayList near = berths.near(plot.east, plot.north, reachM(plot.ee), reachM(plot.nn));
-        for (int i = 0; i < near.size(); i++) {
-            Berth berth = berths.all.get(near.getInt(i));
-            double squared = distanceSquared(berth);
-            if (squared < COVER_SQUARED && berth.column == Track.NONE) {
-                berth.column = covered.size();
-                covered.add(berth);
-            }
-            if (squared < GATE_SQUARED) {
-                addEdge(berth, scale * Numbers.roughExp(-squared / 2) / Math.sqrt(residual.determinant()));
-            }
+    private void prepare(Scan scan, BerthGrid berths) {
+        edges = coveredCount = 0;
+        firstEdge = firstEdge.length > scan.size ? firstEdge : new int[2 * scan.size];
+        if (supply.length < berths.listed.length) {
+            isCovered = new int[berths.listed.length];
+            isOccupied = new double[berths.listed.length];
+            supply = new double[berths.listed.length];
+            covered = new int[berths.listed.length + 1];
         }
-        firstEdge[row + 1] = edges;
     }
 
-    private double distanceSquared(Berth berth) {
-        return residual.at(plot.east - berth.x, plot.north - berth.y)
-                .spread(plot.ee + berth.variance, plot.en, plot.nn + berth.variance)
-                .distanceSquared();
+    private void link(Measurement plot, BerthGrid berths) {
+        double halfWidthM = reachM(plot.ee);
+        double halfHeightM = reachM(plot.nn);
+        int runs = berths.findRuns(plot.east, plot.north, halfWidthM, halfHeightM);
+        for (int run = 0; run < runs; run++) {
+            reserveEdges(berths.endOf(run) - berths.startOf(run));
+            linkRun(plot, berths, berths.startOf(run), berths.endOf(run), (float) halfWidthM, (float) halfHeightM);
+        }
     }
 
-    private void addEdge(Berth berth, double edgeWeight) {
-        if (edges == column.length) {
-            column = Arrays.copyOf(column, 2 * edges);
-            weight = Arrays.copyOf(weight, 2 * edges);
-            offer = new double[2 * edges];
-            claim = new double[2 * edges];
+    private void linkRun(Measurement plot, BerthGrid berths, int from, int to, float halfWidthM, float halfHeightM) {
+        float x = (float) plot.east;
+        float y = (float) plot.north;
+        float ee = (float) plot.ee;
+        float en = (float) plot.en;
+        float nn = (float) plot.nn;
+        int edge = edges;
+        int count = coveredCount;
+        for (int at = from; at < to; at++) {
+            float east = x - berths.east[at];
+            float north = y - berths.north[at];
+            float wide = ee + berths.variance[at];
+            float high = nn + berths.variance[at];
+            float area = wide * high - en * en;
+            float distance = east * (east * high - 2 * north * en) + north * north * wide;
+            int inBox = isNegative(Math.abs(east) - halfWidthM) & isNegative(Math.abs(north) - halfHeightM);
+            int covers = inBox & isNegative(distance - COVER_SQUARED * area);
+            covered[count] = at;
+            count += covers & ~isCovered[at];
+            isCovered[at] |= covers;
+            column[edge] = at;
+            determinant[edge] = area;
+            scaledDistance[edge] = distance;
+            edge += inBox & isNegative(distance - GATE_SQUARED * area);
         }
-        column[edges] = berth.column;
-        weight[edges++] = edgeWeight;
+        edges = edge;
+        coveredCount = count;
     }
 
-    private void prepareColumns(long timeMs) {
-        if (supply.length < covered.size()) {
-            supply = new double[2 * covered.size()];
-            occupied = new boolean[2 * covered.size()];
+    private void reserveEdges(int more) {
+        if (edges + more >= column.length) {
+            int length = 2 * (edges + more) + 1;
+            column = Arrays.copyOf(column, length);
+            determinant = Arrays.copyOf(determinant, length);
+            scaledDistance = Arrays.copyOf(scaledDistance, length);
+            weight = new double[length];
+            offer = new double[length];
+            claim = new double[length];
         }
-        for (int at = 0; at < covered.size(); at++) {
-            supply[at] = 1;
-            occupied[at] = covered.get(at).isOccupiedAt(timeMs);
-        }
+    }
+
+    private void makeFirstOffers(Scan scan) {
+        double scale = detection / ((1 - detection) * 2 * Math.PI);
         for (int edge = 0; edge < edges; edge++) {
-            offer[edge] = FIRST_OFFER;
-            supply[column[edge]] += weight[edge] * FIRST_OFFER;
+            float inverse = 1 / determinant[edge];
+            weight[edge] = Numbers.roughExp(-0.5f * scaledDistance[edge] * inverse) * (float) Math.sqrt(inverse);
+        }
+        for (int row = 0; row < scan.size; row++) {
+            double odds = scale * (scan.isPassing(row) ? 1 / PASSING_PER_M2 : 1 / CLUTTER_PER_M2);
+            for (int edge = firstEdge[row]; edge < firstEdge[row + 1]; edge++) {
+                weight[edge] *= odds;
+                offer[edge] = FIRST_OFFER;
+                supply[column[edge]] += weight[edge] * FIRST_OFFER;
+            }
         }
     }
 
@@ -128,7 +161,7 @@ final class ScanFit {
         double claims = 1;
         for (int edge = from; edge < to; edge++) {
             supply[column[edge]] -= weight[edge] * offer[edge];
-            claim[edge] = occupied[column[edge]] ? weight[edge] / supply[column[edge]] : 0;
+            claim[edge] = isOccupied[column[edge]] * weight[edge] / supply[column[edge]];
             claims += claim[edge];
         }
         for (int edge = from; edge < to; edge++) {
@@ -137,18 +170,22 @@ final class ScanFit {
         }
     }
 
-    private void share(Scan scan, int row) {
-        scan.plot(row, plot);
+    private void share(Scan scan, int row, BerthGrid berths) {
+        double scale = 1 / scan.plot(row, plot).determinant();
+        boolean isPassing = scan.isPassing(row);
         for (int edge = firstEdge[row]; edge < firstEdge[row + 1]; edge++) {
-            Berth berth = covered.get(column[edge]);
-            if (occupied[column[edge]] || berth.state != Berth.State.HELD) {
-                berth.pullTowards(plot, weight[edge] * offer[edge] / supply[column[edge]]);
-            }
-            if (scan.isPassing(row) && distanceSquared(berth) < PASSING_SQUARED) {
+            Berth berth = berths.listed[column[edge]];
+            double isPulled = berth.state == Berth.State.HELD ? isOccupied[column[edge]] : 1;
+            berth.pullTowards(plot, isPulled * scale * weight[edge] * offer[edge] / supply[column[edge]]);
+            if (isPassing && scaledDistance[edge] < PASSING_SQUARED * determinant[edge]) {
                 // The probability that it is no berth's.
                 berth.passingPlots += 1 / (1 / offer[edge] + claim[edge]);
             }
         }
+    }
+
+    private static int isNegative(float value) {
+        return Float.floatToRawIntBits(value) >>> 31;
     }
 
     private static double reachM(double variance) {
