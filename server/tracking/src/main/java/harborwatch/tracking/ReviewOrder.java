@@ -7,11 +7,11 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.function.Predicate;
 
 /**
- * Goes round all slots, a share at a time. Neighbours on the map come one after another, since their reviews read the
+ * Goes round all slots, a share at a time, to the tracks that are due. Neighbours on the map come one after another, since their reviews read the
  * same tracks and buckets, which are then still in the processor's cache.
  */
 final class ReviewOrder {
-    private static final int VISITS_AT_ONCE = 32;
+    private static final int REVIEWS_AT_ONCE = 32;
     private static final int ROUNDS_PER_SORT = 16;
     /** The order runs along strips of latitude, about 730 m high. */
     private static final int STRIP_BITS = 16;
@@ -20,6 +20,8 @@ final class ReviewOrder {
 
     private final Tracks tracks;
     private final IntArrayList slots = new IntArrayList();
+    private final IntArrayList due = new IntArrayList();
+    private int taken;
     private int next;
     private int rounds;
     private int sorted;
@@ -34,20 +36,34 @@ final class ReviewOrder {
         while (slots.size() < tracks.slots()) {
             slots.add(slots.size());
         }
-        boolean goOn = true;
-        for (visitsDue = Math.min(visitsDue + share * slots.size(), slots.size());
-                visitsDue >= 1 && goOn;
-                visitsDue--) {
-            if (next == slots.size()) {
-                beginRound();
+        visitsDue = Math.min(visitsDue + share * slots.size(), slots.size());
+        while (visitsDue >= 1 || taken < due.size()) {
+            if (taken == due.size()) {
+                findDue();
             }
-            if (next % VISITS_AT_ONCE == 0) {
-                tracks.prefetch.forReview(slots, next, Math.min(next + VISITS_AT_ONCE, slots.size()));
+            while (taken < due.size()) {
+                Track track = tracks.at(due.getInt(taken++));
+                if (track != null && !action.test(track)) {
+                    return;
+                }
             }
-            int slot = slots.getInt(next++);
-            Track track = tracks.takeTurn(slot) ? tracks.at(slot) : null;
-            goOn = track == null || action.test(track);
         }
+    }
+
+    private void findDue() {
+        due.clear();
+        taken = 0;
+        // A batch ends with its round, or it could hold a slot twice.
+        if (next == slots.size()) {
+            beginRound();
+        }
+        for (; visitsDue >= 1 && next < slots.size() && due.size() < REVIEWS_AT_ONCE; visitsDue--) {
+            int slot = slots.getInt(next++);
+            if (tracks.alarms.isDue(slot)) {
+                due.add(slot);
+            }
+        }
+        tracks.prefetch.forReview(due);
     }
 
     private void beginRound() {

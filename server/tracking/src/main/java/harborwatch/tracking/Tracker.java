@@ -1,5 +1,7 @@
 package harborwatch.tracking;
 
+import static harborwatch.tracking.Tuning.REVIEW_MS;
+
 import harborwatch.model.CellSet;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
@@ -10,9 +12,9 @@ import harborwatch.tracking.edges.Edges;
 import harborwatch.tracking.existence.Corrections;
 import harborwatch.tracking.existence.DoubleOdds;
 import harborwatch.tracking.existence.Lifecycle;
+import harborwatch.tracking.existence.Vigilance;
 import harborwatch.tracking.filtering.LateReports;
 import harborwatch.tracking.filtering.Updater;
-import harborwatch.tracking.gating.TrackIndex;
 import harborwatch.tracking.sensor.Calibration;
 import harborwatch.tracking.sensor.Patch;
 import harborwatch.tracking.sensor.Report;
@@ -30,15 +32,10 @@ import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /**
- * The tracker. Each step reviews a share of the tracks, so that every one is reviewed once a second, and then
+ * The tracker. Each step reviews a share of the tracks that are due, so that none waits over a second, and then
  * associates the observations that came, scan by scan.
  */
 public final class Tracker implements Tracking {
-    private static final long REVIEW_MS = 1_000;
-    /** Between the reports of a ship at anchor, little can happen to its track. */
-    private static final long DORMANT_MS = 20_000;
-
-    private static final int DORMANT_REVIEWS = 8;
     /** A step may also spend this much time's budget on refiltering trails, and again on showing tracks. */
     private static final long FOLLOW_UP_MS = 150;
 
@@ -49,6 +46,7 @@ public final class Tracker implements Tracking {
     private final Sensors sensors = new Sensors(clock);
     private final ScanQueue queue = new ScanQueue(sensors, clock);
     private final ReviewOrder reviewOrder = new ReviewOrder(tracks);
+    private final Vigilance vigilance = new Vigilance(tracks, sensors, clock);
     private final Changes changes;
     private final Edges edges;
     private final Lifecycle lifecycle;
@@ -69,7 +67,7 @@ public final class Tracker implements Tracking {
         changes = new Changes(tracks, queue, newTrackIds);
         budget = new Budget(tracks.index, changes);
         edges = new Edges(territory, tracks, sensors, queue, changes, clock);
-        lifecycle = new Lifecycle(tracks, sensors, changes, edges, doubleOdds, clock);
+        lifecycle = new Lifecycle(tracks, sensors, changes, edges, vigilance, doubleOdds, clock);
         lateReports = new LateReports(tracks, changes, clock);
         var calibration = new Calibration(tracks, clock);
         var fastStarter = new FastStarter();
@@ -117,7 +115,7 @@ public final class Tracker implements Tracking {
     @Override
     public void acceptGhosts(int neighbour, byte[] ghosts, long nowMs) {
         enter(nowMs);
-        edges.acceptGhosts(neighbour, ghosts);
+        edges.ghosts.accept(neighbour, ghosts);
     }
 
     @Override
@@ -146,7 +144,7 @@ public final class Tracker implements Tracking {
                 changes.revisions,
                 changes.observations(),
                 edges.takeParcels(),
-                edges.takeGhosts(),
+                edges.ghosts.take(),
                 snapshotIfDue());
     }
 
@@ -175,6 +173,9 @@ public final class Tracker implements Tracking {
         long dueMs = clock.awakeMs() - reviewedUntilMs;
         if (clock.awakeMs() / REVIEW_MS != reviewedUntilMs / REVIEW_MS) {
             sensors.upkeep(REVIEW_MS);
+            if (sensors.takeResumption()) {
+                tracks.alarms.wakeDormant();
+            }
         }
         reviewedUntilMs = clock.awakeMs();
         budget.open(dueMs);
@@ -185,25 +186,24 @@ public final class Tracker implements Tracking {
     }
 
     private void review(Track track) {
-        long quietMs = clock.awakeMs() - track.heardAwakeMs;
-        boolean rests = track.speedSquared() < 1 && quietMs > DORMANT_MS;
-        boolean dormant = TrackIndex.isLost(track, clock.nowMs() - REVIEW_MS)
-                || (track.neighbours.length == 0
-                        && (rests || (quietMs > REVIEW_MS && lifecycle.isBeyondRivals(track))));
-        if (dormant && !track.isGhost()) {
-            tracks.skipReviews(track, DORMANT_REVIEWS - 1);
-        }
-        track.reviews++;
         tracks.census.review(track);
         if (track.isGhost()) {
-            edges.expireIfStale(track);
+            edges.ghosts.review(track);
             return;
         }
         lateReports.review(track);
         lifecycle.review(track);
-        if (tracks.holds(track) && !track.isCandidate() && !track.isGhost()) {
+        if (isOurs(track)) {
             edges.review(track);
         }
+        if (isOurs(track)) {
+            edges.ghosts.renew(track, vigilance.schedule(track));
+        }
+    }
+
+    /** A review may end a track, or send it away. */
+    private boolean isOurs(Track track) {
+        return tracks.holds(track) && !track.isCandidate() && !track.isGhost();
     }
 
     private void enter(long nowMs) {

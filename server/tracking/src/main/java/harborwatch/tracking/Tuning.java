@@ -35,5 +35,8 @@ public final class Tuning {
     /** A report this far behind is late: more than a radar's turn, and its delivery. */
     public static final int LATE_MS = 4_000;
 
+    /** A round of reviews, which passes every track once. */
+    public static final long REVIEW_MS = 1_000;
+
     private Tuning() {}
 }

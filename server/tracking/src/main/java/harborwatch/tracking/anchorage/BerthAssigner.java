@@ -226,6 +226,7 @@ final class BerthAssigner {
                 && clock.awakeMs() - SETTLING_MS > mooring.underWayAwakeMs
                 && mooring.area.berthing.isWellKnown(place.east, place.north)) {
             mooring.markSpare(clock.awakeMs());
+            tracks.alarms.wake(track);
             track.score = (float) (Math.min(track.score, Score.TO_HIDE) - SPARE_PENALTY);
         }
     }
@@ -271,5 +272,8 @@ final class BerthAssigner {
         track.score = (float) Math.min(
                 Score.TO_HIDE + SCORE_PER_EVIDENCE * (berth.evidence - Berthing.TO_HOLD),
                 Score.TOP - SCORE_PER_ABSENCE * mooring.absence);
+        if (track.score < Score.TO_SHOW) {
+            tracks.alarms.wake(track);
+        }
     }
 }

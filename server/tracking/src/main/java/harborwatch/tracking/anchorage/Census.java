@@ -28,6 +28,9 @@ public final class Census {
     private static final int CROWD_IN_TILE = 20;
     private static final double MARGIN_M = 400;
     private static final long WATCHED_MS = 60_000;
+    /** Every track that gets reports is reviewed in this time, and is counted once. */
+    private static final long COUNTING_MS = 10_000;
+
     private static final long UPKEEP_MS = 1_000;
     private static final double AREA_M = 20_000;
     /** A faster sensor that is not known to rotate is a camera, and the edge of its frame would look like misses. */
@@ -47,9 +50,11 @@ public final class Census {
     private final Long2ObjectOpenHashMap<CrowdedArea> byTile = new Long2ObjectOpenHashMap<>();
     private final Long2LongOpenHashMap crowdedAwakeMs = new Long2LongOpenHashMap();
     private final Long2IntOpenHashMap stillTracks = new Long2IntOpenHashMap();
+    private final LongArrayList crowded = new LongArrayList();
     private final LongArrayList tiles = new LongArrayList();
     private long workedAwakeMs;
     private int keptPlots;
+    private boolean hasGrown;
 
     public Census(Tracks tracks, AwakeClock clock) {
         this.tracks = tracks;
@@ -57,12 +62,20 @@ public final class Census {
         assigner = new BerthAssigner(tracks, clock);
     }
 
-    /** Call it for each track once a second. */
+    /** Call it at each review of a track. */
     public void review(Track track) {
         long tile = TILING.tileAt(track.latE7, track.lonE7);
-        if (track.hits > 2 && tracks.filters.stillness(track) > 0.5) {
-            stillTracks.addTo(tile, 1);
+        int period = (int) (clock.awakeMs() / COUNTING_MS);
+        if (track.countedPeriod != period && track.hits > 2 && tracks.filters.stillness(track) > 0.5) {
+            track.countedPeriod = period;
+            if (stillTracks.addTo(tile, 1) + 1 == CROWD_IN_TILE) {
+                crowded.add(tile);
+            }
         }
+        enrol(track, tile);
+    }
+
+    private void enrol(Track track, long tile) {
         CrowdedArea area = byTile.get(tile);
         if (area == null || track.isBeacon()) {
             track.mooring = null;
@@ -111,16 +124,23 @@ public final class Census {
     }
 
     private void upkeep() {
-        for (var entry : stillTracks.long2IntEntrySet()) {
-            int latE7 = TILING.latE7(entry.getLongKey(), 0.5);
-            if (entry.getIntValue() >= CROWD_IN_TILE && !Earth.isPolar(latE7)) {
-                watch(latE7, TILING.lonE7(entry.getLongKey(), 0.5));
+        for (long tile : crowded) {
+            int latE7 = TILING.latE7(tile, 0.5);
+            if (!Earth.isPolar(latE7)) {
+                watch(latE7, TILING.lonE7(tile, 0.5));
             }
         }
-        stillTracks.clear();
+        crowded.clear();
+        if (clock.awakeMs() / COUNTING_MS != workedAwakeMs / COUNTING_MS) {
+            stillTracks.clear();
+        }
         crowdedAwakeMs.values().removeIf(awakeMs -> clock.awakeMs() - awakeMs > WATCHED_MS);
         byTile.keySet().retainAll(crowdedAwakeMs.keySet());
         areas.removeIf(area -> !byTile.containsValue(area));
+        if (hasGrown) {
+            hasGrown = false;
+            tracks.forEach(track -> enrol(track, TILING.tileAt(track.latE7, track.lonE7)));
+        }
         keptPlots = 0;
         for (CrowdedArea area : areas) {
             area.moorings.removeIf(mooring -> !assigner.isCurrent(mooring));
@@ -133,7 +153,7 @@ public final class Census {
         if (area != null) {
             TILING.cover(latE7, lonE7, MARGIN_M, MARGIN_M, tiles);
             for (long tile : tiles) {
-                byTile.putIfAbsent(tile, area);
+                hasGrown |= byTile.putIfAbsent(tile, area) == null;
                 crowdedAwakeMs.put(tile, clock.awakeMs());
             }
         }

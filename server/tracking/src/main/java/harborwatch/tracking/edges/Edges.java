@@ -10,7 +10,6 @@ import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.tracking.Parcel;
 import harborwatch.tracking.Territory;
-import harborwatch.tracking.existence.Detections;
 import harborwatch.tracking.sensor.Patch;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.sensor.ScanQueue;
@@ -21,17 +20,13 @@ import harborwatch.tracking.state.Changes;
 import harborwatch.tracking.state.RowCodec;
 import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * All that crosses a cell edge: ghosts, forwarded observations, and tracks that change owner.
+ * All that crosses a cell edge: {@link Ghosts}, forwarded observations, and tracks that change owner.
  *
  * <ul>
  *   <li>A track that is put in a parcel becomes a ghost at once, so it gets no later row here.
@@ -42,20 +37,15 @@ import java.util.TreeMap;
 public final class Edges {
     private static final int FORMAT = 1;
     private static final int MOST_HOPS = 2;
-    private static final long NAMESAKE_SEARCH_MS = 12_000;
-
-    private static final double NAMESAKE_SEARCH_M = 8_000;
     private static final long BLIND_MS = 1_800;
-    private static final long RADARS_MS = 2_000;
-    private static final long GHOST_LIFE_MS = 2_600;
-    /** The ghost of a neighbour that is down takes no reports, but its track is still shown, so it bars a second. */
-    private static final long ORPHAN_LIFE_MS = 6_000;
     /** A track that has just come is not sent straight back, in case the two trackers' maps differ. */
     private static final long SHORTEST_STAY_MS = 1_500;
     /** These keep a step's parcels near 2 MB. */
     private static final int MOST_HANDOFFS_PER_STEP = 2_000;
 
     private static final int MOST_FORWARDED_PER_STEP = 15_000;
+
+    public final Ghosts ghosts;
 
     private final Territory territory;
     private final Tracks tracks;
@@ -66,9 +56,6 @@ public final class Edges {
     private final Borders borders;
     private final RowCodec codec;
     private final SortedMap<Integer, Shipment> parcels = new TreeMap<>();
-    private final SortedMap<Integer, Shipment> ghosts = new TreeMap<>();
-    private final Set<Track> announced = new LinkedHashSet<>();
-    private final Int2LongMap radarsToldAwakeMs = new Int2LongOpenHashMap();
     private long blindUntilMs;
     private int handoffs;
     private int forwarded;
@@ -93,6 +80,7 @@ public final class Edges {
         this.clock = clock;
         borders = new Borders(territory, tracks.trails, clock);
         codec = new RowCodec(tracks);
+        ghosts = new Ghosts(territory, tracks, sensors, changes, borders, clock);
     }
 
     /** True if the report may go to the track: always to ours, and to a ghost if it can be forwarded. */
@@ -108,7 +96,7 @@ public final class Edges {
     }
 
     public void forward(Report report, int neighbour) {
-        Shipment parcel = shipment(parcels, neighbour);
+        Shipment parcel = shipment(neighbour);
         parcel.observations.add(queue.observations, report.row);
         parcel.hops.putByte(queue.hops(report) + 1);
         forwarded++;
@@ -132,34 +120,16 @@ public final class Edges {
     public boolean awaitsGhostsNear(Track track) {
         for (int neighbour : borders.neighboursOf(track)) {
             if (clock.awakeMs() < blindUntilMs
-                    || (!territory.isReachable(neighbour) && track.spanMs() < 2 * ORPHAN_LIFE_MS)) {
+                    || (!territory.isReachable(neighbour) && track.spanMs() < 2 * Ghosts.ORPHAN_LIFE_MS)) {
                 return true;
             }
         }
         return false;
     }
 
-    /** Has the track's ghosts sent at the end of this step, and not only at the next upkeep. */
-    public void announce(Track track) {
-        announced.add(track);
-    }
-
-    /** Returns false if there is nobody to ask. A neighbour that has the identity too sends a ghost back. */
-    public boolean askForNamesakes(Track track) {
-        return sendGhosts(track);
-    }
-
-    public void expireIfStale(Track ghost) {
-        long lifeMs = territory.isReachable(ghost.ghostOf) ? GHOST_LIFE_MS : ORPHAN_LIFE_MS;
-        if (clock.awakeMs() - ghost.heardAwakeMs > lifeMs) {
-            tracks.remove(ghost);
-        }
-    }
-
-    /** Hands one of our tracks over if it has left, and otherwise renews its ghosts. */
+    /** Hands one of our tracks over if it has left. */
     public void review(Track track) {
-        sendGhosts(track);
-        if (track.neighbours.length == 0 || track.hits < 2 || clock.awakeMs() < track.stayAwakeMs) {
+        if (borders.neighboursOf(track).length == 0 || track.hits < 2 || clock.awakeMs() < track.stayAwakeMs) {
             return;
         }
         long timeMs = Math.min(clock.nowMs(), track.timeMs + 3_000);
@@ -193,7 +163,7 @@ public final class Edges {
     }
 
     public void releaseCells(CellSet cells, int neighbour) {
-        Shipment parcel = shipment(parcels, neighbour);
+        Shipment parcel = shipment(neighbour);
         tracks.forEach(track -> {
             if (!track.isGhost() && !track.isCandidate() && cells.contains(Cells.leafAt(track.latE7, track.lonE7))) {
                 parcel.movedTiles.add(Patch.TILING.tileAt(track.latE7, track.lonE7));
@@ -217,38 +187,14 @@ public final class Edges {
             Track twin = tracks.withId(in.getVarint());
             tracks.detections.read(track, in);
             changes.touch(track);
-            announce(track);
+            tracks.alarms.alert(track);
+            ghosts.announce(track);
             // The twin may have ended, or be on its way to the sender. Then the track is simply ours.
             if (twin != null && !twin.isGhost()) {
                 changes.merge(track, twin);
             }
         }
         SensorSnapshot.read(in.getLastBlob(), sensors, clock.awakeMs());
-    }
-
-    public void acceptGhosts(int neighbour, byte[] message) {
-        var in = new ByteReader(message).expectVersion("the list of ghosts", FORMAT);
-        TrackRows rows = TrackRows.read(in);
-        for (int row = 0; row < rows.size(); row++) {
-            Track known = tracks.withId(rows.id(row));
-            if (known != null && (!known.isGhost() || known.version > rows.version(row))) {
-                Detections.skip(in);
-            } else {
-                Track ghost = codec.read(rows, row, clock);
-                ghost.ghostOf = neighbour;
-                tracks.detections.read(ghost, in);
-                if (tracks.detections.hasAny(ghost)) {
-                    tracks.radarCover.notePlot();
-                }
-                if (ghost.hasIdentity()) {
-                    if (ghost.hits > 1) {
-                        tracks.radarCover.noteTransponder(tracks.detections.hasAny(ghost));
-                    }
-                    answerNamesake(ghost);
-                }
-            }
-        }
-        sensors.adoptRadars(in.getLastBlob());
     }
 
     public SortedMap<Integer, Parcel> takeParcels() {
@@ -266,66 +212,14 @@ public final class Edges {
         return taken;
     }
 
-    public SortedMap<Integer, byte[]> takeGhosts() {
-        for (Track track : announced) {
-            if (tracks.holds(track) && !track.isGhost()) {
-                sendGhosts(track);
-            }
-        }
-        announced.clear();
-        var taken = new TreeMap<Integer, byte[]>();
-        ghosts.forEach((neighbour, list) -> {
-            var out = new ByteWriter(2 * list.notes.size() + 256).putByte(FORMAT);
-            list.rows.write(out);
-            out.putBytes(list.notes.toBytes(), list.notes.size());
-            if (clock.awakeMs() - radarsToldAwakeMs.get((int) neighbour) >= RADARS_MS) {
-                radarsToldAwakeMs.put((int) neighbour, clock.awakeMs());
-                out.putLastBlob(sensors.writeRadars());
-            }
-            taken.put(neighbour, out.toBytes());
-        });
-        ghosts.clear();
-        return taken;
-    }
-
-    /** A fix that may be wild, or a ship that shares its identity, is shown much further than its reports can fall. */
-    private boolean sendGhosts(Track track) {
-        boolean mayHaveNamesake = track.hasIdentity()
-                && (track.hits == 1 || !track.isLive() || (track.flags & TrackRows.FLAG_IDENTITY_CONFLICT) != 0)
-                && (track.isLive() || clock.awakeMs() - track.heardAwakeMs < NAMESAKE_SEARCH_MS);
-        int[] near = borders.neighboursOf(track);
-        int[] told = mayHaveNamesake && track.timeMs - track.identityTimeMs < NAMESAKE_SEARCH_MS
-                ? borders.neighboursWithin(track, NAMESAKE_SEARCH_M)
-                : near;
-        for (int neighbour : told) {
-            sendGhost(track, neighbour);
-        }
-        return told.length > 0;
-    }
-
-    private void sendGhost(Track track, int neighbour) {
-        Shipment list = shipment(ghosts, neighbour);
-        codec.write(track, list.rows, list.rows.add(track.id));
-        tracks.detections.write(track, list.notes);
-    }
-
-    /** Shows a neighbour our track with the identity of one of its own, wherever the two are. */
-    private void answerNamesake(Track ghost) {
-        Track namesake = tracks.holders.namesake(ghost);
-        if (namesake != null && !namesake.isGhost() && namesake.isLive() && (!ghost.isLive() || ghost.hits == 1)) {
-            sendGhost(namesake, ghost.ghostOf);
-        }
-    }
-
     private void release(Track track, int neighbour, long twin) {
         changes.flush(track);
-        Shipment parcel = shipment(parcels, neighbour);
+        Shipment parcel = shipment(neighbour);
         codec.write(track, parcel.rows, parcel.rows.add(track.id));
         parcel.notes.putVarint(clock.awakeMs() - track.heardAwakeMs).putVarint(twin);
         tracks.detections.write(track, parcel.notes);
         handoffs++;
-        track.ghostOf = neighbour;
-        track.heardAwakeMs = clock.awakeMs();
+        ghosts.keepAsGhost(track, neighbour);
         // The new owner's first version is higher, so ghosts that were sent before the handoff are ignored.
         track.version++;
         if (twin != 0) {
@@ -333,7 +227,7 @@ public final class Edges {
         }
     }
 
-    private static Shipment shipment(SortedMap<Integer, Shipment> shipments, int neighbour) {
-        return shipments.computeIfAbsent(neighbour, _ -> new Shipment());
+    private Shipment shipment(int neighbour) {
+        return parcels.computeIfAbsent(neighbour, _ -> new Shipment());
     }
 }

@@ -108,7 +108,7 @@ public final class Corrections {
         track.version = 0;
         track.birthMs = track.timeMs;
         changes.touch(track);
-        edges.announce(track);
+        edges.ghosts.announce(track);
     }
 
     private static Track.Label labelOf(Track track) {

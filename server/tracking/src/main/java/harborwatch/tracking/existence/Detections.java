@@ -79,6 +79,18 @@ public final class Detections {
         return false;
     }
 
+    /** True if one of the sensors that cover the track has sent anything since a time. */
+    boolean hasSensorHeardSince(Track track, Sensors sensors, long awakeMs) {
+        int start = track.slot * STRIDE;
+        for (int at = start; at < start + STRIDE && entries[at + SENSOR] != EMPTY; at += ENTRY) {
+            Sensor sensor = sensors.withKey(entries[at + SENSOR]);
+            if (sensor != null && sensor.heardAwakeMs >= awakeMs) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** True if the track already has a plot from the scan that this report belongs to. */
     public boolean isTaken(Track track, Report report) {
         Sensor sensor = report.sensor;

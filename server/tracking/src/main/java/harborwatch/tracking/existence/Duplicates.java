@@ -52,6 +52,7 @@ final class Duplicates {
     private static final int SCANS_TO_MERGE_NEAR = 6;
     private static final double MERGE_SHARE = 0.3;
     private static final double TOUCHING_MERGE_SHARE = 0.61;
+    private static final double QUESTIONED_SHARE = 0.55;
     private static final int SCANS_TO_PROVE = 2;
     private static final double PROOF_SHARE = 0.6;
     private static final double TOUCHING_PROOF_SHARE = 0.65;
@@ -75,6 +76,16 @@ final class Duplicates {
     private final Measurement gap = new Measurement();
     private final Position centre = new Position();
     private final Offset offset = new Offset();
+
+    /** Of the last pair that was tested for sharing an object: a few more scans could show that they do. */
+    private boolean areSeldomSeenTogether;
+
+    enum Finding {
+        DISTINCT,
+        IN_QUESTION,
+        /** It should be hidden. */
+        UNTESTED
+    }
 
     Duplicates(Tracks tracks, Sensors sensors, Changes changes, Edges edges, AwakeClock clock) {
         this.tracks = tracks;
@@ -114,11 +125,12 @@ final class Duplicates {
         return true;
     }
 
-    /** Merges a live track with a live neighbour that is the same object. Returns false if it should be hidden instead. */
-    boolean review(Track track) {
+    /** Merges a live track with a live neighbour that is the same object. */
+    Finding review(Track track) {
         boolean overdue =
                 track.isOverdue(clock.awakeMs()) || clock.nowMs() - track.timeMs > track.overdueMs() + BACKLOG_MS;
-        boolean mayStay = true;
+        boolean untested = false;
+        boolean inQuestion = false;
         boolean waiting = false;
         IntArrayList around = neighbours(track, overdue ? LOST_SEARCH_M / 2 : 0);
         for (int i = 0; i < around.size(); i++) {
@@ -132,18 +144,24 @@ final class Duplicates {
             }
             boolean junior =
                     Identities.conflict(track, other) ? Identities.isDisplacedBy(track, other) : other.outranks(track);
-            boolean doubled = (junior || other.isGhost()) && shareOneObject(track, other, around);
+            boolean shares = shareOneObject(track, other, around);
+            boolean doubled = shares && (junior || other.isGhost());
             waiting |= doubled;
             // The junior's owner should act, but it may not be getting our ghosts.
             if ((doubled && (junior || track.reviewsDoubled >= PATIENCE_REVIEWS))
                     || (overdue && tookOver(other, track))) {
                 merge(track, other);
-                return true;
+                return Finding.IN_QUESTION;
             }
-            mayStay &= !(junior && track.spanMs() < PROBATION_MS && isUntested(track, other, around));
+            if ((shares || areSeldomSeenTogether) && (junior || other.isGhost())) {
+                inQuestion = true;
+            } else if (shares || areSeldomSeenTogether) {
+                tracks.alarms.alert(other);
+            }
+            untested |= junior && track.spanMs() < PROBATION_MS && isUntested(track, other, around);
         }
         track.reviewsDoubled = waiting ? track.reviewsDoubled + 1 : 0;
-        return mayStay;
+        return untested ? Finding.UNTESTED : inQuestion ? Finding.IN_QUESTION : Finding.DISTINCT;
     }
 
     /** A nameless track that keeps with a beacon is most likely the raft or boat that carries it. */
@@ -155,6 +173,7 @@ final class Duplicates {
                 compare(beacon, other, Math.max(beacon.timeMs, other.timeMs));
                 if (isClose() || mayLagBehind(other)) {
                     other.doubtedAwakeMs = clock.awakeMs();
+                    tracks.alarms.wake(other);
                 }
             }
         }
@@ -273,6 +292,7 @@ final class Duplicates {
     }
 
     private boolean shareOneObject(Track track, Track other, IntArrayList around) {
+        areSeldomSeenTogether = false;
         compare(track, other, Math.max(track.timeMs, other.timeMs));
         if (areOneAircraft(track, other)) {
             return true;
@@ -282,6 +302,7 @@ final class Duplicates {
             return false;
         }
         Detections.Overlap overlap = tracks.detections.overlap(track, other, sensors, WINDOW_MS, Tuning.LEAST_SCANS);
+        areSeldomSeenTogether = overlap.both() + (isClose() ? 0 : 2) < QUESTIONED_SHARE * (overlap.either() + 1);
         if (splitBySensor) {
             return overlap.either() >= Tuning.LEAST_SCANS;
         }

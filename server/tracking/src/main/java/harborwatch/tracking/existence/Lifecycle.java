@@ -1,6 +1,5 @@
 package harborwatch.tracking.existence;
 
-import harborwatch.model.Kind;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.tracking.Budget;
@@ -21,8 +20,8 @@ import harborwatch.tracking.state.AwakeClock;
 import harborwatch.tracking.state.Changes;
 import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** Shows, hides and ends our own tracks: by their scores where scans are known to have come, and else by silence. */
@@ -36,8 +35,6 @@ public final class Lifecycle {
     private static final long NAMESAKE_ANSWER_MS = 400;
     private static final long LONE_FIX_CHANCE_MS = 3_000;
 
-    private static final int ROUTINE_REVIEWS = 5;
-    private static final double SURE_OF_ITS_PLOTS = 0.95;
     /** A lone fix that is surer than this has stated its velocity. */
     private static final double STATED_SPEED_ERROR_MPS = 2;
 
@@ -76,20 +73,28 @@ public final class Lifecycle {
     private final Sensors sensors;
     private final Changes changes;
     private final Edges edges;
+    private final Vigilance vigilance;
     private final Duplicates duplicates;
     private final Suspicion suspicion;
     private final WildFixes wildFixes;
     private final Swaps swaps;
     private final AwakeClock clock;
     private final Gaussian belief = new Gaussian();
-    private final SequencedSet<Track> ready = new LinkedHashSet<>();
+    private final Queue<Track> ready = new ArrayDeque<>();
 
     public Lifecycle(
-            Tracks tracks, Sensors sensors, Changes changes, Edges edges, DoubleOdds doubleOdds, AwakeClock clock) {
+            Tracks tracks,
+            Sensors sensors,
+            Changes changes,
+            Edges edges,
+            Vigilance vigilance,
+            DoubleOdds doubleOdds,
+            AwakeClock clock) {
         this.tracks = tracks;
         this.sensors = sensors;
         this.changes = changes;
         this.edges = edges;
+        this.vigilance = vigilance;
         this.clock = clock;
         swaps = new Swaps(tracks, changes);
         wildFixes = new WildFixes(tracks);
@@ -101,9 +106,9 @@ public final class Lifecycle {
         if (track.isInDistress()) {
             showDistress(track);
         } else if (!track.hasIdentity()) {
-            edges.announce(track);
-        } else if (!edges.askForNamesakes(track)) {
-            ready.add(track);
+            edges.ghosts.announce(track);
+        } else if (!edges.ghosts.askForNamesakes(track)) {
+            propose(track);
         }
     }
 
@@ -113,11 +118,12 @@ public final class Lifecycle {
         track.missesInARow = 0;
         track.heardAwakeMs = Math.max(track.heardAwakeMs, report.dueAwakeMs);
         track.flags &= ~TrackRows.FLAG_COASTING;
+        vigilance.noteReport(track);
         if (track.isInDistress() && !track.isLive()) {
             showDistress(track);
         } else if (!track.isLive()) {
-            edges.announce(track);
-            ready.add(track);
+            edges.ghosts.announce(track);
+            propose(track);
         } else if (track.isUnconfirmed) {
             classify(track);
         }
@@ -126,7 +132,8 @@ public final class Lifecycle {
     /** Shows the tracks that this step's reports have proven, unless they double one that is shown. The rest wait. */
     public void showProven(Budget budget) {
         while (!ready.isEmpty() && budget.spend(Budget.REVIEW)) {
-            Track track = ready.removeFirst();
+            Track track = ready.remove();
+            track.isReady = false;
             if (tracks.holds(track)
                     && !track.isGhost()
                     && !track.isLive()
@@ -145,7 +152,7 @@ public final class Lifecycle {
         }
     }
 
-    /** The upkeep of one of our own tracks, once a second. */
+    /** The upkeep of one of our own tracks, when {@link Vigilance} has it due. */
     public void review(Track track) {
         if (edges.hearsReportsOf(track)) {
             Score.charge(track, tracks.detections.chargeMisses(track, sensors, clock.nowMs()));
@@ -175,10 +182,17 @@ public final class Lifecycle {
         } else if (track.isLive()) {
             reviewLive(track, quietMs, supportedByFixes);
         } else if (track.isLoneFix() && quietMs > NAMESAKE_ANSWER_MS && quietMs < LONE_FIX_CHANCE_MS) {
-            ready.add(track);
+            propose(track);
         }
         if (tracks.holds(track) && !track.isGhost() && !track.isCandidate()) {
             classify(track);
+        }
+    }
+
+    private void propose(Track track) {
+        if (!track.isReady) {
+            track.isReady = true;
+            ready.add(track);
         }
     }
 
@@ -238,7 +252,7 @@ public final class Lifecycle {
         if (unconfirmed != track.isUnconfirmed) {
             track.isUnconfirmed = unconfirmed;
             changes.touch(track);
-            edges.announce(track);
+            edges.ghosts.announce(track);
         }
     }
 
@@ -307,33 +321,22 @@ public final class Lifecycle {
                 || (track.isLoneFix() && !isProven(track))) {
             track.score = (float) Math.min(track.score, Score.TO_SHOW / 2);
             setStatus(track, Status.TENTATIVE);
-        } else if (!isBeyondRivals(track)
-                && (!isAboveSuspicion(track) || (track.reviews + track.slot) % ROUTINE_REVIEWS == 0)) {
-            boolean mayStay = duplicates.review(track);
-            // A merge may have ended it, or sent it away.
-            if (tracks.holds(track) && !track.isGhost() && track.isLive() && (!mayStay || suspicion.hides(track))) {
-                setStatus(track, Status.TENTATIVE);
-            }
+        } else if (vigilance.isSearchDue(track) && !vigilance.isBeyondRivals(track)) {
+            searchForDoubles(track);
         }
     }
 
-    /** Where only transponders report, a ship with an identity of its own can have no second track. */
-    public boolean isBeyondRivals(Track track) {
-        return track.kind == Kind.VESSEL
-                && track.isLive()
-                && !track.isUnconfirmed
-                && !tracks.radarCover.exists()
-                && Identities.hadAFixLast(track)
-                && tracks.holders.namesake(track) == null;
-    }
-
-    private boolean isAboveSuspicion(Track track) {
-        return Score.isHigh(track)
-                && track.hits > 2 * Tuning.SETTLED_HITS
-                && track.suspicion < Suspicion.SLIGHT
-                && track.certainty > SURE_OF_ITS_PLOTS
-                && clock.nowMs() - track.timeMs <= track.overdueMs()
-                && tracks.detections.hasAny(track);
+    private void searchForDoubles(Track track) {
+        Duplicates.Finding finding = duplicates.review(track);
+        // A merge may have ended it, or sent it away.
+        if (!tracks.holds(track) || track.isGhost() || !track.isLive()) {
+            return;
+        }
+        if (finding == Duplicates.Finding.UNTESTED || suspicion.hides(track)) {
+            setStatus(track, Status.TENTATIVE);
+        } else {
+            vigilance.noteSearch(track, finding == Duplicates.Finding.IN_QUESTION);
+        }
     }
 
     /** Its sensors have stopped reporting it, and it is known too vaguely to stand beside a track that they may start. */
@@ -410,7 +413,7 @@ public final class Lifecycle {
         return quietMs > (ship ? SHIP_QUIET_TO_END_MS : longestShownQuietMs(track));
     }
 
-    private static long longestShownQuietMs(Track track) {
+    static long longestShownQuietMs(Track track) {
         if (!track.hasIdentity() && track.label == null) {
             return QUIET_TO_END_MS;
         }
@@ -438,8 +441,9 @@ public final class Lifecycle {
             track.isUnconfirmed = true;
         }
         track.status = status;
+        track.searchRestMs = 0;
         classify(track);
         changes.touch(track);
-        edges.announce(track);
+        edges.ghosts.announce(track);
     }
 }

@@ -15,6 +15,7 @@ public final class Pace {
     private static final double RISE = 0.05;
     private static final double FALL = 0.15;
     private static final double USUAL_SHARE = 0.85;
+    private static final double LEAN_SHARE = 0.66;
     private static final double STARVED_SHARE = 0.3;
     /** Over a harbor, a phantom flies from one ship's plot to another's. Radars see a real aircraft as often as a ship. */
     private static final double STARVED_FLIGHT_SHARE = 0.55;
@@ -44,6 +45,10 @@ public final class Pace {
     /** How many plots it lacks, of those that its neighbours have had. */
     static double shortfall(Track track, long awakeMs) {
         return Math.max(0, lacking(track, USUAL_SHARE, awakeMs));
+    }
+
+    static boolean isLean(Track track, long awakeMs) {
+        return lacking(track, LEAN_SHARE, awakeMs) > 0;
     }
 
     static boolean isStarved(Track track, long awakeMs) {

@@ -73,10 +73,6 @@ public final class Score {
         return Numbers.clamp(TOP - track.score, 0, TOP - TO_HIDE);
     }
 
-    static boolean isHigh(Track track) {
-        return track.score > TOP - 1;
-    }
-
     static boolean isHopeless(Track track) {
         return track.score < (track.wasEverLive ? TO_END : TO_END_UNPROVEN);
     }

@@ -13,15 +13,13 @@ import harborwatch.tracking.state.Tracks;
  * known to merge the two. A little suspicion only has it published as unconfirmed. With more, it must be proven anew.
  */
 public final class Suspicion {
-    /** Below this, a track need not be weighed every second. */
-    static final double SLIGHT = 0.01;
+    static final double TO_DOUBT = 0.04;
 
     private static final double GAIN = 0.3;
     /** No one second hides a track. */
     private static final double MOST_ODDS = 0.45;
 
     private static final double TO_HIDE = 0.2;
-    private static final double TO_DOUBT = 0.04;
     private static final double TO_CLEAR = TO_DOUBT / 2;
     private static final double TO_SHOW = 0.6;
     private static final double TO_SHOW_AGAIN = 0.1;
@@ -55,9 +53,13 @@ public final class Suspicion {
         features = new DoubleFeatures(tracks, clock);
     }
 
-    /** Call it once a second for a live track. */
+    /** Weighs a live track. */
     boolean hides(Track track) {
-        track.suspicion += (float) (GAIN * (Math.min(odds(track), MOST_ODDS) - track.suspicion));
+        track.odds = (float) Math.min(odds(track), MOST_ODDS);
+        // It falls as if a second without a search had had these odds too. It rises only on what was seen.
+        boolean skipped = clock.awakeMs() - track.searchedAwakeMs > 3 * Tuning.REVIEW_MS / 2;
+        double gain = skipped && track.odds < track.suspicion ? GAIN * (2 - GAIN) : GAIN;
+        track.suspicion += (float) (gain * (track.odds - track.suspicion));
         noteDoubt(track);
         if (track.suspicion <= TO_HIDE) {
             return false;

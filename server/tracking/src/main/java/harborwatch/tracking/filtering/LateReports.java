@@ -73,6 +73,10 @@ public final class LateReports {
         return !track.isBehind || (track.hasIdentity() && track.speedMps() + track.errMps < Motion.ANCHORED_MPS);
     }
 
+    public static boolean awaitsRefilter(Track track) {
+        return track.trailGain >= GAIN_IN_LULL;
+    }
+
     /** True while a backlog may still bring more of a track's past. */
     public static boolean awaitsBacklog(Track track, long awakeMs) {
         return awakeMs < track.lateAwakeMs + BACKLOG_WAIT_MS;
@@ -116,10 +120,10 @@ public final class LateReports {
         }
     }
 
-    /** Call it for each of our tracks once a second. A stray late report now and then is not worth a revision. */
+    /** Call it at each review of a track. A stray late report now and then is not worth a revision. */
     public void review(Track track) {
         if (track.trailGain > 0 && clock.awakeMs() > track.lateAwakeMs + LULL_MS) {
-            if (track.trailGain >= GAIN_IN_LULL) {
+            if (awaitsRefilter(track)) {
                 due.add(track);
             } else {
                 track.trailGain = 0;
@@ -142,6 +146,9 @@ public final class LateReports {
     private void note(Track track, double evidence, double gain) {
         track.lateAwakeMs = clock.awakeMs();
         track.trailGain += (float) gain;
+        if (awaitsRefilter(track)) {
+            tracks.alarms.wake(track);
+        }
         if (track.trailGain >= GAIN_AT_ONCE) {
             due.add(track);
         }

@@ -156,6 +156,10 @@ public final class Patch implements ErrorModel {
         return sensor.clutterMap.at(track.latE7, track.lonE7, track.timeMs);
     }
 
+    public boolean wasUsedSince(long awakeMs) {
+        return usedAwakeMs >= awakeMs;
+    }
+
     /** Counts a plot that fitted no track. */
     public void countStray() {
         strays = recentStrays() + 1;

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The sensors heard lately. What is learnt about them is soft state: it is bounded, and forgotten when unused. */
 public final class Sensors {
+    /** A sensor that has sent nothing for this long is silent. */
+    public static final long SILENCE_MS = 6_000;
+
     private static final long MEMORY_MS = 600_000;
     private static final double ANCHORING = 0.5;
     private static final int BETTER_KNOWN = 4;
@@ -29,6 +32,8 @@ public final class Sensors {
     private final Map<String, Sensor> byName = new LinkedHashMap<>();
     private final Int2ObjectOpenHashMap<Sensor> byKey = new Int2ObjectOpenHashMap<>(64, 0.4f);
     private int patches;
+    private long forgotAwakeMs;
+    private boolean hasResumed;
 
     public Sensors(AwakeClock clock) {
         this.clock = clock;
@@ -43,8 +48,16 @@ public final class Sensors {
             byName.put(name, sensor);
             byKey.put(sensor.key, sensor);
         }
+        hasResumed |= clock.awakeMs() - sensor.heardAwakeMs > SILENCE_MS && sensor.rhythm.isRegular();
         sensor.heardAwakeMs = clock.awakeMs();
         return sensor;
+    }
+
+    /** True if a sensor that scans has ended a silence since the last call. */
+    public boolean takeResumption() {
+        boolean had = hasResumed;
+        hasResumed = false;
+        return had;
     }
 
     public @Nullable Sensor withKey(int key) {
@@ -112,7 +125,9 @@ public final class Sensors {
     }
 
     public void upkeep(long elapsedMs) {
-        forgetUnused();
+        if (isFull() || clock.awakeMs() - forgotAwakeMs >= MEMORY_MS / 10) {
+            forgetUnused();
+        }
         byName.values().forEach(sensor -> sensor.upkeep(elapsedMs));
         anchorClocks();
     }
@@ -136,9 +151,13 @@ public final class Sensors {
         }
     }
 
+    private boolean isFull() {
+        return byName.size() > MOST_SENSORS || patches >= MOST_PATCHES;
+    }
+
     private void forgetUnused() {
-        boolean full = byName.size() > MOST_SENSORS || patches >= MOST_PATCHES;
-        long oldest = clock.awakeMs() - (full ? 3_000 : MEMORY_MS);
+        forgotAwakeMs = clock.awakeMs();
+        long oldest = clock.awakeMs() - (isFull() ? 3_000 : MEMORY_MS);
         byName.values().removeIf(sensor -> sensor.heardAwakeMs < oldest);
         byKey.values().removeIf(sensor -> sensor.heardAwakeMs < oldest);
         patches = 0;

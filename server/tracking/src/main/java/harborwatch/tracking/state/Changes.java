@@ -12,6 +12,7 @@ import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.sensor.ScanQueue;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,7 @@ public final class Changes {
     /** Rows are numbered on from step to step, so a track's number lapses without the track being read. */
     private long firstRow;
 
+    private Consumer<Track> onClosing = _ -> {};
     private boolean sealed;
 
     public Changes(Tracks tracks, ScanQueue queue, LongSupplier newTrackIds) {
@@ -46,6 +48,11 @@ public final class Changes {
         this.newTrackIds = newTrackIds;
 
         codec = new RowCodec(tracks);
+    }
+
+    /** The listener gets each track whose id is about to end. */
+    public void onClosing(Consumer<Track> listener) {
+        onClosing = listener;
     }
 
     /** Drops the last step's output, which its reader is done with. */
@@ -62,11 +69,15 @@ public final class Changes {
     }
 
     public void touch(Track track) {
+        tracks.alarms.wake(track);
+        openRow(track);
+    }
+
+    private void openRow(Track track) {
         if (!hasRow(track)) {
             if (track.isCandidate()) {
                 tracks.name(track, newTrackIds.getAsLong());
             }
-            tracks.skipReviews(track, 0);
             track.version++;
             track.row = firstRow + rows.add(track.id);
         }
@@ -86,7 +97,7 @@ public final class Changes {
     }
 
     public void apply(Track track, Report report) {
-        touch(track);
+        openRow(track);
         applied.add((long) rowOf(track) << Integer.SIZE | report.row);
     }
 
@@ -138,6 +149,9 @@ public final class Changes {
                 if (followsNothing) {
                     finish(holder, Status.ENDED, 0);
                 }
+            }
+            if (holder != null) {
+                tracks.alarms.wake(holder);
             }
             tracks.holders.bind(track, fix.identity, fix.identityText);
             Identities.begin(track, fix);
@@ -209,6 +223,7 @@ public final class Changes {
         if (last == Status.MERGED) {
             rows.setMergedInto(row, survivor);
         }
+        onClosing.accept(track);
         tracks.unname(track);
     }
 

@@ -78,11 +78,11 @@ public final class Prefetch {
         return track == null ? null : track.trail;
     }
 
-    public void forReview(IntArrayList slots, int from, int to) {
+    public void forReview(IntArrayList slots) {
         int sum = 0;
-        for (int i = from; i < to; i++) {
+        for (int i = 0; i < slots.size(); i++) {
             int slot = slots.getInt(i);
-            Track track = tracks.reviewsToSkip(slot) > 0 ? null : tracks.at(slot);
+            Track track = tracks.at(slot);
             sum += track == null
                     ? 0
                     : track.fetch() + tracks.detections.fetch(slot) + tracks.filters.fetchMixture(slot);

@@ -35,9 +35,24 @@ public final class Track extends Estimate {
     /** The trackers in whose cells its reports could fall, and when they were found. */
     public int[] neighbours = Borders.NOBODY;
 
+    /** The neighbours that have its ghost, and when they are next to hear of it, or for a ghost when we are. */
+    public int[] shownTo = Borders.NOBODY;
+
+    public long renewalAwakeMs;
+    public boolean isAnnounced;
+    /** It is waiting to be weighed for showing. */
+    public boolean isReady;
+
     public long surveyedMs = Long.MIN_VALUE;
     public int surveyedHits;
-    public int reviews;
+    /** While it is at ease, its reports put its review off, but not beyond this; see {@code Vigilance}. */
+    public long restsUntilAwakeMs;
+    /** When its doubles were last searched for, and how long that holds. */
+    public long searchedAwakeMs;
+
+    public int searchRestMs;
+    /** The period in which the {@code Census} last counted it. */
+    public int countedPeriod = NONE;
     /** For how many reviews in a row a neighbour has shown a junior double of it. */
     public int reviewsDoubled;
 
@@ -84,7 +99,9 @@ public final class Track extends Estimate {
     public float certainty = 1;
     public float crowding;
 
-    /** The running mean of its odds of being a double. */
+    /** Its last odds of being a double, and their running mean. */
+    public float odds;
+
     public float suspicion;
     /** The gap to its nearest neighbour, or that of a recent closer pass. */
     public float nearestM = Float.MAX_VALUE;

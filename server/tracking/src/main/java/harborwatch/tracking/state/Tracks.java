@@ -26,19 +26,18 @@ public final class Tracks {
 
     public final RadarCover radarCover;
     public final Census census;
+    public final Alarms alarms;
     public final Prefetch prefetch = new Prefetch(this);
 
     private final Long2ObjectOpenHashMap<Track> byId = new Long2ObjectOpenHashMap<>();
     private final IntArrayList freeSlots = new IntArrayList();
     private @Nullable Track[] bySlot = new Track[16];
-    /** Kept apart from the tracks, so that a dormant one is not even read. */
-    private byte[] reviewsToSkip = new byte[16];
-
     private int slots;
 
     public Tracks(AwakeClock clock) {
         index = new TrackIndex(this, clock);
         index.reserve(bySlot.length);
+        alarms = new Alarms(clock);
         census = new Census(this, clock);
         radarCover = new RadarCover(clock);
     }
@@ -49,30 +48,12 @@ public final class Tracks {
         if (slot == bySlot.length) {
             bySlot = Arrays.copyOf(bySlot, 2 * slot);
             index.reserve(2 * slot);
-            reviewsToSkip = Arrays.copyOf(reviewsToSkip, 2 * slot);
         }
         var track = new Track(slot);
         bySlot[slot] = track;
         detections.clear(track);
-        skipReviews(track, 0);
+        alarms.wake(track);
         return track;
-    }
-
-    public void skipReviews(Track track, int count) {
-        reviewsToSkip[track.slot] = (byte) count;
-    }
-
-    public int reviewsToSkip(int slot) {
-        return reviewsToSkip[slot];
-    }
-
-    /** Call it once in each round of reviews. */
-    public boolean takeTurn(int slot) {
-        if (reviewsToSkip[slot] == 0) {
-            return true;
-        }
-        reviewsToSkip[slot]--;
-        return false;
     }
 
     void name(Track track, long id) {

@@ -1,0 +1,275 @@
+package harborwatch.tracking.edges;
+
+import static harborwatch.tracking.Tuning.REVIEW_MS;
+
+import com.google.common.primitives.Ints;
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.TrackRows;
+import harborwatch.tracking.Territory;
+import harborwatch.tracking.existence.Detections;
+import harborwatch.tracking.existence.Vigilance;
+import harborwatch.tracking.geometry.Measurement;
+import harborwatch.tracking.geometry.Position;
+import harborwatch.tracking.sensor.Sensors;
+import harborwatch.tracking.state.AwakeClock;
+import harborwatch.tracking.state.Changes;
+import harborwatch.tracking.state.RowCodec;
+import harborwatch.tracking.state.Track;
+import harborwatch.tracking.state.Tracks;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Shows our tracks to the neighbours that they are near, and keeps the copies of theirs. Each copy says when the next is
+ * due, and is withdrawn when its track ends or moves away. Since any message may be lost, a ghost also lapses.
+ */
+public final class Ghosts {
+    /** The ghost of a neighbour that is down takes no reports, but its track is still shown, so it bars a second. */
+    static final long ORPHAN_LIFE_MS = 6_000;
+
+    private static final int FORMAT = 2;
+    private static final long NAMESAKE_SEARCH_MS = 12_000;
+    private static final double NAMESAKE_SEARCH_M = 8_000;
+    private static final double ALERT_M = 60;
+    private static final long RADARS_MS = 2_000;
+    /** A ghost outlives one lost renewal by this much. */
+    private static final long GRACE_MS = 600;
+    /** A track that is not live is announced with each report, and changes little in between. */
+    private static final long HIDDEN_RENEWAL_MS = 4_000;
+
+    private final Territory territory;
+    private final Tracks tracks;
+    private final Sensors sensors;
+    private final Borders borders;
+    private final AwakeClock clock;
+    private final RowCodec codec;
+    private final SortedMap<Integer, Message> messages = new TreeMap<>();
+    private final List<Track> announced = new ArrayList<>();
+    private final Position place = new Position();
+    private final Measurement alertReach = new Measurement().spread(ALERT_M * ALERT_M, 0, ALERT_M * ALERT_M);
+    private final IntArrayList knownSlots = new IntArrayList();
+
+    /** What is being gathered for one neighbour. Each track has a row, and a note that only a tracker reads. */
+    private static final class Message {
+        final LongArrayList withdrawn = new LongArrayList();
+        final TrackRows rows = new TrackRows();
+        final ByteWriter notes = new ByteWriter();
+        long radarsToldAwakeMs;
+    }
+
+    Ghosts(Territory territory, Tracks tracks, Sensors sensors, Changes changes, Borders borders, AwakeClock clock) {
+        this.territory = territory;
+        this.tracks = tracks;
+        this.sensors = sensors;
+        changes.onClosing(track -> send(track, Borders.NOBODY, 0));
+        this.borders = borders;
+        this.clock = clock;
+        codec = new RowCodec(tracks);
+    }
+
+    /** Has the track's ghosts sent at the end of this step, and not only at its next review. */
+    public void announce(Track track) {
+        if (!track.isAnnounced) {
+            track.isAnnounced = true;
+            announced.add(track);
+        }
+    }
+
+    /** Returns false if there is nobody to ask. A neighbour that has the identity too sends a ghost back. */
+    public boolean askForNamesakes(Track track) {
+        send(track, audienceOf(track), REVIEW_MS);
+        return track.shownTo.length > 0;
+    }
+
+    /** Call it after each review of one of our tracks, with the longest time to the next. */
+    public void renew(Track track, long restMs) {
+        int[] audience = audienceOf(track);
+        if (track.isLive()
+                || clock.awakeMs() + restMs - REVIEW_MS / 2 > track.renewalAwakeMs
+                || !Arrays.equals(audience, track.shownTo)) {
+            send(track, audience, restMs);
+        }
+    }
+
+    /** Drops a ghost that its owner no longer renews. */
+    public void review(Track ghost) {
+        long orphanMs = territory.isReachable(ghost.ghostOf) ? 0 : ORPHAN_LIFE_MS;
+        if (clock.awakeMs() > Math.max(lapseAwakeMs(ghost), ghost.heardAwakeMs + orphanMs)) {
+            tracks.remove(ghost);
+        } else {
+            ghost.restsUntilAwakeMs = clock.awakeMs() + Vigilance.routineMs(ghost);
+            setAlarm(ghost);
+        }
+    }
+
+    public void accept(int neighbour, byte[] message) {
+        var in = new ByteReader(message).expectVersion("the list of ghosts", FORMAT);
+        for (int left = in.getCount(); left > 0; left--) {
+            Track ghost = tracks.withId(in.getLong());
+            if (ghost != null && ghost.ghostOf == neighbour) {
+                tracks.remove(ghost);
+            }
+        }
+        TrackRows rows = TrackRows.read(in);
+        fetchKnown(rows);
+        for (int row = 0; row < rows.size(); row++) {
+            long renewalMs = in.getVarint();
+            Track known = tracks.withId(rows.id(row));
+            if (known != null && (!known.isGhost() || known.version > rows.version(row))) {
+                Detections.skip(in);
+            } else {
+                boolean wasLive = known != null && known.isLive();
+                Track ghost = codec.read(rows, row, clock);
+                tracks.detections.read(ghost, in);
+                haunt(ghost, neighbour, renewalMs);
+                learnFrom(ghost, wasLive);
+            }
+        }
+        sensors.adoptRadars(in.getLastBlob());
+    }
+
+    /** By neighbour. */
+    public SortedMap<Integer, byte[]> take() {
+        for (Track track : announced) {
+            track.isAnnounced = false;
+            if (tracks.holds(track) && !track.isGhost()) {
+                send(track, audienceOf(track), Math.max(REVIEW_MS, tracks.alarms.leftMs(track)));
+            }
+        }
+        announced.clear();
+        var taken = new TreeMap<Integer, byte[]>();
+        messages.forEach((neighbour, message) -> {
+            if (message.rows.size() + message.withdrawn.size() > 0) {
+                taken.put(neighbour, seal(message));
+            }
+        });
+        return taken;
+    }
+
+    /** For a track that has just been handed over. */
+    void keepAsGhost(Track track, int neighbour) {
+        track.shownTo = Borders.NOBODY;
+        track.restsUntilAwakeMs = 0;
+        haunt(track, neighbour, REVIEW_MS);
+    }
+
+    private void haunt(Track ghost, int owner, long renewalMs) {
+        ghost.ghostOf = owner;
+        ghost.heardAwakeMs = clock.awakeMs();
+        ghost.renewalAwakeMs = clock.awakeMs() + renewalMs;
+        setAlarm(ghost);
+    }
+
+    private void setAlarm(Track ghost) {
+        tracks.alarms.set(ghost, Math.min(ghost.restsUntilAwakeMs, lapseAwakeMs(ghost)));
+    }
+
+    private static long lapseAwakeMs(Track ghost) {
+        return 2 * ghost.renewalAwakeMs - ghost.heardAwakeMs + GRACE_MS;
+    }
+
+    private void fetchKnown(TrackRows rows) {
+        knownSlots.clear();
+        for (int row = 0; row < rows.size(); row++) {
+            Track known = tracks.withId(rows.id(row));
+            if (known != null) {
+                knownSlots.add(known.slot);
+            }
+        }
+        tracks.prefetch.forReview(knownSlots);
+    }
+
+    private void learnFrom(Track ghost, boolean wasLive) {
+        if (ghost.isLive() && !wasLive) {
+            alertTracksNear(ghost);
+        }
+        if (tracks.detections.hasAny(ghost)) {
+            tracks.radarCover.notePlot();
+        }
+        if (ghost.hasIdentity()) {
+            if (ghost.hits > 1) {
+                tracks.radarCover.noteTransponder(tracks.detections.hasAny(ghost));
+            }
+            answerNamesake(ghost);
+        }
+    }
+
+    /** The ghost's owner may have shown it without knowing of ours. */
+    private void alertTracksNear(Track ghost) {
+        IntArrayList slots = tracks.index.near(place.set(ghost.latE7, ghost.lonE7), ghost.timeMs, alertReach, 1);
+        for (int i = 0; i < slots.size(); i++) {
+            Track track = tracks.at(slots.getInt(i));
+            if (track != null) {
+                tracks.alarms.alert(track);
+            }
+        }
+    }
+
+    /** Shows a neighbour our track with the identity of one of its own, wherever the two are. */
+    private void answerNamesake(Track ghost) {
+        Track namesake = tracks.holders.namesake(ghost);
+        if (namesake != null && !namesake.isGhost()) {
+            tracks.alarms.wake(namesake);
+            if (namesake.isLive() && (!ghost.isLive() || ghost.hits == 1)) {
+                write(namesake, ghost.ghostOf, ghost.renewalAwakeMs - clock.awakeMs());
+            }
+        }
+    }
+
+    /** A fix that may be wild, or a ship that shares its identity, is shown much further than its reports can fall. */
+    private int[] audienceOf(Track track) {
+        boolean mayHaveNamesake = track.hasIdentity()
+                && (track.hits == 1 || !track.isLive() || (track.flags & TrackRows.FLAG_IDENTITY_CONFLICT) != 0)
+                && (track.isLive() || clock.awakeMs() - track.heardAwakeMs < NAMESAKE_SEARCH_MS);
+        int[] near = borders.neighboursOf(track);
+        return mayHaveNamesake && track.timeMs - track.identityTimeMs < NAMESAKE_SEARCH_MS
+                ? borders.neighboursWithin(track, NAMESAKE_SEARCH_M)
+                : near;
+    }
+
+    private void send(Track track, int[] audience, long restMs) {
+        for (int neighbour : track.shownTo) {
+            if (!Ints.contains(audience, neighbour)) {
+                messageFor(neighbour).withdrawn.add(track.id);
+            }
+        }
+        long renewalMs = track.isLive() ? restMs : Math.max(restMs, HIDDEN_RENEWAL_MS);
+        for (int neighbour : audience) {
+            write(track, neighbour, renewalMs);
+        }
+        track.shownTo = audience;
+        track.renewalAwakeMs = clock.awakeMs() + renewalMs;
+    }
+
+    private void write(Track track, int neighbour, long renewalMs) {
+        Message message = messageFor(neighbour);
+        codec.write(track, message.rows, message.rows.add(track.id));
+        tracks.detections.write(track, message.notes.putVarint(renewalMs));
+    }
+
+    private Message messageFor(int neighbour) {
+        return messages.computeIfAbsent(neighbour, _ -> new Message());
+    }
+
+    private byte[] seal(Message message) {
+        var out = new ByteWriter(2 * message.notes.size() + 256).putByte(FORMAT);
+        out.putVarint(message.withdrawn.size());
+        message.withdrawn.forEach(out::putLong);
+        message.rows.write(out);
+        out.putBytes(message.notes.view());
+        if (clock.awakeMs() - message.radarsToldAwakeMs >= RADARS_MS) {
+            message.radarsToldAwakeMs = clock.awakeMs();
+            out.putLastBlob(sensors.writeRadars());
+        }
+        message.withdrawn.clear();
+        message.rows.clear();
+        message.notes.clear();
+        return out.toBytes();
+    }
+}

@@ -1,0 +1,180 @@
+package harborwatch.tracking.existence;
+
+import static harborwatch.tracking.Tuning.REVIEW_MS;
+
+import harborwatch.model.Kind;
+import harborwatch.tracking.filtering.LateReports;
+import harborwatch.tracking.gating.TrackIndex;
+import harborwatch.tracking.identity.Identities;
+import harborwatch.tracking.sensor.Sensors;
+import harborwatch.tracking.state.AwakeClock;
+import harborwatch.tracking.state.Track;
+import harborwatch.tracking.state.Tracks;
+
+/**
+ * Decides when a track is next reviewed, and when a review searches for its doubles. A track that is <i>at ease</i>
+ * keeps winning its own plots, and each of them puts its review off. A <i>dormant</i> one has had no news for long, and
+ * is reviewed ever less often. Any other is reviewed every second. See journal/tracker-upkeep.md.
+ */
+public final class Vigilance {
+    private static final long ROUTINE_MS = 4_000;
+    private static final long ROUTINE_AT_REST_MS = 8_000;
+    /** A track rests for no more than this part of its age, since young ones are the likeliest to be false. */
+    private static final int AGE_PER_REST = 6;
+
+    private static final long QUIET_TO_DOZE_MS = 8_000;
+    private static final int QUIET_PER_REST = 4;
+    private static final long DORMANT_MS = 8_000;
+    private static final int LONG_QUIET_PER_REST = 16;
+    private static final long LONGEST_DORMANT_MS = 30_000;
+    /** Between the reports of a ship at anchor, little can happen to its track. */
+    private static final long QUIET_AT_ANCHOR_MS = 20_000;
+
+    private static final int SETTLED_HITS = 12;
+    private static final double LEAST_EVIDENCE = 3;
+    private static final double LEAST_CERTAINTY = 0.75;
+
+    // The time to the next search, by what the last one found, and by how the track has fared since.
+    private static final double ALARMING_ODDS = 0.007;
+    private static final double NOTABLE_ODDS = 0.0007;
+    private static final int UNEASY_SEARCH_MS = 2_000;
+    private static final int NOTABLE_SEARCH_MS = 4_000;
+    private static final int ROUTINE_SEARCH_MS = 12_000;
+    /** The chance that a neighbour comes within a track's error grows with the area of that. */
+    private static final double SEARCH_M2_MS = 300_000;
+
+    private final Tracks tracks;
+    private final Sensors sensors;
+    private final AwakeClock clock;
+
+    public Vigilance(Tracks tracks, Sensors sensors, AwakeClock clock) {
+        this.tracks = tracks;
+        this.sensors = sensors;
+        this.clock = clock;
+    }
+
+    /** The longest time between the reviews of a track that gets reports. */
+    public static long routineMs(Track track) {
+        return Math.clamp(
+                track.spanMs() / AGE_PER_REST, REVIEW_MS, track.speedSquared() < 1 ? ROUTINE_AT_REST_MS : ROUTINE_MS);
+    }
+
+    /** Call it for each report that has moved a track on. */
+    void noteReport(Track track) {
+        if (track.restsUntilAwakeMs > clock.awakeMs() && isAtEase(track)) {
+            putOff(track);
+        } else {
+            tracks.alarms.wake(track);
+        }
+    }
+
+    /** Call it after each review of one of our own tracks. Returns how long the track may go without another. */
+    public long schedule(Track track) {
+        long awakeMs = clock.awakeMs();
+        long untilHiddenMs = track.heardAwakeMs + Lifecycle.longestShownQuietMs(track) - awakeMs;
+        long restMs = Math.min(dormancyMs(track), untilHiddenMs < 0 ? Long.MAX_VALUE : untilHiddenMs + REVIEW_MS / 2);
+        if (restMs > REVIEW_MS) {
+            track.restsUntilAwakeMs = 0;
+            tracks.alarms.setDormant(track, awakeMs + restMs);
+            return restMs;
+        }
+        if (!mayRest(track)) {
+            tracks.alarms.wake(track);
+            return REVIEW_MS;
+        }
+        restMs = routineMs(track);
+        track.restsUntilAwakeMs = awakeMs + restMs;
+        putOff(track);
+        return restMs;
+    }
+
+    boolean isSearchDue(Track track) {
+        long sinceMs = clock.awakeMs() - track.searchedAwakeMs + REVIEW_MS / 2;
+        return sinceMs >= searchRestMs(track)
+                || (sinceMs >= UNEASY_SEARCH_MS && (!isAtEase(track) || track.isOverdue(clock.awakeMs())));
+    }
+
+    /** A track is in question if scans have seldom seen it together with a close neighbour. */
+    void noteSearch(Track track, boolean inQuestion) {
+        double odds = Math.max(track.odds, track.suspicion);
+        track.searchedAwakeMs = clock.awakeMs();
+        if (inQuestion || (odds > ALARMING_ODDS && !track.isUnconfirmed)) {
+            track.searchRestMs = 0;
+        } else if (track.isUnconfirmed) {
+            track.searchRestMs = track.odds > Suspicion.TO_DOUBT ? UNEASY_SEARCH_MS : 0;
+        } else {
+            track.searchRestMs = odds > NOTABLE_ODDS ? NOTABLE_SEARCH_MS : ROUTINE_SEARCH_MS;
+        }
+    }
+
+    /** Where only transponders report, a ship with an identity of its own can have no second track. */
+    boolean isBeyondRivals(Track track) {
+        return track.kind == Kind.VESSEL
+                && track.isLive()
+                && !track.isUnconfirmed
+                && !tracks.radarCover.exists()
+                && Identities.hadAFixLast(track)
+                && tracks.holders.namesake(track) == null;
+    }
+
+    private void putOff(Track track) {
+        long overdueAwakeMs = track.heardAwakeMs + track.overdueMs();
+        long searchAwakeMs = track.searchedAwakeMs + searchRestMs(track);
+        tracks.alarms.set(track, Math.min(track.restsUntilAwakeMs, Math.min(overdueAwakeMs, searchAwakeMs)));
+    }
+
+    private static long searchRestMs(Track track) {
+        return Math.min(
+                track.searchRestMs, Math.max(UNEASY_SEARCH_MS, (int) (SEARCH_M2_MS / (track.errM * track.errM))));
+    }
+
+    private boolean mayRest(Track track) {
+        return track.isLive()
+                && !track.isUnconfirmed
+                && !track.isFlying()
+                && !track.isInDistress()
+                && !track.isCoarse()
+                && track.flags == 0
+                && !LateReports.awaitsRefilter(track)
+                && track.neighbours.length == 0
+                && isAtEase(track)
+                && tracks.holders.namesake(track) == null;
+    }
+
+    private boolean isAtEase(Track track) {
+        return track.hits >= SETTLED_HITS
+                && track.evidence > LEAST_EVIDENCE
+                && track.certainty > LEAST_CERTAINTY
+                && track.score > Score.TO_SHOW
+                && track.leap == null
+                && !track.lastFixWasFarOff
+                && !Pace.isLean(track, clock.awakeMs());
+    }
+
+    private long dormancyMs(Track track) {
+        long quietMs = clock.awakeMs() - track.heardAwakeMs;
+        if (TrackIndex.isLost(track, clock.nowMs() - REVIEW_MS)) {
+            return DORMANT_MS;
+        }
+        if (quietMs <= REVIEW_MS) {
+            return 0;
+        }
+        long restMs = Math.min(
+                quietMs / QUIET_PER_REST, Math.clamp(quietMs / LONG_QUIET_PER_REST, DORMANT_MS, LONGEST_DORMANT_MS));
+        if ((track.speedSquared() < 1 && quietMs > QUIET_AT_ANCHOR_MS) || isBeyondRivals(track)) {
+            return Math.max(restMs, DORMANT_MS);
+        }
+        return quietMs > QUIET_TO_DOZE_MS && !isAboutToChange(track) && !isWatched(track) ? restMs : 0;
+    }
+
+    private static boolean isAboutToChange(Track track) {
+        return track.isInDistress()
+                || (track.isLive() && !track.isUnconfirmed && (track.isFlying() || track.odds > Suspicion.TO_DOUBT));
+    }
+
+    private boolean isWatched(Track track) {
+        long sinceAwakeMs = clock.awakeMs() - Sensors.SILENCE_MS;
+        return (track.patch != null && track.patch.wasUsedSince(sinceAwakeMs))
+                || tracks.detections.hasSensorHeardSince(track, sensors, sinceAwakeMs);
+    }
+}

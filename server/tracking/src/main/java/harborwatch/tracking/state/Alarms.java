@@ -1,0 +1,57 @@
+package harborwatch.tracking.state;
+
+import harborwatch.tracking.Tuning;
+import java.util.Arrays;
+
+/** When each slot is next due for a review. Kept apart from the tracks, so that one which rests is not even read. */
+public final class Alarms {
+    private static final int DORMANT = 1;
+
+    private final AwakeClock clock;
+    /** The low bits of awake times. The lowest says whether the track is dormant. */
+    private int[] dueMs = new int[16];
+
+    Alarms(AwakeClock clock) {
+        this.clock = clock;
+    }
+
+    /** Has the track reviewed in the next round, whatever reports it gets meanwhile. */
+    public void wake(Track track) {
+        if (track.slot >= dueMs.length) {
+            dueMs = Arrays.copyOf(dueMs, 2 * track.slot);
+        }
+        track.restsUntilAwakeMs = 0;
+        set(track, clock.awakeMs());
+    }
+
+    /** As {@link #wake}, and that review searches for doubles. */
+    public void alert(Track track) {
+        track.searchRestMs = 0;
+        wake(track);
+    }
+
+    public void set(Track track, long awakeMs) {
+        dueMs[track.slot] = (int) awakeMs & ~DORMANT;
+    }
+
+    /** For a track whose sensors are silent. */
+    public void setDormant(Track track, long awakeMs) {
+        dueMs[track.slot] = (int) awakeMs | DORMANT;
+    }
+
+    public void wakeDormant() {
+        int nowMs = (int) clock.awakeMs() & ~DORMANT;
+        for (int slot = 0; slot < dueMs.length; slot++) {
+            dueMs[slot] = (dueMs[slot] & DORMANT) == 0 ? dueMs[slot] : nowMs;
+        }
+    }
+
+    public int leftMs(Track track) {
+        return dueMs[track.slot] - (int) clock.awakeMs();
+    }
+
+    /** Rounds are a second apart, so an alarm goes off in the nearest. */
+    public boolean isDue(int slot) {
+        return dueMs[slot] - (int) clock.awakeMs() < Tuning.REVIEW_MS / 2;
+    }
+}
