@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,19 +43,28 @@ class CensusTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3})
-    void ninetyNinePercentHaveOneTrackHalfAMinuteAfterAColdStart(int seed) {
-        anchor(seed);
+    /** The counts of one layout vary too much to say anything: any change of the tracker draws them anew. */
+    @Test
+    void ninetyNinePercentHaveOneTrackHalfAMinuteAfterAColdStart() {
+        int layouts = 24;
+        long missingOrDoubled = 0;
+        long notLiveOnce = 0;
+        for (int seed = 1; seed <= layouts; seed++) {
+            var layout = new CensusTest();
+            layout.anchor(seed);
 
-        watch(0, 30, _ -> {});
+            layout.watch(0, 30, _ -> {});
 
-        assertThat(desk.liveRows()).hasSizeLessThanOrEqualTo(SHIPS);
-        assertThat(ships)
-                .filteredOn(ship -> tracksOn(ship, 15).size() > 1 || !isOnScreen(ship, 15))
-                .hasSizeLessThanOrEqualTo(SHIPS / 100);
-        assertThat(ships).filteredOn(ship -> tracksOn(ship, 15).size() != 1).hasSizeLessThanOrEqualTo(3 * SHIPS / 100);
-        desk.assertAllApplied();
+            assertThat(layout.desk.liveRows()).hasSizeLessThanOrEqualTo(SHIPS);
+            for (Ship ship : layout.ships) {
+                int live = layout.tracksOn(ship, 15).size();
+                missingOrDoubled += live > 1 || !layout.isOnScreen(ship, 15) ? 1 : 0;
+                notLiveOnce += live != 1 ? 1 : 0;
+            }
+            layout.desk.assertAllApplied();
+        }
+        assertThat(missingOrDoubled).isLessThanOrEqualTo(layouts * SHIPS / 200);
+        assertThat(notLiveOnce).isLessThanOrEqualTo(3 * layouts * SHIPS / 100);
     }
 
     @ParameterizedTest
