@@ -70,6 +70,11 @@ final class ClusterLifeTest {
         JsonNode before = onlyTrack(2, officer);
 
         int shard = (before.path("shard").asInt() + 1) % 6;
+        var refusal = new StringWriter();
+        Main.commandLine()
+                .setErr(new PrintWriter(refusal, true))
+                .execute("move-cell", "15", "0", "--data", folder.path().toString());
+        assertThat(refusal.toString()).contains("level 9 or finer");
         command("move-cell", "14a725", String.valueOf(shard));
         report(3);
         eventually(() -> onlyTrack(1, officer).path("shard").asInt() == shard);

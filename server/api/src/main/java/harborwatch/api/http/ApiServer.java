@@ -103,6 +103,9 @@ public final class ApiServer implements AutoCloseable {
         return new HttpServerOptions()
                 .setSsl(config.tls() != null)
                 .setKeyCertOptions(config.tls())
+                // HTTP/2 would save connections, but pin a large sender to one event loop. It would suit only many
+                // small
+                // senders behind one proxy (journal/gateway.md).
                 .setHttp2ClearTextEnabled(false)
                 .setHandle100ContinueAutomatically(true)
                 .setIdleTimeout(IDLE_TIMEOUT_S)

@@ -74,8 +74,9 @@ public final class PictureEndpoints implements Endpoints {
     }
 
     /**
-     * Many libraries accept gzip unasked, and some then hold a quiet stream's lines back, so the header is not enough.
-     * The binary forms would shrink by only a third.
+     * Compression makes JSON about six times smaller, so a reader on a slow link should ask for it. It is off unless asked
+     * for: many libraries accept gzip unasked, and some then hold a quiet stream's lines back. The binary forms would shrink
+     * by only a third (journal/update-stream.md).
      */
     private HttpSubscriber subscriber(RoutingContext request, Outlet outlet, boolean binary) {
         String type = binary ? "application/octet-stream" : "application/x-ndjson";

@@ -36,7 +36,9 @@ public final class Contact implements Freshness {
     private volatile boolean withoutController = true;
 
     /**
-     * @param servesInMinority whether any shard's majority is enough to be in touch
+     * @param servesInMinority whether any shard's majority is enough to be in touch. That keeps those shards' picture live
+     *     with half of the nodes gone. It is off because such a node cannot learn of revoked tokens, so turn it on only when
+     *     the others are known to be dead (journal/links-and-gossip.md).
      * @param afterMs gives an executor that runs its tasks that much later
      */
     public Contact(

@@ -36,7 +36,9 @@ final class RaftSettings {
         RaftServerConfigKeys.setStagingTimeout(p, ms(15_000));
         RaftServerConfigKeys.LeaderElection.setMemberMajorityAdd(p, true);
 
-        // It would add an entry and an fsync for each commit. The gate does its job of barring empty voters.
+        // It would record the commit index on disk, at an entry and an fsync for each commit. It is needed only without
+        // the
+        // gate, which does its job of barring empty voters (journal/vote-gate.md).
         Log.setLogMetadataEnabled(p, false);
         // RaftMember's lock must cover the append itself, so it may not move to another thread.
         Log.setAppendEntriesComposeEnabled(p, false);
