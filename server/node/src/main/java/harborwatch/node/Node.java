@@ -19,7 +19,6 @@ import harborwatch.node.hosting.RemoteWorkers;
 import harborwatch.node.link.Address;
 import harborwatch.node.link.Detours;
 import harborwatch.node.link.PeerLinks;
-import harborwatch.storage.Credentials;
 import harborwatch.storage.LogServer;
 import harborwatch.storage.Retention;
 import harborwatch.stream.cluster.Directory;
@@ -180,13 +179,12 @@ public final class Node implements Closeable {
     }
 
     private LogServer startLogs(Consumer<Throwable> onFatal) throws IOException {
-        var own = config.credentials();
         var settings = new LogServer.Settings(
                 config.data().resolve("logs"),
                 LogServer.markFolder(config.clusterId(), config.id()),
                 config.listen().log().resolve(),
                 membership::logAddress,
-                new Credentials(own.key(), own.certificate(), own.authority()),
+                links.tls(),
                 membership::welcomes,
                 Retention.DEFAULT);
         return LogServer.start(config.id(), settings, new LogServer.Listener() {

@@ -1,5 +1,6 @@
 package harborwatch.storage;
 
+import harborwatch.storage.link.MutualTls;
 import harborwatch.storage.copy.Copies;
 import harborwatch.storage.disk.DiskHealth;
 import harborwatch.storage.disk.DiskRoom;
@@ -66,7 +67,7 @@ public final class LogServer implements Closeable {
             Path markFolder,
             InetSocketAddress listen,
             IntFunction<@Nullable InetSocketAddress> addresses,
-            Credentials credentials,
+            MutualTls tls,
             Predicate<X509Certificate> welcome,
             Retention retention) {}
 
@@ -102,7 +103,7 @@ public final class LogServer implements Closeable {
         this.lock = lock;
         DiskRoom room = new DiskRoom(Files.getFileStore(settings.dataFolder));
         Links links = new Links(
-                self, settings.listen, settings.addresses, settings.credentials.sslContext(), settings.welcome);
+                self, settings.listen, settings.addresses, settings.tls, settings.welcome);
         services = new Services(
                 self,
                 links,

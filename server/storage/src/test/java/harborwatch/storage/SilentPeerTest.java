@@ -18,7 +18,7 @@ class SilentPeerTest extends LogFixture {
     void aCallThatTimesOutSaysSo() throws Exception {
         start(1);
         stop(1);
-        var tls = TestCredentials.CLUSTER.sslContext();
+        var tls = TestCredentials.CLUSTER.tls();
         var any = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         var request = new Request(Request.Kind.REPORT, GROUP, 0, Empty.getDefaultInstance());
         var answer = new CompletableFuture<ByteBuffer>();

@@ -29,7 +29,7 @@ final class StandInLeader implements Closeable {
 
     StandInLeader(TestNodes nodes) throws IOException {
         var any = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-        links = new Links(2, any, nodes::address, TestCredentials.CLUSTER.sslContext(), _ -> true);
+        links = new Links(2, any, nodes::address, TestCredentials.CLUSTER.tls(), _ -> true);
     }
 
     static LogEntryProto piece(long term, long index, int piece, int pieces, ByteBuffer bytes) {

@@ -68,6 +68,6 @@ class StrangerTest extends LogFixture {
 
     private Links linksToNodeOne(Credentials credentials, Predicate<X509Certificate> welcome) throws IOException {
         InetSocketAddress any = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-        return new Links(9, any, _ -> nodes.address(1), credentials.sslContext(), welcome);
+        return new Links(9, any, _ -> nodes.address(1), credentials.tls(), welcome);
     }
 }

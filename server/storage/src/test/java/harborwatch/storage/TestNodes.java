@@ -45,7 +45,7 @@ final class TestNodes implements AutoCloseable, LogServer.Listener {
                 marks(node),
                 address(node),
                 addresses::get,
-                credentials,
+                credentials.tls(),
                 certificate -> !shutOut.contains(certificate),
                 retention);
         LogServer server = LogServer.start(node, settings, this);

@@ -1,5 +1,6 @@
 package harborwatch.node.link;
 
+import harborwatch.storage.link.MutualTls;
 import harborwatch.node.tls.Credentials;
 import harborwatch.stream.cluster.Peers;
 import io.netty.bootstrap.Bootstrap;
@@ -13,9 +14,6 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -46,8 +44,7 @@ public final class PeerLinks implements Peers, AutoCloseable {
 
     private final int self;
     private final Address advertised;
-    private final SslContext clientTls;
-    private final SslContext serverTls;
+    private final MutualTls tls;
     private final EventLoopGroup threads;
     private final Executor localDelivery;
     private final Bootstrap dialler;
@@ -64,18 +61,7 @@ public final class PeerLinks implements Peers, AutoCloseable {
     public PeerLinks(Credentials credentials, Address advertised, int threadCount) throws IOException {
         self = Credentials.nodeOf(credentials.certificate());
         this.advertised = advertised;
-        // A peer is known by the node id in its certificate, not by its host name.
-        clientTls = SslContextBuilder.forClient()
-                .keyManager(credentials.key(), credentials.certificate())
-                .trustManager(credentials.authority())
-                .endpointIdentificationAlgorithm(null)
-                .protocols("TLSv1.3")
-                .build();
-        serverTls = SslContextBuilder.forServer(credentials.key(), credentials.certificate())
-                .trustManager(credentials.authority())
-                .clientAuth(ClientAuth.REQUIRE)
-                .protocols("TLSv1.3")
-                .build();
+        tls = MutualTls.of(credentials.key(), credentials.certificate(), credentials.authority());
         threads = new MultiThreadIoEventLoopGroup(
                 threadCount, new DefaultThreadFactory("peers", true), NioIoHandler.newFactory());
         localDelivery = threads.next();
@@ -85,6 +71,11 @@ public final class PeerLinks implements Peers, AutoCloseable {
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS);
     }
 
+    /** For the logs, whose threads wait on connections of their own. */
+    public MutualTls tls() {
+        return tls;
+    }
+
     public void bind(Address address) throws IOException {
         ChannelFuture bound = new ServerBootstrap()
                 .group(threads)
@@ -92,7 +83,7 @@ public final class PeerLinks implements Peers, AutoCloseable {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        Connection.attach(channel, serverTls, inbound);
+                        Connection.attach(channel, tls.server(), inbound);
                     }
                 })
                 .bind(address.resolve())
@@ -118,7 +109,7 @@ public final class PeerLinks implements Peers, AutoCloseable {
                 Arrays.stream(Lane.values())
                         .map(lane -> new Frame(
                                 Frame.Kind.HELLO, lane.ordinal(), advertised.toString(), ByteBuffer.allocate(0)))
-                        .map(hello -> new Link(node, address, hello, dialler, clientTls, inbound::onFrame))
+                        .map(hello -> new Link(node, address, hello, dialler, tls.client(), inbound::onFrame))
                         .toList());
     }
 

@@ -1,22 +1,18 @@
 package harborwatch.storage.link;
 
+import io.netty.handler.ssl.SslContext;
+import java.util.concurrent.atomic.AtomicBoolean;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.BufferedOutputStream;
 import java.io.Closeable;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,13 +20,16 @@ import org.jspecify.annotations.Nullable;
  * or {@link #closeIfOverdue} frees it.
  */
 public final class Link implements Closeable {
-    private static final int VERSION = 1;
+    private static final byte VERSION = 2;
+    private static final int REQUEST_HEAD_BYTES = 26;
+    private static final int ANSWER_HEAD_BYTES = 5;
+    private static final Request.Kind[] KINDS = Request.Kind.values();
     private static final int MAX_BODY_BYTES = 8 << 20;
     private static final int SLOWEST_BYTES_PER_MS = 500;
     private static final Duration SIGN_OF_LIFE_EVERY = Duration.ofMillis(100);
-    private static final int ANSWER = 0;
-    private static final int REFUSAL = 1;
-    private static final int STILL_WORKING = 2;
+    private static final byte ANSWER = 0;
+    private static final byte REFUSAL = 1;
+    private static final byte STILL_WORKING = 2;
 
     /** The other node is there, and says no. The link can be used again. */
     static final class Refusal extends IOException {
@@ -40,34 +39,24 @@ public final class Link implements Closeable {
     }
 
     private final SocketChannel channel;
+    private final TlsSocket socket;
+    private final AtomicBoolean closed = new AtomicBoolean();
     private volatile long deadlineNs;
     private volatile boolean timedOut;
     private volatile boolean callerWaits;
     private volatile long nextSignNs;
     private volatile long lastSignNs;
     private @Nullable X509Certificate peer;
-    private @Nullable BufferedSocket wire;
-    private @Nullable DataInputStream in;
-    private @Nullable DataOutputStream out;
 
-    Link(SocketChannel channel, Duration patience) {
+    Link(SocketChannel channel, SslContext side, Duration patience) {
         this.channel = channel;
+        socket = new TlsSocket(channel, side);
         allow(patience);
     }
 
-    void shakeHands(SSLContext tls, boolean asClient) throws IOException {
+    void shakeHands() throws IOException {
         channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
-        wire = new BufferedSocket(channel.socket());
-        SSLSocket socket = (SSLSocket) tls.getSocketFactory().createSocket(wire, null, wire.getPort(), true);
-        socket.setUseClientMode(asClient);
-        socket.setNeedClientAuth(true);
-        socket.setEnabledProtocols(new String[] {"TLSv1.3"});
-        socket.setEnabledCipherSuites(new String[] {"TLS_AES_128_GCM_SHA256"});
-        socket.startHandshake();
-        wire.startBuffering();
-        peer = (X509Certificate) socket.getSession().getPeerCertificates()[0];
-        in = new DataInputStream(socket.getInputStream());
-        out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream(), 16 << 10));
+        peer = socket.shakeHands();
     }
 
     X509Certificate peer() {
@@ -76,48 +65,52 @@ public final class Link implements Closeable {
 
     /** The other side may be silent for {@code patience} at a time. {@code onAlive} hears that it is still working. */
     Request.Body call(int self, int node, Request request, Duration patience, Runnable onAlive) throws IOException {
-        allow(patience.plusMillis(size(request.body()) / SLOWEST_BYTES_PER_MS));
-        out().writeByte(VERSION);
-        out().writeInt(self);
-        out().writeInt(node);
-        out().writeByte(request.kind().ordinal());
-        out().writeInt(request.group());
-        out().writeLong(request.argument());
-        write(request.body());
-        int status = in().readUnsignedByte();
-        for (; status == STILL_WORKING; status = in().readUnsignedByte()) {
+        int length = size(request.body());
+        allow(patience.plusMillis(length / SLOWEST_BYTES_PER_MS));
+        ByteBuffer head = ByteBuffer.allocate(REQUEST_HEAD_BYTES)
+                .put(VERSION)
+                .putInt(self)
+                .putInt(node)
+                .put((byte) request.kind().ordinal())
+                .putInt(request.group())
+                .putLong(request.argument())
+                .putInt(length);
+        socket.send(head.flip(), request.body());
+        while (true) {
+            ByteBuffer answer = ByteBuffer.wrap(socket.receive(ANSWER_HEAD_BYTES));
+            byte status = answer.get();
+            Request.Body body = readBody(answer.getInt());
+            if (status == ANSWER) {
+                return body;
+            }
+            if (status != STILL_WORKING) {
+                throw new Refusal("node " + node + ": " + new String(body.encoded(), UTF_8));
+            }
             allow(patience);
             onAlive.run();
         }
-        Request.Body body = readBody();
-        if (status == REFUSAL) {
-            throw new Refusal("node " + node + ": " + new String(body.encoded(), UTF_8));
-        }
-        return body;
     }
 
     Request.Incoming receive(int self) throws IOException {
-        int version = in().readUnsignedByte();
-        int from = in().readInt();
-        int node = in().readInt();
-        int kind = in().readUnsignedByte();
-        if (version != VERSION || node != self || kind >= Request.Kind.values().length) {
+        ByteBuffer head = ByteBuffer.wrap(socket.receive(REQUEST_HEAD_BYTES));
+        int version = head.get();
+        int from = head.getInt();
+        int node = head.getInt();
+        int kind = head.get() & 0xff;
+        if (version != VERSION || node != self || kind >= KINDS.length) {
             throw new IOException("a request of version " + version + " for node " + node + " is not for this node");
         }
-        return new Request.Incoming(
-                from, Request.Kind.values()[kind], in().readInt(), in().readLong(), readBody(), this);
+        return new Request.Incoming(from, KINDS[kind], head.getInt(), head.getLong(), readBody(head.getInt()), this);
     }
 
     synchronized void answer(ByteBuffer body) throws IOException {
         callerWaits = false;
-        out().writeByte(ANSWER);
-        write(List.of(body));
+        reply(ANSWER, List.of(body));
     }
 
     synchronized void refuse(String why) throws IOException {
         callerWaits = false;
-        out().writeByte(REFUSAL);
-        write(List.of(UTF_8.encode(why)));
+        reply(REFUSAL, List.of(UTF_8.encode(why)));
     }
 
     /** Until the answer, and for so long at most, the caller hears that this node lives. */
@@ -138,8 +131,7 @@ public final class Link implements Closeable {
     private synchronized void sign() {
         try {
             if (callerWaits) {
-                out().writeByte(STILL_WORKING);
-                send();
+                reply(STILL_WORKING, List.of());
             }
         } catch (IOException e) {
             close();
@@ -154,35 +146,15 @@ public final class Link implements Closeable {
         return size;
     }
 
-    private void write(List<ByteBuffer> body) throws IOException {
-        out().writeInt(size(body));
-        for (ByteBuffer part : body) {
-            Channels.newChannel(out()).write(part.duplicate());
-        }
-        send();
+    private void reply(byte status, List<ByteBuffer> body) throws IOException {
+        socket.send(ByteBuffer.allocate(ANSWER_HEAD_BYTES).put(status).putInt(size(body)).flip(), body);
     }
 
-    private void send() throws IOException {
-        out().flush();
-        Objects.requireNonNull(wire).send();
-    }
-
-    private Request.Body readBody() throws IOException {
-        int length = in().readInt();
+    private Request.Body readBody(int length) throws IOException {
         if (length < 0 || length > MAX_BODY_BYTES) {
             throw new IOException("a message of " + length + " bytes is over the limit");
         }
-        byte[] body = new byte[length];
-        in().readFully(body);
-        return new Request.Body(body);
-    }
-
-    private DataInputStream in() {
-        return Objects.requireNonNull(in);
-    }
-
-    private DataOutputStream out() {
-        return Objects.requireNonNull(out);
+        return new Request.Body(socket.receive(length));
     }
 
     void allow(Duration time) {
@@ -211,6 +183,9 @@ public final class Link implements Closeable {
             channel.close();
         } catch (IOException e) {
             // It is closed all the same.
+        }
+        if (!closed.getAndSet(true)) {
+            socket.release();
         }
     }
 }

@@ -1,5 +1,6 @@
 package harborwatch.storage.link;
 
+import io.netty.handler.ssl.SslContext;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -24,7 +25,6 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,7 +47,7 @@ public final class Links implements Closeable {
     }
 
     private final int self;
-    private final SSLContext tls;
+    private final MutualTls tls;
     private final Predicate<X509Certificate> welcome;
     private final IntFunction<@Nullable InetSocketAddress> addresses;
     private final ServerSocketChannel listener;
@@ -61,7 +61,7 @@ public final class Links implements Closeable {
             int self,
             InetSocketAddress listen,
             IntFunction<@Nullable InetSocketAddress> addresses,
-            SSLContext tls,
+            MutualTls tls,
             Predicate<X509Certificate> welcome)
             throws IOException {
         this.self = self;
@@ -82,7 +82,7 @@ public final class Links implements Closeable {
         Thread accepting = acceptors.newThread(() -> {
             while (listener.isOpen()) {
                 try {
-                    Link link = register(listener.accept(), HANDSHAKE);
+                    Link link = register(listener.accept(), tls.server(), HANDSHAKE);
                     if (open.size() > MAX_LINKS) {
                         link.close();
                     } else {
@@ -100,7 +100,7 @@ public final class Links implements Closeable {
 
     private void serve(Link link, Handler handler) {
         try (link) {
-            link.shakeHands(tls, false);
+            link.shakeHands();
             requireWelcome(link);
             while (listener.isOpen()) {
                 link.allow(SERVER_KEEPS_IDLE);
@@ -141,7 +141,6 @@ public final class Links implements Closeable {
                 link.close();
             }
             if (timedOut) {
-                // TLS reports a socket that was closed beneath it as a garbled message.
                 throw new IOException("node " + node + " did not answer in time", e);
             }
             throw e;
@@ -205,11 +204,11 @@ public final class Links implements Closeable {
             throw new IOException("the address of node " + node + " is not known");
         }
         SocketChannel channel = SocketChannel.open();
-        Link link = register(channel, CONNECT);
+        Link link = register(channel, tls.client(), CONNECT);
         try {
             channel.connect(address);
             link.allow(HANDSHAKE);
-            link.shakeHands(tls, true);
+            link.shakeHands();
             return link;
         } catch (IOException e) {
             link.close();
@@ -217,8 +216,8 @@ public final class Links implements Closeable {
         }
     }
 
-    private Link register(SocketChannel channel, Duration patience) throws IOException {
-        Link link = new Link(channel, patience);
+    private Link register(SocketChannel channel, SslContext side, Duration patience) throws IOException {
+        Link link = new Link(channel, side, patience);
         open.add(link);
         if (!listener.isOpen()) {
             link.close();

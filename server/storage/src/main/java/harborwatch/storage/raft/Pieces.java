@@ -1,5 +1,10 @@
 package harborwatch.storage.raft;
 
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteOutput;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import harborwatch.stream.log.LogReader;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
@@ -67,6 +72,38 @@ final class Pieces {
         ByteString whole = joined;
         joined = ByteString.EMPTY;
         return new LogReader.Entry(
-                piece.getIndex(), term, whole.asReadOnlyByteBuffer().slice());
+                piece.getIndex(), term, withArray(whole));
+    }
+
+    /** Machines read arrays fastest, and Protocol Buffers gives up a string's array only to a writer. */
+    private static ByteBuffer withArray(ByteString bytes) {
+        var array = new ByteOutput() {
+            @Nullable
+            ByteBuffer found;
+
+            @Override
+            public void writeLazy(byte[] part, int from, int length) {
+                found = ByteBuffer.wrap(part, from, length);
+            }
+
+            @Override
+            public void writeLazy(ByteBuffer part) {}
+
+            @Override
+            public void write(byte part) {}
+
+            @Override
+            public void write(byte[] part, int from, int length) {}
+
+            @Override
+            public void write(ByteBuffer part) {}
+        };
+        try {
+            UnsafeByteOperations.unsafeWriteTo(bytes, array);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        ByteBuffer found = array.found;
+        return found != null && found.remaining() == bytes.size() ? found.slice() : ByteBuffer.wrap(bytes.toByteArray());
     }
 }

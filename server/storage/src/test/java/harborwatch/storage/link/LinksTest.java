@@ -1,5 +1,6 @@
 package harborwatch.storage.link;
 
+import io.netty.handler.ssl.SslContextBuilder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetAddress;
@@ -8,7 +9,6 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
-import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Test;
 
 final class LinksTest {
@@ -16,7 +16,8 @@ final class LinksTest {
     @Test
     void closingWaitsForTheThreadOnThePortHoweverLateItRuns() throws Exception {
         var any = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-        var links = new Links(1, any, _ -> null, SSLContext.getDefault(), _ -> true);
+        var unused = SslContextBuilder.forClient().build();
+        var links = new Links(1, any, _ -> null, new MutualTls(unused, unused), _ -> true);
         var scheduled = new CompletableFuture<Void>();
         links.serve(
                 _ -> ByteBuffer.allocate(0),

@@ -1,8 +1,8 @@
 package harborwatch.benchmarks.log;
 
+import harborwatch.storage.link.MutualTls;
 import com.sun.management.OperatingSystemMXBean;
 import harborwatch.node.tls.Authority;
-import harborwatch.storage.Credentials;
 import harborwatch.storage.LogServer;
 import harborwatch.storage.Retention;
 import harborwatch.storage.disk.DurableFiles;
@@ -75,7 +75,7 @@ public final class LogBenchmark implements LogServer.Listener {
                 root.resolve("marks-" + node),
                 address(node),
                 LogBenchmark::address,
-                new Credentials(issued.key(), issued.certificate(), issued.authority()),
+                MutualTls.of(issued.key(), issued.certificate(), issued.authority()),
                 _ -> true,
                 Retention.DEFAULT);
         LogServer server = LogServer.start(node, settings, this);
