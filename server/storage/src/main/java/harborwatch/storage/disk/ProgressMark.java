@@ -1,5 +1,8 @@
 package harborwatch.storage.disk;
 
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.util.Arrays;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.FormatException;
@@ -22,23 +25,34 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ProgressMark implements Closeable {
     private static final int VERSION = 1;
+    private static final int FILE_BYTES = 4096;
 
-    // Not a channel: an interrupt of any writer would close that for all.
-    private final RandomAccessFile file;
+    // Mapped, since it is raised for every append, and two system calls cost as much as the append's cipher.
+    private final ByteBuffer memory;
     private volatile @Nullable Progress progress;
     private Set<Integer> members = Set.of();
+    private boolean closed;
 
     public ProgressMark(Path path) throws IOException {
-        file = new RandomAccessFile(path.toFile(), "rw");
+        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+            byte[] bytes = Arrays.copyOf(Files.readAllBytes(path), FILE_BYTES);
+            // Written first, so that a full file system is an exception here, and no crash later.
+            file.write(bytes);
+            memory = file.getChannel().map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES);
+            read(bytes);
+        }
+    }
+
+    private void read(byte[] bytes) {
         try {
-            ByteReader in = new ByteReader(DurableFiles.unseal(Files.readAllBytes(path), "the progress mark"))
-                    .expectVersion("progress mark", VERSION);
-            progress = new Progress(in.getLong(), new LogEnd(in.getLong(), in.getLong()));
-            members = Stream.generate(in::getVarintAsInt).limit(in.getCount()).collect(Collectors.toSet());
+            ByteReader in = new ByteReader(bytes).expectVersion("progress mark", VERSION);
+            Progress found = new Progress(in.getLong(), new LogEnd(in.getLong(), in.getLong()));
+            Set<Integer> nodes = Stream.generate(in::getVarintAsInt).limit(in.getCount()).collect(Collectors.toSet());
+            DurableFiles.unseal(Arrays.copyOf(bytes, bytes.length - in.remaining() + Integer.BYTES), "the progress mark");
+            progress = found;
+            members = nodes;
         } catch (DamageException | FormatException e) {
             // A new or unreadable mark proves nothing, which is safe.
-            progress = null;
-            file.setLength(0);
         }
     }
 
@@ -47,13 +61,17 @@ public final class ProgressMark implements Closeable {
     }
 
     public synchronized void raise(Progress promised) throws IOException {
-        Progress raised = get().map(promised::max).orElse(promised);
-        if (!raised.equals(progress)) {
+        Progress known = progress;
+        Progress raised = known == null ? promised : known.max(promised);
+        if (!raised.equals(known)) {
             set(raised);
         }
     }
 
     public synchronized void set(Progress promised) throws IOException {
+        if (closed) {
+            throw new IOException("the progress mark is closed");
+        }
         ByteWriter out = new ByteWriter(64)
                 .putByte(VERSION)
                 .putLong(promised.term())
@@ -61,8 +79,7 @@ public final class ProgressMark implements Closeable {
                 .putLong(promised.end().index())
                 .putVarint(members.size());
         members.forEach(out::putVarint);
-        file.seek(0);
-        file.write(DurableFiles.seal(out.toBytes()));
+        memory.put(0, DurableFiles.seal(out.toBytes()));
         progress = promised;
     }
 
@@ -76,12 +93,11 @@ public final class ProgressMark implements Closeable {
         if (known != null && !nodes.equals(members)) {
             members = nodes;
             set(known);
-            file.setLength(file.getFilePointer());
         }
     }
 
     @Override
-    public synchronized void close() throws IOException {
-        file.close();
+    public synchronized void close() {
+        closed = true;
     }
 }

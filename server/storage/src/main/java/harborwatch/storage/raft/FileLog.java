@@ -12,9 +12,7 @@ import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -57,6 +55,8 @@ final class FileLog extends RaftLogBase {
         void onFailure(Throwable cause);
     }
 
+    private record Waiter(long index, CompletableFuture<Long> stored) {}
+
     private interface Read<T> {
         @Nullable
         T at(long index) throws IOException;
@@ -71,7 +71,7 @@ final class FileLog extends RaftLogBase {
 
     private final Object lock = new Object();
     private final Tail recent = new Tail();
-    private final NavigableMap<Long, CompletableFuture<Long>> awaited = new TreeMap<>();
+    private final List<Waiter> awaited = new ArrayList<>();
     private long truncateFrom = NO_TRUNCATION;
     private @Nullable IOException stopped;
     private volatile boolean flushing;
@@ -139,9 +139,11 @@ final class FileLog extends RaftLogBase {
             if (stopped != null) {
                 return CompletableFuture.failedFuture(stopped);
             }
-            return index <= durableIndex
-                    ? CompletableFuture.completedFuture(index)
-                    : awaited.computeIfAbsent(index, _ -> new CompletableFuture<>());
+            if (index <= durableIndex) {
+                return CompletableFuture.completedFuture(index);
+            }
+            awaited.add(new Waiter(index, new CompletableFuture<>()));
+            return awaited.getLast().stored;
         }
     }
 
@@ -170,7 +172,7 @@ final class FileLog extends RaftLogBase {
             last = before == null ? null : new LogEnd(before.term(), index - 1);
             durableIndex = Math.min(durableIndex, index - 1);
             truncateFrom = Math.min(truncateFrom, index);
-            replaced = take(awaited.tailMap(index, true));
+            replaced = takeWaiters(index, Long.MAX_VALUE);
         }
         replaced.forEach(future -> future.completeExceptionally(new IOException("a later leader replaced the entry")));
         return CompletableFuture.completedFuture(index);
@@ -245,15 +247,19 @@ final class FileLog extends RaftLogBase {
                 durableIndex = Math.min(batch.getLast().getIndex(), truncateFrom - 1);
             }
             recent.trim(durableIndex, RECENT_ENTRIES, RECENT_BYTES);
-            done = take(awaited.headMap(durableIndex, true));
+            done = takeWaiters(0, durableIndex);
         }
         done.forEach(future -> future.complete(durableIndex));
         return true;
     }
 
-    private static List<CompletableFuture<Long>> take(NavigableMap<Long, CompletableFuture<Long>> futures) {
-        List<CompletableFuture<Long>> taken = new ArrayList<>(futures.values());
-        futures.clear();
+    private List<CompletableFuture<Long>> takeWaiters(long from, long to) {
+        List<CompletableFuture<Long>> taken = new ArrayList<>();
+        for (int i = awaited.size() - 1; i >= 0; i--) {
+            if (awaited.get(i).index >= from && awaited.get(i).index <= to) {
+                taken.add(awaited.remove(i).stored);
+            }
+        }
         return taken;
     }
 
@@ -462,7 +468,7 @@ final class FileLog extends RaftLogBase {
         List<CompletableFuture<Long>> waiting;
         synchronized (lock) {
             stopped = why;
-            waiting = take(awaited);
+            waiting = takeWaiters(0, Long.MAX_VALUE);
         }
         waiting.forEach(future -> future.completeExceptionally(why));
     }
