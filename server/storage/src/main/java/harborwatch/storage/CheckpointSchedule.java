@@ -7,6 +7,8 @@ import java.util.random.RandomGenerator;
 /** Weighs the CPU of a replica's checkpoints against the log that a restart must read, and the room that it takes. */
 final class CheckpointSchedule {
     private static final long BYTES_TO_REPLAY = 32 << 20;
+    // A checkpoint that is written early must spare a restart this many times its own size of log.
+    private static final int REPLAY_PER_BYTE = 8;
     private static final int MOST_IN_AN_INTERVAL = 3;
     // On a small disk, all logs together must not outgrow the room between two checkpoints.
     private static final int SHARE_OF_ROOM = 32;
@@ -16,6 +18,7 @@ final class CheckpointSchedule {
     private final LongSupplier nanoTime;
     private long lastNs;
     private long lastBytes;
+    private long worthBytes = BYTES_TO_REPLAY;
 
     CheckpointSchedule(Duration interval, LongSupplier nanoTime, RandomGenerator random) {
         this.nanoTime = nanoTime;
@@ -28,12 +31,16 @@ final class CheckpointSchedule {
         lastBytes = 0;
     }
 
+    void onWritten(long checkpointBytes) {
+        worthBytes = Math.max(BYTES_TO_REPLAY, REPLAY_PER_BYTE * checkpointBytes);
+    }
+
     /** True if a checkpoint is due, which the caller then writes. {@code logBytes} counts from the log's opening. */
     boolean beginIfDue(long logBytes, long spareBytes) {
         long ageNs = nanoTime.getAsLong() - lastNs;
         long bytes = logBytes - lastBytes;
         boolean due = ageNs >= intervalNs
-                || (ageNs >= intervalNs / MOST_IN_AN_INTERVAL && bytes >= BYTES_TO_REPLAY)
+                || (ageNs >= intervalNs / MOST_IN_AN_INTERVAL && bytes >= worthBytes)
                 || bytes > Math.max(spareBytes / SHARE_OF_ROOM, LEAST_BYTES);
         if (due) {
             lastNs += ageNs;

@@ -244,7 +244,9 @@ final class Keeper implements RaftMember.Owner {
             return;
         }
         try {
-            folder.save(delivery.capture());
+            Checkpoint checkpoint = delivery.capture();
+            folder.save(checkpoint);
+            checkpoints.onWritten(checkpoint.state().length);
         } catch (IOException e) {
             services.disk().onTrouble();
             log.warn("checkpoint failed, so the log is kept group={} cause=\"{}\"", group, e.toString());

@@ -21,4 +21,17 @@ class CheckpointScheduleTest {
         }
         assertThat(count).isBetween(480 / every, 480 / every + 1);
     }
+
+    @ParameterizedTest(name = "{0} MiB at 4 MiB of log a second: every {1} s")
+    @CsvSource({"1,10", "10,20", "100,30"})
+    void aLargeOneWaitsUntilItSparesMoreLog(long checkpointMib, int every) {
+        var schedule = new CheckpointSchedule(
+                Duration.ofSeconds(30), () -> Duration.ofSeconds(second).toNanos(), new SplittableRandom(1));
+        schedule.onWritten(checkpointMib << 20);
+        int count = 0;
+        for (second = 1; second <= 480; second++) {
+            count += schedule.beginIfDue((second * 4) << 20, 50L << 30) ? 1 : 0;
+        }
+        assertThat(count).isBetween(480 / every, 480 / every + 1);
+    }
 }

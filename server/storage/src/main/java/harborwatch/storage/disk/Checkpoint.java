@@ -1,5 +1,6 @@
 package harborwatch.storage.disk;
 
+import java.util.List;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.stream.log.VoteGate.LogEnd;
@@ -13,15 +14,17 @@ import harborwatch.stream.log.VoteGate.LogEnd;
 public record Checkpoint(LogEnd end, byte[] members, long storeWrites, byte[] state) {
     private static final int VERSION = 1;
 
-    public byte[] encode() {
-        return DurableFiles.seal(new ByteWriter(state.length + 1024)
+    /** A file's bytes, in parts, so that the state is not copied. */
+    List<byte[]> encode() {
+        byte[] head = new ByteWriter()
                 .putByte(VERSION)
                 .putLong(end.term())
                 .putLong(end.index())
                 .putBlob(members)
                 .putLong(storeWrites)
-                .putBlob(state)
-                .toBytes());
+                .putVarint(state.length)
+                .toBytes();
+        return List.of(head, state, DurableFiles.seal(head, state));
     }
 
     /** Throws {@link harborwatch.model.FormatException} for a checkpoint of another version. */

@@ -1,5 +1,7 @@
 package harborwatch.storage.disk;
 
+import java.nio.file.Files;
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -37,6 +39,21 @@ final class DirectFile {
     }
 
     static FileChannel open(Path file, OpenOption mode) throws IOException {
+        FileChannel direct = openDirect(file, mode);
+        return direct != null ? direct : FileChannel.open(file, StandardOpenOption.READ, mode);
+    }
+
+    /** Whether the file system that holds this folder lets its cache be bypassed. */
+    static boolean worksIn(Path folder) throws IOException {
+        Path trial = Files.write(folder.resolve("trial"), new byte[0]);
+        try (FileChannel direct = openDirect(trial, StandardOpenOption.WRITE)) {
+            return direct != null;
+        } finally {
+            Files.delete(trial);
+        }
+    }
+
+    private static @Nullable FileChannel openDirect(Path file, OpenOption mode) throws IOException {
         Set<OpenOption> options = new HashSet<>(List.of(StandardOpenOption.READ, mode, DIRECT));
         FileChannel channel = null;
         try {
@@ -48,7 +65,7 @@ final class DirectFile {
             if (channel != null) {
                 channel.close();
             }
-            return FileChannel.open(file, StandardOpenOption.READ, mode);
+            return null;
         }
     }
 
@@ -81,6 +98,25 @@ final class DirectFile {
         }
         buffer.limit(length).position(blockStart(length)).compact();
         return position + blockStart(length);
+    }
+
+    /** Writes the parts into an empty file, through a buffer from {@link #newBuffer}. */
+    static void fill(Path file, List<byte[]> parts, ByteBuffer buffer) throws IOException {
+        try (FileChannel channel = open(file, StandardOpenOption.WRITE)) {
+            int position = 0;
+            buffer.clear();
+            for (byte[] part : parts) {
+                for (int from = 0; from < part.length; ) {
+                    int length = Math.min(part.length - from, buffer.remaining());
+                    buffer.put(part, from, length);
+                    from += length;
+                    position = buffer.hasRemaining() ? position : write(channel, buffer, position);
+                }
+            }
+            int size = position + buffer.position();
+            write(channel, buffer, position);
+            channel.truncate(size);
+        }
     }
 
     static int blockStart(int position) {

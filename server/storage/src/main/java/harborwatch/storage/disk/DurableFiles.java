@@ -16,11 +16,27 @@ import org.apache.ratis.util.FileUtils;
 public final class DurableFiles {
     private DurableFiles() {}
 
+    private interface Filler {
+        void fill(Path draft) throws IOException;
+    }
+
     /** Leaves either the old content or the new. */
     public static void write(Path file, byte[] content) throws IOException {
+        replace(file, draft -> Files.write(draft, content));
+    }
+
+    /**
+     * The same for megabytes. They go past the file cache, a buffer at a time, and the logs' fsyncs get in between. From
+     * the cache they would all go at once, and hold up every commit on the disk.
+     */
+    static void write(Path file, List<byte[]> parts, ByteBuffer buffer) throws IOException {
+        replace(file, draft -> DirectFile.fill(Files.write(draft, new byte[0]), parts, buffer));
+    }
+
+    private static void replace(Path file, Filler content) throws IOException {
         Path draft = file.resolveSibling(file.getFileName() + ".draft");
         try {
-            Files.write(draft, content);
+            content.fill(draft);
             sync(draft);
             move(draft, file);
         } finally {
@@ -59,11 +75,13 @@ public final class DurableFiles {
         }
     }
 
-    static byte[] seal(byte[] content) {
-        return ByteBuffer.allocate(content.length + Integer.BYTES)
-                .put(content)
-                .putInt(checksum(ByteBuffer.wrap(content)))
-                .array();
+    /** What must follow these parts in a file. */
+    static byte[] seal(byte[]... parts) {
+        CRC32C crc = new CRC32C();
+        for (byte[] part : parts) {
+            crc.update(part);
+        }
+        return ByteBuffer.allocate(Integer.BYTES).putInt((int) crc.getValue()).array();
     }
 
     static ByteBuffer unseal(byte[] sealed, String name) throws DamageException {

@@ -79,7 +79,8 @@ public final class ProgressMark implements Closeable {
                 .putLong(promised.end().index())
                 .putVarint(members.size());
         members.forEach(out::putVarint);
-        memory.put(0, DurableFiles.seal(out.toBytes()));
+        byte[] seal = DurableFiles.seal(out.toBytes());
+        memory.put(0, out.putBytes(seal, seal.length).toBytes());
         progress = promised;
     }
 

@@ -1,5 +1,6 @@
 package harborwatch.storage.disk;
 
+import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import harborwatch.stream.log.VoteGate.LogEnd;
@@ -25,6 +26,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ReplicaFolder implements Closeable {
     private static final Logger log = LoggerFactory.getLogger(ReplicaFolder.class);
+    private static final int CHECKPOINT_CHUNK_BYTES = 512 << 10;
 
     /** The repaired disk. The membership entries are the checkpoint's and all later ones. */
     public record Contents(Progress progress, List<LogEntryProto> members, LogFiles files) {}
@@ -36,6 +38,7 @@ public final class ReplicaFolder implements Closeable {
     private final Path damaged;
     private final RaftFiles raft;
     private final RocksStore store;
+    private final ByteBuffer checkpointBuffer = DirectFile.newBuffer(CHECKPOINT_CHUNK_BYTES);
     private volatile LogEnd checkpointEnd = LogEnd.EMPTY;
     private byte[] checkpointMembers = {};
 
@@ -143,7 +146,7 @@ public final class ReplicaFolder implements Closeable {
     /** Once this returns, the log before the checkpoint may be cut. */
     public void save(Checkpoint checkpoint) throws IOException {
         store.flush();
-        DurableFiles.write(checkpointFile, checkpoint.encode());
+        DurableFiles.write(checkpointFile, checkpoint.encode(), checkpointBuffer);
         remember(checkpoint);
     }
 
@@ -151,7 +154,7 @@ public final class ReplicaFolder implements Closeable {
     public void export(Checkpoint checkpoint, Path copy) throws IOException {
         Files.createDirectories(outgoing());
         store.linkInto(copy);
-        Files.write(copy.resolve("checkpoint"), checkpoint.encode());
+        DurableFiles.write(copy.resolve("checkpoint"), checkpoint.encode(), DirectFile.newBuffer(CHECKPOINT_CHUNK_BYTES));
     }
 
     /** Checks every byte of the copy in {@link #incoming}. */

@@ -59,7 +59,6 @@ public final class RocksStore implements KeyValueStore, Closeable {
             .setKeepLogFileNum(2)
             .setMaxLogFileSize(1 << 20)
             .setStatsDumpPeriodSec(0);
-    private static final DBOptions CREATING = new DBOptions(OPTIONS).setCreateIfMissing(true);
     private static final int GENERAL = 0;
     private static final int SERIES = 1;
     private static final List<ColumnFamilyDescriptor> FAMILIES = List.of(
@@ -104,7 +103,7 @@ public final class RocksStore implements KeyValueStore, Closeable {
     }
 
     void create() throws IOException {
-        openWith(CREATING);
+        openToWrite(true);
     }
 
     /**
@@ -131,7 +130,7 @@ public final class RocksStore implements KeyValueStore, Closeable {
         } catch (RocksDBException e) {
             throw translate(e);
         }
-        openWith(OPTIONS);
+        openToWrite(false);
     }
 
     /** A store from before observations were kept has no series. */
@@ -155,9 +154,12 @@ public final class RocksStore implements KeyValueStore, Closeable {
         }
     }
 
-    private void openWith(DBOptions options) throws IOException {
+    private void openToWrite(boolean create) throws IOException {
+        // Through the file cache, a flush takes three times the CPU, and then holds up the logs' fsyncs.
+        boolean direct = DirectFile.worksIn(Files.createDirectories(folder));
         lifetime.writeLock().lock();
-        try {
+        try (DBOptions options = new DBOptions(OPTIONS)) {
+            options.setCreateIfMissing(create).setUseDirectIoForFlushAndCompaction(direct);
             db = RocksDB.open(options, folder.toString(), FAMILIES, families);
             damage = null;
         } catch (RocksDBException e) {
