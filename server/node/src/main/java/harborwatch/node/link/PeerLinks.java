@@ -188,7 +188,8 @@ public final class PeerLinks implements Peers, AutoCloseable {
     public synchronized void close() {
         closed = true;
         nodes().forEach(this::disconnect);
-        var _ = threads.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        // With no quiet period, a thread that is busy at this moment ends without closing its sockets.
+        var _ = threads.shutdownGracefully(100, 1000, TimeUnit.MILLISECONDS);
     }
 
     private void disconnect(int node) {

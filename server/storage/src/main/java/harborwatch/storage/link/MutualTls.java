@@ -6,7 +6,6 @@ import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
-import java.util.List;
 
 /**
  * How every connection between nodes is secured: each side shows its certificate, and trusts only the cluster's
@@ -26,7 +25,6 @@ public record MutualTls(SslContext client, SslContext server) {
         return side.trustManager(authority)
                 .keyStoreType("JKS")
                 .protocols("TLSv1.3")
-                .ciphers(List.of("TLS_AES_128_GCM_SHA256"))
                 .build();
     }
 }
