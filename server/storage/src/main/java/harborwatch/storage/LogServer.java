@@ -1,6 +1,5 @@
 package harborwatch.storage;
 
-import harborwatch.storage.link.MutualTls;
 import harborwatch.storage.copy.Copies;
 import harborwatch.storage.disk.DiskHealth;
 import harborwatch.storage.disk.DiskRoom;
@@ -9,6 +8,7 @@ import harborwatch.storage.disk.ProgressMark;
 import harborwatch.storage.disk.ReplicaFolder;
 import harborwatch.storage.gate.Reports;
 import harborwatch.storage.link.Links;
+import harborwatch.storage.link.MutualTls;
 import harborwatch.storage.raft.Ids;
 import harborwatch.storage.raft.Patience;
 import harborwatch.storage.raft.Succession;
@@ -102,8 +102,7 @@ public final class LogServer implements Closeable {
         this.settings = settings;
         this.lock = lock;
         DiskRoom room = new DiskRoom(Files.getFileStore(settings.dataFolder));
-        Links links = new Links(
-                self, settings.listen, settings.addresses, settings.tls, settings.welcome);
+        Links links = new Links(self, settings.listen, settings.addresses, settings.tls, settings.welcome);
         services = new Services(
                 self,
                 links,

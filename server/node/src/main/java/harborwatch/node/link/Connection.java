@@ -6,8 +6,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
-import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
@@ -17,11 +15,16 @@ import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,7 +32,6 @@ import org.slf4j.LoggerFactory;
 final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private static final Logger log = LoggerFactory.getLogger(Connection.class);
     private static final int MAX_QUEUED_BYTES = 32 << 20;
-    private static final int MAX_FRAMES_PER_FLUSH = 64;
     private static final int PING_AFTER_S = 1;
     private static final long SUSPECT_AFTER_NS = TimeUnit.MILLISECONDS.toNanos(1300);
     // After a partition TCP's own retries can be minutes apart, whereas a new connection is up at once.
@@ -48,6 +50,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private final Owner owner;
     private final AtomicLong lastRequest = new AtomicLong();
     private final Map<Long, CompletableFuture<ByteBuffer>> awaited = new ConcurrentHashMap<>();
+    private final byte[] length = new byte[Integer.BYTES];
+    private List<Frame> unsent = new ArrayList<>();
+    private volatile int unsentBytes;
+    private byte @Nullable [] arriving;
+    private int arrived;
     private volatile int peer;
     private volatile long heardAtNs;
 
@@ -63,12 +70,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_QUEUED_BYTES / 2, MAX_QUEUED_BYTES));
         channel.pipeline()
                 .addLast(
-                        new IdleStateHandler(CLOSE_AFTER_S, PING_AFTER_S, 0),
-                        tls,
-                        // Small messages that are queued together then share one TLS record and one system call.
-                        new FlushConsolidationHandler(MAX_FRAMES_PER_FLUSH, true),
-                        new LengthFieldBasedFrameDecoder(Frame.MAX_BYTES, 0, Integer.BYTES, 0, Integer.BYTES),
-                        new Connection(channel, tls, owner));
+                        new IdleStateHandler(CLOSE_AFTER_S, PING_AFTER_S, 0), tls, new Connection(channel, tls, owner));
     }
 
     /** The node that the peer's certificate names. */
@@ -83,11 +85,42 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     /** False if the frame was dropped, because the connection is closed or its queue is full. */
     boolean send(Frame frame) {
-        if (!channel.isWritable()) {
+        if (!channel.isWritable() || unsentBytes > MAX_QUEUED_BYTES) {
             return false;
         }
-        var _ = channel.writeAndFlush(frame.encode());
+        if (enqueue(frame)) {
+            try {
+                channel.eventLoop().execute(this::flush);
+            } catch (RejectedExecutionException stopped) {
+                return false;
+            }
+        }
         return true;
+    }
+
+    /** True for the first frame since the last flush. */
+    private synchronized boolean enqueue(Frame frame) {
+        unsent.add(frame);
+        int before = unsentBytes;
+        unsentBytes = before + frame.roughBytes();
+        return before == 0;
+    }
+
+    /** All that waits goes in one buffer, and so shares its TLS records and its system call. */
+    private void flush() {
+        List<Frame> frames;
+        int bytes;
+        synchronized (this) {
+            frames = unsent;
+            bytes = unsentBytes;
+            unsent = new ArrayList<>();
+            unsentBytes = 0;
+        }
+        ByteBuf out = channel.alloc().directBuffer(bytes);
+        for (Frame frame : frames) {
+            frame.writeTo(out);
+        }
+        var _ = channel.writeAndFlush(out);
     }
 
     CompletableFuture<ByteBuffer> request(String name, ByteBuffer body, long timeoutMs) {
@@ -105,9 +138,28 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         var _ = channel.close();
     }
 
+    /** Each frame is copied straight into an array of its own. Netty's decoder would first gather it in another. */
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
-        Frame frame = Frame.decode(bytes);
+        while (bytes.isReadable()) {
+            byte[] into = arriving == null ? length : arriving;
+            int count = Math.min(bytes.readableBytes(), into.length - arrived);
+            bytes.readBytes(into, arrived, count);
+            arrived += count;
+            if (arrived < into.length) {
+                return;
+            }
+            arrived = 0;
+            if (arriving == null) {
+                arriving = new byte[Objects.checkIndex(ByteBuffer.wrap(length).getInt(), Frame.MAX_BYTES)];
+            } else {
+                arriving = null;
+                dispatch(Frame.decode(into));
+            }
+        }
+    }
+
+    private void dispatch(Frame frame) {
         switch (frame.kind()) {
             case REPLY, FAILURE -> answer(frame);
             case HELLO, MESSAGE, REQUEST, SHUT_OUT -> owner.onFrame(this, frame);

@@ -3,8 +3,6 @@ package harborwatch.node.link;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 
@@ -35,28 +33,34 @@ record Frame(Kind kind, long request, String channel, ByteBuffer body) {
         SHUT_OUT
     }
 
+    /** The body's position is the frame's own, since it is read later, on another thread. */
+    Frame {
+        body = body.slice();
+    }
+
     static Frame failure(long request, Throwable failure) {
         Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
         String reason = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
         return new Frame(Kind.FAILURE, request, reason, ByteBuffer.allocate(0));
     }
 
-    ByteBuf encode() {
-        var header = new ByteWriter(48)
+    /** A little more than {@link #writeTo} writes, as a rule. */
+    int roughBytes() {
+        return 32 + channel.length() + body.remaining();
+    }
+
+    void writeTo(ByteBuf out) {
+        byte[] header = new ByteWriter(48)
                 .putByte(VERSION)
                 .putByte(kind.ordinal())
                 .putVarint(request)
-                .putString(channel);
-        ByteBuffer length = ByteBuffer.allocate(Integer.BYTES).putInt(0, header.size() + body.remaining());
-        return Unpooled.wrappedBuffer(length, header.view(), body.slice());
+                .putString(channel)
+                .toBytes();
+        out.writeInt(header.length + body.remaining()).writeBytes(header).writeBytes(body.duplicate());
     }
 
-    static Frame decode(ByteBuf bytes) {
-        var in = new ByteReader(ByteBufUtil.getBytes(bytes)).expectVersion("a peer's frame", VERSION);
-        return new Frame(
-                Kind.values()[in.getByte()],
-                in.getVarint(),
-                in.getString(),
-                in.take(in.remaining()).slice());
+    static Frame decode(byte[] bytes) {
+        var in = new ByteReader(bytes).expectVersion("a peer's frame", VERSION);
+        return new Frame(Kind.values()[in.getByte()], in.getVarint(), in.getString(), in.take(in.remaining()));
     }
 }

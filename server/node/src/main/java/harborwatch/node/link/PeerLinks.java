@@ -1,7 +1,7 @@
 package harborwatch.node.link;
 
-import harborwatch.storage.link.MutualTls;
 import harborwatch.node.tls.Credentials;
+import harborwatch.storage.link.MutualTls;
 import harborwatch.stream.cluster.Peers;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
@@ -11,6 +11,10 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -39,6 +43,8 @@ import org.slf4j.LoggerFactory;
 public final class PeerLinks implements Peers, AutoCloseable {
     private static final Logger log = LoggerFactory.getLogger(PeerLinks.class);
     private static final int CONNECT_TIMEOUT_MS = 1000;
+    // The same transport as the HTTP server's, so that only one is compiled.
+    private static final boolean EPOLL = Epoll.isAvailable();
 
     private record Way(int node, Lane lane) {}
 
@@ -63,11 +69,13 @@ public final class PeerLinks implements Peers, AutoCloseable {
         this.advertised = advertised;
         tls = MutualTls.of(credentials.key(), credentials.certificate(), credentials.authority());
         threads = new MultiThreadIoEventLoopGroup(
-                threadCount, new DefaultThreadFactory("peers", true), NioIoHandler.newFactory());
+                threadCount,
+                new DefaultThreadFactory("peers", true),
+                EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
         localDelivery = threads.next();
         dialler = new Bootstrap()
                 .group(threads)
-                .channel(NioSocketChannel.class)
+                .channel(EPOLL ? EpollSocketChannel.class : NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS);
     }
 
@@ -79,7 +87,7 @@ public final class PeerLinks implements Peers, AutoCloseable {
     public void bind(Address address) throws IOException {
         ChannelFuture bound = new ServerBootstrap()
                 .group(threads)
-                .channel(NioServerSocketChannel.class)
+                .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {

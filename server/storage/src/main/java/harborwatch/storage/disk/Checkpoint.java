@@ -1,9 +1,9 @@
 package harborwatch.storage.disk;
 
-import java.util.List;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.stream.log.VoteGate.LogEnd;
+import java.util.List;
 
 /**
  * A replica's state as of one entry.

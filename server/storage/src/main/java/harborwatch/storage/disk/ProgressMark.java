@@ -1,8 +1,5 @@
 package harborwatch.storage.disk;
 
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.util.Arrays;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.FormatException;
@@ -11,8 +8,11 @@ import harborwatch.stream.log.VoteGate.Progress;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -47,8 +47,10 @@ public final class ProgressMark implements Closeable {
         try {
             ByteReader in = new ByteReader(bytes).expectVersion("progress mark", VERSION);
             Progress found = new Progress(in.getLong(), new LogEnd(in.getLong(), in.getLong()));
-            Set<Integer> nodes = Stream.generate(in::getVarintAsInt).limit(in.getCount()).collect(Collectors.toSet());
-            DurableFiles.unseal(Arrays.copyOf(bytes, bytes.length - in.remaining() + Integer.BYTES), "the progress mark");
+            Set<Integer> nodes =
+                    Stream.generate(in::getVarintAsInt).limit(in.getCount()).collect(Collectors.toSet());
+            DurableFiles.unseal(
+                    Arrays.copyOf(bytes, bytes.length - in.remaining() + Integer.BYTES), "the progress mark");
             progress = found;
             members = nodes;
         } catch (DamageException | FormatException e) {

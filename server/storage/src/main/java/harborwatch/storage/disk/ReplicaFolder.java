@@ -1,12 +1,12 @@
 package harborwatch.storage.disk;
 
-import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import harborwatch.stream.log.VoteGate.LogEnd;
 import harborwatch.stream.log.VoteGate.Progress;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -154,7 +154,8 @@ public final class ReplicaFolder implements Closeable {
     public void export(Checkpoint checkpoint, Path copy) throws IOException {
         Files.createDirectories(outgoing());
         store.linkInto(copy);
-        DurableFiles.write(copy.resolve("checkpoint"), checkpoint.encode(), DirectFile.newBuffer(CHECKPOINT_CHUNK_BYTES));
+        DurableFiles.write(
+                copy.resolve("checkpoint"), checkpoint.encode(), DirectFile.newBuffer(CHECKPOINT_CHUNK_BYTES));
     }
 
     /** Checks every byte of the copy in {@link #incoming}. */

@@ -1,9 +1,8 @@
 package harborwatch.storage.link;
 
-import io.netty.handler.ssl.SslContext;
-import java.util.concurrent.atomic.AtomicBoolean;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.handler.ssl.SslContext;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.StandardSocketOptions;
@@ -13,6 +12,7 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -147,7 +147,12 @@ public final class Link implements Closeable {
     }
 
     private void reply(byte status, List<ByteBuffer> body) throws IOException {
-        socket.send(ByteBuffer.allocate(ANSWER_HEAD_BYTES).put(status).putInt(size(body)).flip(), body);
+        socket.send(
+                ByteBuffer.allocate(ANSWER_HEAD_BYTES)
+                        .put(status)
+                        .putInt(size(body))
+                        .flip(),
+                body);
     }
 
     private Request.Body readBody(int length) throws IOException {

@@ -1,15 +1,15 @@
 package harborwatch.storage.raft;
 
-import org.apache.ratis.thirdparty.com.google.protobuf.ByteOutput;
-import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import harborwatch.stream.log.LogReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import harborwatch.stream.log.LogReader;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteOutput;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,8 +71,7 @@ final class Pieces {
         }
         ByteString whole = joined;
         joined = ByteString.EMPTY;
-        return new LogReader.Entry(
-                piece.getIndex(), term, withArray(whole));
+        return new LogReader.Entry(piece.getIndex(), term, withArray(whole));
     }
 
     /** Machines read arrays fastest, and Protocol Buffers gives up a string's array only to a writer. */
@@ -104,6 +103,8 @@ final class Pieces {
             throw new UncheckedIOException(e);
         }
         ByteBuffer found = array.found;
-        return found != null && found.remaining() == bytes.size() ? found.slice() : ByteBuffer.wrap(bytes.toByteArray());
+        return found != null && found.remaining() == bytes.size()
+                ? found.slice()
+                : ByteBuffer.wrap(bytes.toByteArray());
     }
 }

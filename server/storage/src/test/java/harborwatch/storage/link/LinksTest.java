@@ -1,8 +1,8 @@
 package harborwatch.storage.link;
 
-import io.netty.handler.ssl.SslContextBuilder;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.handler.ssl.SslContextBuilder;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;

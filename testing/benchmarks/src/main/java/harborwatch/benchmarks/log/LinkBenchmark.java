@@ -31,10 +31,12 @@ public final class LinkBenchmark {
         Authority authority = Authority.create(Instant.now());
         try (PeerLinks caller = new PeerLinks(authority.issue(1, "localhost", Instant.now()), address(1), 1);
                 PeerLinks called = new PeerLinks(authority.issue(2, "localhost", Instant.now()), address(2), 1);
-                Links callingLog = new Links(1, address(3).resolve(), _ -> address(4).resolve(), caller.tls(), _ -> true);
+                Links callingLog =
+                        new Links(1, address(3).resolve(), _ -> address(4).resolve(), caller.tls(), _ -> true);
                 Links calledLog = new Links(2, address(4).resolve(), _ -> null, called.tls(), _ -> true);
                 ExecutorService disk = Executors.newSingleThreadExecutor()) {
-            calledLog.serve(_ -> ByteBuffer.allocate(1), Thread.ofPlatform().daemon().factory());
+            calledLog.serve(
+                    _ -> ByteBuffer.allocate(1), Thread.ofPlatform().daemon().factory());
             called.respond("at once", (_, _) -> CompletableFuture.completedFuture(ByteBuffer.allocate(1)));
             called.respond("handed off", (_, _) -> CompletableFuture.supplyAsync(() -> ByteBuffer.allocate(1), disk));
             caller.bind(address(1));
@@ -48,8 +50,10 @@ public final class LinkBenchmark {
                 System.out.printf(
                         "us a call: log %d, peers %d, peers with a hand-off %d%n",
                         microsEach(() -> callingLog.call(2, request, PATIENCE)),
-                        microsEach(() -> caller.request(2, "at once", body, PATIENCE.toMillis()).get()),
-                        microsEach(() -> caller.request(2, "handed off", body, PATIENCE.toMillis()).get()));
+                        microsEach(() -> caller.request(2, "at once", body, PATIENCE.toMillis())
+                                .get()),
+                        microsEach(() -> caller.request(2, "handed off", body, PATIENCE.toMillis())
+                                .get()));
             }
         }
     }

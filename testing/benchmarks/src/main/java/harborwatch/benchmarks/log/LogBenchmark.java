@@ -1,11 +1,11 @@
 package harborwatch.benchmarks.log;
 
-import harborwatch.storage.link.MutualTls;
 import com.sun.management.OperatingSystemMXBean;
 import harborwatch.node.tls.Authority;
 import harborwatch.storage.LogServer;
 import harborwatch.storage.Retention;
 import harborwatch.storage.disk.DurableFiles;
+import harborwatch.storage.link.MutualTls;
 import harborwatch.stream.log.LogMachine;
 import harborwatch.stream.log.ReplicatedLog;
 import java.io.IOException;
