@@ -31,7 +31,7 @@ final class NodeCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> halt(failure));
         NodeConfig config = NodeFile.read(file);
-        HeapPages.fetchInBackground(NodeProcess.nodesOnHostOf(config));
+        HeapPages.fetchInBackground(config.nodesOnThisHost());
         var node = new Node(config, NodeCommand::halt);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "stop"));
         node.serve(Rehearsal::run);

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import harborwatch.cli.Main;
 import harborwatch.node.config.NodeConfig;
 import harborwatch.node.config.NodeFile;
-import harborwatch.node.link.Address;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -41,16 +40,7 @@ public final class NodeProcess {
 
     /** Whether the nodes on this host have under half a core each. */
     static boolean isCrowded(NodeConfig node, int cores) {
-        return nodesOnHostOf(node) > 2L * cores;
-    }
-
-    /** At least 1. */
-    static long nodesOnHostOf(NodeConfig node) {
-        String host = Address.parse(node.self().peers()).host();
-        long nodesHere = node.nodes().stream()
-                .filter(member -> Address.parse(member.peers()).host().equals(host))
-                .count();
-        return Math.max(1, nodesHere);
+        return node.nodesOnThisHost() > 2L * cores;
     }
 
     static List<String> commandLine(List<String> jvmOptions, List<String> arguments) throws IOException {

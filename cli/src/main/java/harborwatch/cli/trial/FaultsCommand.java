@@ -108,7 +108,10 @@ final class FaultsCommand implements Callable<Integer>, Installer {
     public List<URI> install(Path folder, List<String> hosts, int port) throws IOException {
         List<Host> machines =
                 hosts.stream().map(host -> new Host(host, Host.DEFAULT_ZONE)).toList();
-        return ClusterFolder.create(folder, machines, port, settings).urls();
+        // Nodes with addresses of their own would each count all of this machine's cores.
+        var all = new LinkedHashMap<>(Map.of("shards_per_node", "2"));
+        all.putAll(settings);
+        return ClusterFolder.create(folder, machines, port, all).urls();
     }
 
     @Override

@@ -19,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +48,7 @@ public final class Controller implements LogMachine {
      */
     public record Context(
             Topology founding,
-            Placer.Policy policy,
+            Function<Topology, Placer.Policy> policy,
             StateCopy copy,
             Supplier<Health> health,
             Workers workers,
@@ -131,7 +132,7 @@ public final class Controller implements LogMachine {
         private final long term;
         private final Queue<Waiting> waiting = new ArrayDeque<>();
         private final Probation probation = new Probation();
-        private final CellMover cellMover;
+        private CellMover cellMover;
         private @Nullable Appended appended;
         private long placedAtMs;
         private long spreadAtMs;
@@ -141,8 +142,7 @@ public final class Controller implements LogMachine {
         Term(long term) {
             this.term = term;
             placedAtMs = spreadAtMs = context.monotonicMs().getAsLong();
-            cellMover = new CellMover(
-                    context.workers(), context.health(), state.topology().cells(), placedAtMs);
+            cellMover = newCellMover();
         }
 
         void poll(long nowMs) {
@@ -184,6 +184,10 @@ public final class Controller implements LogMachine {
         }
 
         void onApplied(ByteBuffer entry) {
+            if (state.version() == 1) {
+                // It may be an earlier leader's, with another number of shards.
+                cellMover = newCellMover();
+            }
             if (appended != null && appended.entry().equals(entry)) {
                 appended.version().complete(state.version());
             } else if (appended != null) {
@@ -200,6 +204,14 @@ public final class Controller implements LogMachine {
             }
         }
 
+        private CellMover newCellMover() {
+            return new CellMover(
+                    context.workers(),
+                    context.health(),
+                    state.topology().cells(),
+                    context.monotonicMs().getAsLong());
+        }
+
         private Topology plan(long nowMs) {
             Topology next = state.topology();
             var cells = cellMover.step(next, nowMs);
@@ -208,7 +220,8 @@ public final class Controller implements LogMachine {
             }
             if (nowMs - placedAtMs >= PLACE_EVERY_MS) {
                 placedAtMs = nowMs;
-                next = Placer.next(next, context.health().get(), context.policy());
+                next = Placer.next(
+                        next, context.health().get(), context.policy().apply(next));
             }
             if (nowMs - spreadAtMs >= SPREAD_EVERY_MS) {
                 spreadAtMs = nowMs;

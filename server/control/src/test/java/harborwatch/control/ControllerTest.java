@@ -50,7 +50,7 @@ final class ControllerTest implements ReplicatedLog, Workers {
             this,
             new Controller.Context(
                     founding,
-                    new Placer.Policy(2, 5, 60_000),
+                    _ -> new Placer.Policy(2, 5, 60_000),
                     copy,
                     () -> new Health(Map.of(), Map.of(), Map.of()),
                     this,

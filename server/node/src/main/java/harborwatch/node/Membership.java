@@ -2,13 +2,11 @@ package harborwatch.node;
 
 import harborwatch.control.ControllerClient;
 import harborwatch.control.Request;
-import harborwatch.control.plan.Placer;
 import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.StateCopy;
 import harborwatch.control.topology.Member;
 import harborwatch.control.topology.Standing;
 import harborwatch.control.topology.Topology;
-import harborwatch.model.CellMap;
 import harborwatch.model.FormatException;
 import harborwatch.node.config.NodeConfig;
 import harborwatch.node.gossip.Gossip;
@@ -42,17 +40,6 @@ final class Membership {
         this.gossip = gossip;
         this.controller = controller;
         config.nodes().forEach(member -> links.connect(member.id(), Address.parse(member.peers())));
-    }
-
-    /** What a node can tell from its settings alone: nothing, unless it is a founder. */
-    static Topology founding(NodeConfig config) {
-        int cellLevel = config.tuning().cellLevel();
-        return config.id() > config.founders()
-                ? Topology.empty(new CellMap(cellLevel, 1))
-                : Placer.found(
-                        config.nodes().subList(0, config.founders()),
-                        cellLevel,
-                        config.tuning().policy());
     }
 
     /** On one thread. */

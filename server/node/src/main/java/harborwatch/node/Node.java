@@ -84,9 +84,9 @@ public final class Node implements Closeable {
         Files.writeString(config.pidFile(), ProcessHandle.current().pid() + "\n");
         Files.createDirectories(config.data());
 
-        Topology founding = Membership.founding(config);
+        Topology founding = Founding.proposal(config, Runtime.getRuntime().availableProcessors());
         var stateFile = new StateFile(config.data(), "node " + config.id() + " of cluster " + config.clusterId());
-        ClusterState saved = stateFile.load().orElse(ClusterState.initial(founding));
+        ClusterState saved = stateFile.load().orElse(ClusterState.initial(Founding.untilDecided(config)));
         // Before anything listens, or a removed node would be heard at each start.
         saved.topology().nodesThatAre(Standing.REMOVED).forEach(links::shutOut);
         stateKeeper = new StateKeeper(stateFile, saved, Timers::monotonicMs);
@@ -116,7 +116,12 @@ public final class Node implements Closeable {
         var machines = new NodeMachines(
                 logs,
                 new Controller.Context(
-                        founding, config.tuning().policy(), copy, gossip::health, workers, Timers::monotonicMs),
+                        founding,
+                        topology -> Founding.policy(config, topology),
+                        copy,
+                        gossip::health,
+                        workers,
+                        Timers::monotonicMs),
                 new NodeMachines.ShardParts(
                         shards,
                         gossip,
@@ -244,7 +249,7 @@ public final class Node implements Closeable {
         stateKeeper.saveIfDue(state);
         boolean mayHost = membership.mayHost(state);
         if (mayHost) {
-            hosting.startMissing(state.topology());
+            hosting.startMissing(Founding.decided(state));
         }
         if (informed && state.version() > 0 && state.version() == copy.get().version()) {
             hosting.follow(state.topology());

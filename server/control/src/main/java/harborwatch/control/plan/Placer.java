@@ -54,7 +54,7 @@ public final class Placer {
         return nodes >= 5 ? 5 : Math.min(nodes, 3);
     }
 
-    /** The topology of a new cluster, which each of its founders works out alike. */
+    /** The topology of a new cluster. The controller's place does not depend on the number of shards. */
     public static Topology found(List<Member> founders, int cellLevel, Policy policy) {
         Topology topology = Topology.empty(new CellMap(cellLevel, policy.shardsPerNode() * founders.size()));
         var up = new HashMap<Integer, Long>();

@@ -88,6 +88,10 @@ public record Topology(
         return new Topology(members, standings, groups, newCells, balancing);
     }
 
+    public Topology withoutShards() {
+        return new Topology(members, standings, groups.headMap(0), cells, balancing);
+    }
+
     public Topology withBalancing(boolean on) {
         return new Topology(members, standings, groups, cells, on);
     }

@@ -38,14 +38,14 @@ public record NodeConfig(
 
     public record Tuning(
             int cellLevel,
-            int shardsPerNode,
+            Optional<Integer> shardsPerNode,
             int mostCopies,
             int tickMs,
             Duration rebuildAfter,
             Duration historyAge,
             long historyBytes) {
-        public Placer.Policy policy() {
-            return new Placer.Policy(shardsPerNode, mostCopies, rebuildAfter.toMillis());
+        public Placer.Policy policy(int shardsUnlessSet) {
+            return new Placer.Policy(shardsPerNode.orElse(shardsUnlessSet), mostCopies, rebuildAfter.toMillis());
         }
     }
 
@@ -56,6 +56,14 @@ public record NodeConfig(
 
     public Member self() {
         return listed(id).orElseThrow();
+    }
+
+    /** How many share this node's cores, itself included. */
+    public int nodesOnThisHost() {
+        String host = Address.parse(self().peers()).host();
+        return (int) nodes.stream()
+                .filter(member -> Address.parse(member.peers()).host().equals(host))
+                .count();
     }
 
     /** Whether clients are told to reach this node over TLS. */

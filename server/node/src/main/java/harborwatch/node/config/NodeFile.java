@@ -37,7 +37,6 @@ public final class NodeFile {
 
     private static final int MAX_NODE_ID = 100_000;
     private static final int DEFAULT_CELL_LEVEL = 9;
-    private static final int DEFAULT_SHARDS_PER_NODE = 2;
     private static final int DEFAULT_REBUILD_AFTER_S = 300;
     private static final int DEFAULT_HISTORY_HOURS = 7 * 24;
     private static final int DEFAULT_HISTORY_GIB = 20;
@@ -129,7 +128,7 @@ public final class NodeFile {
     private static NodeConfig.Tuning tuning(Section top) {
         return new NodeConfig.Tuning(
                 top.optional("cell_level", whole(4, 16)).orElse(DEFAULT_CELL_LEVEL),
-                top.optional("shards_per_node", whole(1, 16)).orElse(DEFAULT_SHARDS_PER_NODE),
+                top.optional("shards_per_node", whole(1, 16)),
                 top.optional("copies", matching("[35]", "3 or 5").andThen(Integer::valueOf))
                         .orElse(Placer.Policy.DEFAULT_MOST_COPIES),
                 top.optional("tick_ms", whole(1, 200)).orElse((int) ShardConfig.DEFAULT_TICK_MS),
