@@ -119,7 +119,7 @@ final class CheckCommand implements Callable<Integer> {
             Path folder = spec.findOption("--data").getValue();
             try (var trial = new Trial(own, subject, watch.scored(), startMs, staggerS * 1000L, clock);
                     var usage = folder == null ? null : new NodeUsage(folder, trial::elapsedMs)) {
-                trial.readBackAtMost(watch.readBack());
+                trial.readBackAtMost(watch.readBack(), all);
                 out.println("Sending for " + seconds + " s from " + Instant.ofEpochMilli(startMs));
                 if (atFlush != null) {
                     Thread.sleep(Math.max(0, all.getFirst().storms().firstEndMs() - trial.elapsedMs()));

@@ -75,7 +75,7 @@ public final class FaultSuite {
         try (var cluster = new LiveCluster(rig.access(), faultCase.adapt(plan.audience(), coasts));
                 var trial = new Trial(coasts, cluster, plan.scored(), startMs, clock);
                 var usage = new NodeUsage(folder, trial::elapsedMs)) {
-            trial.readBackAtMost(plan.readBack());
+            trial.readBackAtMost(plan.readBack(), coasts);
             var stage = new Stage(rig, cluster, trial, usage, plan, out);
             stage.sleepUntil(0);
             stage.note("the load begins, at " + clock.instant());

@@ -24,10 +24,11 @@ import java.util.Objects;
 public final class ReadBack {
     public static final int USUAL_LIMIT = 200_000;
 
-    private static final long SLICE_MS = 250;
+    private static final long WIDEST_SLICE_MS = 250;
+    private static final long NARROWEST_SLICE_MS = 25;
     private static final int FEWEST_SLICES = 4;
     /** Slices count from before the run's start, since a report may be that late. */
-    private static final long LEAD_SLICES = 1 << 8;
+    private static final long LEAD_MS = 64_000;
 
     private static final long KNOWN = 1;
     private static final long OWED = 1 << 1;
@@ -44,6 +45,7 @@ public final class ReadBack {
     private final Findings findings;
     private final long originMs;
     private long most = USUAL_LIMIT;
+    private long sliceMs = WIDEST_SLICE_MS;
     private long sent;
     private int step = 1;
     private long keptFromMs = Long.MAX_VALUE;
@@ -54,20 +56,24 @@ public final class ReadBack {
 
     ReadBack(Findings findings, long startMs) {
         this.findings = findings;
-        originMs = startMs - LEAD_SLICES * SLICE_MS;
+        originMs = startMs - LEAD_MS;
     }
 
-    /** Before anything is sent: about how many observations to read back. */
-    public void limitTo(long observations) {
+    /**
+     * Before anything is sent: about how many observations to read back. At a high rate the slices are narrower, so
+     * that one holds half of them at most.
+     */
+    public void limitTo(long observations, double sentPerSecond) {
         most = observations;
+        sliceMs = Math.clamp((long) (500.0 * observations / sentPerSecond), NARROWEST_SLICE_MS, WIDEST_SLICE_MS);
     }
 
     public List<Span> spans() {
         var spans = new ArrayList<Span>();
         sentBySlice.keySet().intStream().sorted().forEach(slice -> {
-            long from = originMs + slice * SLICE_MS;
+            long from = originMs + slice * sliceMs;
             boolean joins = !spans.isEmpty() && step == 1;
-            spans.add(new Span(joins ? spans.removeLast().from : from, from + SLICE_MS - 1));
+            spans.add(new Span(joins ? spans.removeLast().from : from, from + sliceMs - 1));
         });
         return spans;
     }
@@ -103,7 +109,7 @@ public final class ReadBack {
 
     void sent(Observations rows) {
         for (int row = 0; row < rows.size() && most > 0; row++) {
-            long slice = Math.floorDiv(rows.time[row] - originMs, SLICE_MS);
+            long slice = Math.floorDiv(rows.time[row] - originMs, sliceMs);
             if (slice >= 0 && slice < SLICES && slice % step == 0 && words.get(rows.sensor[row], rows.seq[row]) == 0) {
                 words.put(
                         rows.sensor[row],
@@ -140,7 +146,7 @@ public final class ReadBack {
     void judge() {
         words.removeOlderThan(Long.MAX_VALUE, (sensor, seq, word) -> {
             long slice = (word >>> SLICE_SHIFT) & (SLICES - 1);
-            if ((word & (READ | OWED)) == OWED && slice % step == 0 && originMs + slice * SLICE_MS >= keptFromMs) {
+            if ((word & (READ | OWED)) == OWED && slice % step == 0 && originMs + slice * sliceMs >= keptFromMs) {
                 findings.add(Breach.NOT_STORED, () -> sensor + " seq " + seq);
             } else if ((word & (READ | REFUSED | OWED)) == (READ | REFUSED)) {
                 findings.add(Breach.STORED_WRONG, () -> sensor + " seq " + seq + " was refused, yet read back");

@@ -88,9 +88,14 @@ public final class Trial implements AutoCloseable {
         return play(scenario, clock.millis() + LiveSimulation.SET_UP_MS, inlet, itsTally, List.of());
     }
 
-    /** Before the start: about how many observations are read back at the end. */
-    public void readBackAtMost(long observations) {
-        judge.post(judged -> judged.readBack().limitTo(observations));
+    /**
+     * Before the start: about how many observations are read back at the end.
+     *
+     * @param all the coasts that the cluster is sent, other checkers' included
+     */
+    public void readBackAtMost(long observations, List<Scenario> all) {
+        double rate = all.stream().mapToDouble(Scenario::ordinaryRate).sum();
+        judge.post(judged -> judged.readBack().limitTo(observations, rate));
     }
 
     public long elapsedMs() {

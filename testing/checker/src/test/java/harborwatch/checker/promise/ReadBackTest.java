@@ -45,6 +45,13 @@ class ReadBackTest {
     }
 
     @Test
+    void narrowSlicesCatchALostStretchAndBlameNothingElse() {
+        assertThat(verdict(SENT / 10, 1_000, ReadBackTest::savedOnce, _ -> {})).isEmpty();
+        assertThat(verdict(SENT / 10, 1_000, row -> row > 600 && row < 650 ? 0 : savedOnce(row), _ -> {}))
+                .containsExactly(Breach.NOT_STORED);
+    }
+
+    @Test
     void catchesAChangeInAnyField() {
         List<Consumer<TrackedObservations>> changes = List.of(
                 page -> page.rows().time[0]++,
@@ -72,8 +79,13 @@ class ReadBackTest {
     }
 
     private static Set<Breach> verdict(long limit, IntUnaryOperator copies, Consumer<TrackedObservations> change) {
+        return verdict(limit, 20, copies, change);
+    }
+
+    private static Set<Breach> verdict(
+            long limit, double rate, IntUnaryOperator copies, Consumer<TrackedObservations> change) {
         var judge = new Judge(START_MS, Bbox.WORLD);
-        judge.readBack().limitTo(limit);
+        judge.readBack().limitTo(limit, rate);
         Witness witness = judge.addWitness("stream");
         var all = new Observations();
         for (int seq = 0; seq < SENT; seq++) {
