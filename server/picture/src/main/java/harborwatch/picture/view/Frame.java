@@ -7,6 +7,7 @@ import harborwatch.model.Bbox;
 import harborwatch.model.CellMap;
 import harborwatch.model.Cells;
 import harborwatch.picture.view.ViewFormat.StaleArea;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -27,6 +28,7 @@ final class Frame {
     private final ViewFormat json = new JsonView();
     private final Map<Key, Section> sections = new HashMap<>();
     private final Map<Integer, Map<Long, Bbox>> cellsByShard = new HashMap<>();
+    private int[] scratch = IntArrays.EMPTY_ARRAY;
 
     Frame(TileTable table, CellMap cells, long now) {
         this.table = table;
@@ -37,7 +39,14 @@ final class Frame {
 
     Section section(Tile tile, long since, boolean isBinary) {
         return sections.computeIfAbsent(
-                new Key(tile, since, isBinary), _ -> new Section(tile, since, isBinary ? binary : json, now));
+                new Key(tile, since, isBinary),
+                _ -> new Section(tile, since, isBinary ? binary : json, now, scratch(tile)));
+    }
+
+    /** Has room for a number for each of the tile's slots. The next {@link #section} may overwrite it. */
+    int[] scratch(Tile tile) {
+        scratch = IntArrays.grow(scratch, tile.entries.size(), 0);
+        return scratch;
     }
 
     /** The cells in a box in which those shards have tracks. */

@@ -22,16 +22,17 @@ final class Section {
     private final int[] fields;
     private final int size;
 
-    Section(Tile tile, long since, ViewFormat format, long now) {
-        int[] slots = tile.slotsChangedAfter(since);
-        size = slots.length;
+    /** {@code slots} is scratch, with room for all the tile's. */
+    Section(Tile tile, long since, ViewFormat format, long now, int[] slots) {
+        size = tile.slotsChangedAfter(since, slots);
         fields = new int[(size + 1) * FIELDS];
-        // A short loop first, so that its cache misses overlap.
+        // A short loop first, so that its cache misses overlap. What it puts in START is only there to be read.
         for (int change = 0; change < size; change++) {
             int slot = slots[change];
             fields[change * FIELDS + SLOT] = tile.isIntroduced(slot, since) ? ~slot : slot;
             fields[change * FIELDS + LAT] = tile.rows.latE7(slot);
             fields[change * FIELDS + LON] = tile.rows.lonE7(slot);
+            fields[change * FIELDS + START] = (int) tile.fetch(slot);
         }
         format.openTile(tile);
         for (int change = 0; change < size; change++) {
@@ -57,6 +58,26 @@ final class Section {
     int slot(int change) {
         int slot = fields[change * FIELDS + SLOT];
         return slot < 0 ? ~slot : slot;
+    }
+
+    /**
+     * Lists the changes that are in the box, were shown or are introduced, and returns how many they are. It has no
+     * branch, since the processor could not predict which those are.
+     */
+    int select(Bbox box, SlotSet shown, int[] changes) {
+        // Differences that wrap around also serve a box that crosses the antimeridian.
+        long height = Integer.toUnsignedLong(box.northE7() - box.southE7());
+        long width = Integer.toUnsignedLong(box.eastE7() - box.westE7());
+        int found = 0;
+        for (int change = 0; change < size; change++) {
+            long up = Integer.toUnsignedLong(fields[change * FIELDS + LAT] - box.southE7());
+            long across = Integer.toUnsignedLong(fields[change * FIELDS + LON] - box.westE7());
+            int inside = (int) (~((height - up) | (width - across)) >>> 63);
+            int slot = fields[change * FIELDS + SLOT];
+            changes[found] = change;
+            found += inside | (slot >>> 31) | shown.bit(slot ^ (slot >> 31));
+        }
+        return found;
     }
 
     boolean isIn(int change, Bbox box) {

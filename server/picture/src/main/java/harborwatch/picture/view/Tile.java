@@ -101,6 +101,11 @@ final class Tile {
         return Objects.requireNonNull(entries.get(slot));
     }
 
+    /** Reads a word of each cache line that a change of this slot needs. */
+    long fetch(int slot) {
+        return rows.id(slot) + rows.identity(slot) + slotChangedAt.elements()[slot];
+    }
+
     void markChanged(int slot, long stamp) {
         slotChangedAt.elements()[slot] = stamp;
         changedAt = stamp;
@@ -118,18 +123,15 @@ final class Tile {
         return slotChangedAt.getLong(slot) > afterStamp;
     }
 
-    int[] slotsChangedAfter(long stamp) {
+    /** Lists them in an array with room for all slots, and returns how many they are. */
+    int slotsChangedAfter(long stamp, int[] slots) {
         long[] stamps = slotChangedAt.elements();
-        int count = 0;
+        int found = 0;
         for (int slot = 0; slot < slotChangedAt.size(); slot++) {
-            count += stamps[slot] > stamp ? 1 : 0;
-        }
-        int[] slots = new int[count];
-        for (int slot = 0, found = 0; found < count; slot++) {
             slots[found] = slot;
-            found += stamps[slot] > stamp ? 1 : 0;
+            found += (int) ((stamp - stamps[slot]) >>> 63);
         }
-        return slots;
+        return found;
     }
 
     void forEachDeparture(long afterStamp, LongConsumer visitor) {

@@ -14,7 +14,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -42,9 +41,10 @@ final class TileTable {
 
     private static final long NAME_REFRESH_MS = 2_000;
     private static final int SWEEPS_OF_DEPARTURES = 5;
+    private static final int FETCHED_ROWS = 96;
 
     private final Names names;
-    private final Long2ObjectOpenHashMap<Entry> entries = new Long2ObjectOpenHashMap<>(16, 0.5f);
+    private final ById<Entry> entries = new ById<>();
     private final Long2ObjectOpenHashMap<Tile> tiles = new Long2ObjectOpenHashMap<>();
     /** Holds the overdue tracks, wherever they are. They are still live, so reads list them. */
     private final Tile overdue = new Tile(Long.MIN_VALUE);
@@ -57,6 +57,8 @@ final class TileTable {
     private ShardCounters snapshotsDependOn = ShardCounters.ZERO;
     private long stamp = 1;
     private long forgottenStamp;
+    /** Only keeps the compiler from dropping the reads that fill the cache. */
+    long fetched;
 
     TileTable(Names names) {
         this.names = names;
@@ -206,32 +208,30 @@ final class TileTable {
         }
     }
 
-    /** Takes rows of distinct tracks. The look-ups come first, in a loop so short that their cache misses overlap. */
+    /** Takes rows of distinct tracks. The time goes to cache misses, so short loops first make them overlap. */
     private void putAll(TrackRows rows, int shard, long epoch, long logTime) {
-        @Nullable Entry[] known = new Entry[rows.size()];
-        Arrays.setAll(known, row -> entries.get(rows.id(row)));
-        boolean[] isNewer = new boolean[rows.size()];
-        boolean[] isReintroduced = new boolean[rows.size()];
-        for (int row = 0; row < known.length; row++) {
-            Entry entry = known[row];
-            isNewer[row] = rows.version(row) > (entry == null ? buriedVersion(rows.id(row)) : entry.version());
-            isReintroduced[row] = entry != null && needsIntroducing(entry, rows, row);
-        }
-        for (int row = 0; row < known.length; row++) {
-            if (isNewer[row]) {
-                put(known[row], isReintroduced[row], rows, row, shard, epoch, logTime);
+        @Nullable Entry[] known = new Entry[FETCHED_ROWS];
+        for (int from = 0; from < rows.size(); from += FETCHED_ROWS) {
+            int count = Math.min(FETCHED_ROWS, rows.size() - from);
+            long checksum = entries.fetch(rows, from, from + count);
+            for (int i = 0; i < count; i++) {
+                known[i] = entries.get(rows.id(from + i));
+            }
+            for (int i = 0; i < count; i++) {
+                Entry entry = known[i];
+                checksum += entry == null ? 0 : entry.tile.fetch(entry.slot) + entry.namedAt;
+            }
+            fetched += checksum;
+            for (int i = 0; i < count; i++) {
+                Entry entry = known[i];
+                if (rows.version(from + i) > (entry == null ? buriedVersion(rows.id(from + i)) : entry.version())) {
+                    put(entry, rows, from + i, shard, epoch, logTime);
+                }
             }
         }
     }
 
-    private void put(
-            @Nullable Entry entry,
-            boolean isReintroduced,
-            TrackRows rows,
-            int row,
-            int shard,
-            long epoch,
-            long logTime) {
+    private void put(@Nullable Entry entry, TrackRows rows, int row, int shard, long epoch, long logTime) {
         long id = rows.id(row);
         Status status = rows.status(row);
         if (status.isFinal()) {
@@ -242,12 +242,12 @@ final class TileTable {
             return;
         }
         long key = Tile.keyOf(rows, row);
-        boolean isNew = isReintroduced;
+        boolean isNew = false;
         if (entry == null || entry.tile.key != key) {
             entry = place(entry, id, tiles.computeIfAbsent(key, Tile::new));
             isNew = true;
         }
-        if (isNew || entry.shard != shard) {
+        if (isNew || entry.shard != shard || needsIntroducing(entry, rows, row)) {
             entry.tile.markIntroduced(entry.slot, stamp);
             rename(entry, nameOf(rows, row), logTime);
         } else if (logTime - entry.namedAt > NAME_REFRESH_MS) {

@@ -11,7 +11,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -35,7 +34,7 @@ final class Viewer {
     private final long cameAtAwakeMs;
     private final LongOpenHashSet shown = new LongOpenHashSet();
     /** By the key of a tile on the box's edge: which slots hold a track that is shown. */
-    private final Long2ObjectOpenHashMap<BitSet> shownSlots = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectOpenHashMap<SlotSet> shownSlots = new Long2ObjectOpenHashMap<>();
     /** Tracks of the tile in hand that may have left the box. They are dropped after its records. */
     private final LongArrayList outside = new LongArrayList();
 
@@ -150,12 +149,14 @@ final class Viewer {
 
     /** For a tile on the box's edge. A track that stays inside, or outside, needs no look-up. */
     private void addPart(Tile tile, Frame frame) {
-        BitSet slots = shownSlots.computeIfAbsent(tile.key, _ -> new BitSet());
+        SlotSet slots = shownSlotsOf(tile);
         Section section = frame.section(tile, since, query.binary());
-        for (int change = 0; change < section.size(); change++) {
+        int[] changes = frame.scratch(tile);
+        for (int i = 0, count = section.select(query.box(), slots, changes); i < count; i++) {
+            int change = changes[i];
             int slot = section.slot(change);
             boolean isInside = section.isIn(change, query.box());
-            boolean isAsBefore = !section.isIntroduced(change) && isInside == slots.get(slot);
+            boolean isAsBefore = !section.isIntroduced(change) && isInside == (slots.bit(slot) != 0);
             if (isInside) {
                 open(tile);
                 if (isAsBefore || section.isIntroduced(change)) {
@@ -175,7 +176,7 @@ final class Viewer {
 
     /** While some shard is unconfirmed, what this viewer may have differs from what others may. */
     private void addOneByOne(Tile tile, Frame frame) {
-        BitSet slots = shownSlots.computeIfAbsent(tile.key, _ -> new BitSet());
+        SlotSet slots = shownSlotsOf(tile);
         for (Entry entry : tile.entries) {
             if (entry == null) {
                 continue;
@@ -191,6 +192,10 @@ final class Viewer {
             slots.set(entry.slot, isInside && shown.contains(entry.id));
         }
         close();
+    }
+
+    private SlotSet shownSlotsOf(Tile tile) {
+        return shownSlots.computeIfAbsent(tile.key, _ -> new SlotSet()).withRoomFor(tile);
     }
 
     private void open(Tile tile) {
