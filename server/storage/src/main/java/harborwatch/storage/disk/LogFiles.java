@@ -85,6 +85,7 @@ public final class LogFiles implements Closeable {
     }
 
     private void beginFile(long start) throws IOException {
+        boolean busy = !segments.isEmpty() && last().soundBytes() > SEGMENT_BYTES / 2;
         force();
         close();
         if (!segments.isEmpty()) {
@@ -92,6 +93,11 @@ public final class LogFiles implements Closeable {
         }
         Segment segment = Segment.empty(folder, start);
         channel = DirectFile.open(Files.createFile(segment.file()), StandardOpenOption.WRITE);
+        if (busy) {
+            // A file that grows by appends is scattered, and each fsync then writes its extent tree too. Mapping nothing
+            // at its end is Java's way to give it a length and no blocks.
+            channel.map(FileChannel.MapMode.READ_WRITE, SEGMENT_BYTES, 0);
+        }
         position = 0;
         buffer.clear().put(Segment.HEADER);
         segments.put(start, segment);

@@ -50,6 +50,9 @@ public final class RocksStore implements KeyValueStore, Closeable {
     private static final DBOptions OPTIONS = new DBOptions()
             .setCreateMissingColumnFamilies(true)
             .setBytesPerSync(1 << 20)
+            // Reserving a file's room ahead saves some extents, but takes 35 MB for each flush however small, which
+            // DiskRoom would count as a filling disk. Turn it on only if room is measured some other way. See
+            // journal/append-cost.md.
             .setAllowFAllocate(false)
             .setAvoidFlushDuringShutdown(true)
             // History keeps adding files, and all would otherwise stay open.
@@ -74,6 +77,8 @@ public final class RocksStore implements KeyValueStore, Closeable {
             new ColumnFamilyDescriptor(
                     "series".getBytes(StandardCharsets.UTF_8),
                     familyOptions()
+                            // Observations are packed already. Turn LZ4 on if a series ever holds text or fixed-width
+                            // rows. See journal/stored-observations.md.
                             .setCompressionType(CompressionType.NO_COMPRESSION)
                             .setLevel0FileNumCompactionTrigger(1)
                             .setTableFormatConfig(new BlockBasedTableConfig().setNoBlockCache(true))));
