@@ -41,6 +41,7 @@ import org.slf4j.LoggerFactory;
 final class FileLog extends RaftLogBase {
     private static final Logger log = LoggerFactory.getLogger(FileLog.class);
     private static final int RECENT_BYTES = 8 << 20;
+    private static final int UNNEEDED_BYTES = 512 << 10;
     private static final int RECENT_ENTRIES = 1024;
     private static final Duration QUICK_AS_A_RULE = Duration.ofMillis(8);
     private static final Duration QUICK_NOW = Duration.ofMillis(25);
@@ -346,6 +347,13 @@ final class FileLog extends RaftLogBase {
                 .setIndex(index)
                 .setMetadataEntry(MetadataProto.getDefaultInstance())
                 .build();
+    }
+
+    /** Nobody is waiting for the entries up to this one. The collector would copy all that stay in memory. */
+    void release(long index) {
+        synchronized (lock) {
+            recent.trim(Math.min(index, durableIndex), RECENT_ENTRIES, UNNEEDED_BYTES);
+        }
     }
 
     @Nullable

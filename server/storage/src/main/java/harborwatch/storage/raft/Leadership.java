@@ -103,6 +103,19 @@ public final class Leadership {
         senders.put(sender.getFollowerId(), sender);
     }
 
+    void forget(Sender sender) {
+        senders.remove(sender.getFollowerId(), sender);
+    }
+
+    /** The last entry that no follower still needs from this replica. */
+    long storedByAll() {
+        long index = Long.MAX_VALUE;
+        for (Sender sender : senders.values()) {
+            index = Math.min(index, sender.getFollower().getMatchIndex());
+        }
+        return index;
+    }
+
     /** Whether this disk, and enough others for a majority, can take more than the log's upkeep. */
     public boolean hasRoom() {
         return hasRoom;
@@ -316,13 +329,12 @@ public final class Leadership {
         long silentMs = 2 * patience.silence().toMillis();
         List<FollowerInfo> answering = answering(silentMs);
         long othersWithRoom = answering.stream()
-                .filter(follower -> Objects.requireNonNull(senders.get(follower.getId()))
-                        .room()
-                        .takesLoad())
+                .map(follower -> senders.get(follower.getId()))
+                .filter(sender -> sender != null && sender.room().takesLoad())
                 .count();
         boolean ownRoom = room.level().takesLoad();
         hasRoom = ownRoom && answering.size() - othersWithRoom <= Math.max(0, answering.size() + 1 - majority);
-        // Ratis checks this only while nothing is appended.
+        // Ratis checks this only while it has nothing else to do.
         long graceMs = division.getInfo().isLeaderReady() ? silentMs : FIRST_COMMIT_MS;
         if (answering.size() + 1 < majority && nowMs - leadingSinceMs > graceMs) {
             var _ = handOver(term, Optional::empty, "a majority does not answer");

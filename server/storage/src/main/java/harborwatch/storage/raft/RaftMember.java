@@ -369,6 +369,7 @@ public final class RaftMember implements Closeable {
         @Override
         public void onCommitted() {
             commits.handOnWhatIsAtHand(log);
+            log.release(Math.min(commits.handedOn().index(), leadership.storedByAll()));
         }
 
         @Override

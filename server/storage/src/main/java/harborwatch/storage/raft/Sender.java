@@ -79,6 +79,14 @@ final class Sender extends LogAppenderBase {
     public void run() throws InterruptedException {
         thread = Thread.currentThread();
         follower.setAttemptedToInstallSnapshot();
+        try {
+            send();
+        } finally {
+            member.leadership().forget(this);
+        }
+    }
+
+    private void send() throws InterruptedException {
         while (isRunning()) {
             try {
                 long waitNs = heartbeatDueNs - System.nanoTime();
