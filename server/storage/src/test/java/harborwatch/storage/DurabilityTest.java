@@ -37,6 +37,16 @@ class DurabilityTest extends LogFixture {
     @ParameterizedTest
     @MethodSource("seeds")
     void aFollowerConfirmsOnlyWhatAPowerCutWouldLeave(long seed) throws Exception {
+        replaceAndResend(seed, false);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void theSameHoldsForExtensions(long seed) throws Exception {
+        replaceAndResend(seed, true);
+    }
+
+    private void replaceAndResend(long seed, boolean extending) throws Exception {
         SplittableRandom random = new SplittableRandom(seed);
         FaultyDisk disk = nodes.disk(1);
         List<LogEntryProto> log = new ArrayList<>(List.of(startNodeOneAsALoneFollower()));
@@ -60,8 +70,8 @@ class DurabilityTest extends LogFixture {
                             term, log.getLast().getIndex() + 1, 0, 1, Ledger.entry(++number, size)));
                     entries.add(log.getLast());
                 }
-                Call append = new Call(leader, disk, term, previous, entries, entries, replaced);
-                Call heartbeat = new Call(leader, disk, term, log.getLast(), List.of(), entries, replaced);
+                Call append = new Call(leader, disk, extending, term, previous, entries, entries, replaced);
+                Call heartbeat = new Call(leader, disk, extending, term, log.getLast(), List.of(), entries, replaced);
                 if (round % 16 == 0) {
                     disk.failOnceAfter(random.nextInt(4));
                 } else {
@@ -84,13 +94,16 @@ class DurabilityTest extends LogFixture {
     private record Call(
             StandInLeader leader,
             FaultyDisk disk,
+            boolean extending,
             long term,
             LogEntryProto previous,
             List<LogEntryProto> sent,
             List<LogEntryProto> promised,
             List<LogEntryProto> replaced) {
         boolean isConfirmed() {
-            boolean confirmed = leader.send(term, previous, sent, 0);
+            boolean confirmed =
+                    (extending && previous.getTerm() == term && leader.extend(term, previous.getIndex(), sent, 0))
+                            || leader.send(term, previous, sent, 0);
             if (confirmed) {
                 assertThat(onDisk(promised)).as("confirmed entries on disk").hasSameSizeAs(promised);
                 assertThat(onDisk(replaced))

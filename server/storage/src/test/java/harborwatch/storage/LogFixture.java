@@ -205,7 +205,17 @@ abstract class LogFixture {
     }
 
     static void flipMiddleByte(Path path) throws IOException {
-        flipByte(path, Files.size(path) / 2);
+        flipByte(path, writtenSize(path) / 2);
+    }
+
+    /** A busy log's file ends in zeros, where harm would do none. */
+    static int writtenSize(Path path) throws IOException {
+        byte[] bytes = Files.readAllBytes(path);
+        int size = bytes.length;
+        while (path.getFileName().toString().startsWith("log_") && size > 1 && bytes[size - 1] == 0) {
+            size--;
+        }
+        return size;
     }
 
     static void flipByte(Path path, long position) throws IOException {

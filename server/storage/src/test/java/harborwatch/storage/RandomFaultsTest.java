@@ -52,10 +52,10 @@ class RandomFaultsTest extends LogFixture {
                 Files.delete(file);
             } else if (choice == 3) {
                 try (RandomAccessFile shortened = new RandomAccessFile(file.toFile(), "rw")) {
-                    shortened.setLength(random.nextLong(shortened.length()));
+                    shortened.setLength(random.nextLong(writtenSize(file)));
                 }
             } else {
-                flipByte(file, random.nextLong(Files.size(file)));
+                flipByte(file, random.nextLong(writtenSize(file)));
             }
         }
     }

@@ -1,5 +1,6 @@
 package harborwatch.storage;
 
+import harborwatch.model.ByteWriter;
 import harborwatch.storage.link.Links;
 import harborwatch.storage.link.Request;
 import harborwatch.storage.raft.Ids;
@@ -77,6 +78,26 @@ final class StandInLeader implements Closeable {
                             .as(AppendEntriesReplyProto.parser())
                             .getResult()
                     == AppendEntriesReplyProto.AppendResult.SUCCESS;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    /** The same in the short form, which names no term but the leader's, and which a follower may decline. */
+    boolean extend(long term, long previousIndex, List<LogEntryProto> entries, long commit) {
+        var body = new ByteWriter()
+                .putLong(term)
+                .putLong(previousIndex)
+                .putLong(commit)
+                .putVarint(entries.size());
+        var pieces =
+                entries.stream().map(LogEntryProto::getStateMachineLogEntry).toList();
+        pieces.forEach(piece ->
+                body.putLong(piece.getCallId()).putInt(piece.getLogData().size()));
+        pieces.forEach(piece -> body.putBytes(piece.getLogData().asReadOnlyByteBuffer()));
+        try {
+            var request = new Request(Request.Kind.EXTEND, LogFixture.GROUP, 0, List.of(body.view()));
+            return links.call(1, request, Duration.ofSeconds(30)).encoded()[0] >= 0;
         } catch (IOException e) {
             return false;
         }

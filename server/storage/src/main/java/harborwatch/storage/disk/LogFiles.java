@@ -94,7 +94,8 @@ public final class LogFiles implements Closeable {
         Segment segment = Segment.empty(folder, start);
         channel = DirectFile.open(Files.createFile(segment.file()), StandardOpenOption.WRITE);
         if (busy) {
-            // A file that grows by appends is scattered, and each fsync then writes its extent tree too. Mapping nothing
+            // A file that grows by appends is scattered, and each fsync then writes its extent tree too. Mapping
+            // nothing
             // at its end is Java's way to give it a length and no blocks.
             channel.map(FileChannel.MapMode.READ_WRITE, SEGMENT_BYTES, 0);
         }

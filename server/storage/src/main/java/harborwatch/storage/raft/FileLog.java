@@ -339,11 +339,13 @@ final class FileLog extends RaftLogBase {
     @Override
     public @Nullable LogEntryProto get(long index) throws RaftLogIOException {
         Header header = header(index);
-        if (header == null || header.kind() == LogEntryBodyCase.CONFIGURATIONENTRY) {
+        // Ratis follows behind, and would wait for ever for an entry that has since been cut.
+        boolean cut = header == null && index <= folder.checkpointEnd().index();
+        if (!cut && (header == null || header.kind() == LogEntryBodyCase.CONFIGURATIONENTRY)) {
             return entry(index);
         }
         return LogEntryProto.newBuilder()
-                .setTerm(header.term())
+                .setTerm(header == null ? 0 : header.term())
                 .setIndex(index)
                 .setMetadataEntry(MetadataProto.getDefaultInstance())
                 .build();
