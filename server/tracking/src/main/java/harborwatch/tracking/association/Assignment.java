@@ -78,7 +78,9 @@ public final class Assignment {
         searchesLeft = MOST_COLUMNS_SEARCHED;
         for (int row = 0; row < rows; row++) {
             searchesLeft = Math.min(searchesLeft + USUAL_COLUMNS_SEARCHED, MOST_COLUMNS_SAVED);
-            augment(row);
+            if (!takeIfFree(row)) {
+                augment(row);
+            }
         }
     }
 
@@ -105,6 +107,25 @@ public final class Assignment {
     /** An edge's cost, with what it would cost the other rows to give up its column. */
     double fullCost(int edge) {
         return edgeCost[edge] + price[edgeColumn[edge]];
+    }
+
+    /** Most rows' cheapest edge leads to a free column, which ends the search at its first step. */
+    private boolean takeIfFree(int row) {
+        int cheapest = NONE;
+        double least = unassignedCost[row];
+        for (int edge = firstEdge[row]; edge < firstEdge[row + 1]; edge++) {
+            if (fullCost(edge) < least) {
+                least = fullCost(edge);
+                cheapest = edge;
+            }
+        }
+        if (cheapest == NONE || isTaken(edgeColumn[cheapest])) {
+            return cheapest == NONE;
+        }
+        rowOfColumn[edgeColumn[cheapest]] = row;
+        chosenEdge[row] = cheapest;
+        searchesLeft--;
+        return true;
     }
 
     private void augment(int start) {

@@ -68,8 +68,11 @@ public final class Associator {
     private final CoarsePlots coarsePlots;
     private final FixAssociator fixes;
     private final Jumps jumps;
+    private final Columns columns;
     private final Contest contest = new Contest();
     private final Assignment assignment = new Assignment();
+    private final double[] newTrackCosts = new double[REPORTS_AT_ONCE];
+    private final double[] searchSigmas = new double[REPORTS_AT_ONCE];
     private final IntArrayList updated = new IntArrayList();
     private final IntArrayList trailed = new IntArrayList();
     private final double[] nearestCosts = new double[MOST_EDGES];
@@ -77,7 +80,6 @@ public final class Associator {
     private final IntArrayList candidates = new IntArrayList();
     private final int[] firstCandidate = new int[REPORTS_AT_ONCE + 1];
     private List<Report> plots = List.of();
-    private List<Track> columns = List.of();
     private Track[] nearest = {};
     private double[] worth = new double[0];
 
@@ -90,6 +92,7 @@ public final class Associator {
         this.updater = updater;
         this.births = births;
         gate = new Gate(tracks);
+        columns = new Columns(tracks.filters);
         jumps = new Jumps(tracks);
         coarsePlots = new CoarsePlots(tracks, edges);
         fixes = new FixAssociator(tracks, changes, edges, updater, births);
@@ -98,7 +101,6 @@ public final class Associator {
     public void associate(List<Report> scan) {
         // New lists are in G1's young generation, where storing a reference needs no memory fence.
         plots = new ArrayList<>(scan.size());
-        columns = new ArrayList<>(2 * scan.size());
         nearest = new Track[MOST_EDGES];
         for (int from = 0; from < scan.size(); from += REPORTS_AT_ONCE) {
             takeFixes(scan, from, Math.min(from + REPORTS_AT_ONCE, scan.size()));
@@ -135,6 +137,7 @@ public final class Associator {
             tracks.radarCover.notePlot();
         }
         assignment.clear();
+        columns.open(plots.size());
         for (int from = 0; from < plots.size(); from += REPORTS_AT_ONCE) {
             addRows(from, Math.min(from + REPORTS_AT_ONCE, plots.size()));
         }
@@ -145,9 +148,7 @@ public final class Associator {
         for (int from = 0; from < plots.size(); from += REPORTS_AT_ONCE) {
             applyRows(from, Math.min(from + REPORTS_AT_ONCE, plots.size()));
         }
-        for (int column = 0; column < columns.size(); column++) {
-            columns.get(column).column = Track.NONE;
-        }
+        columns.close();
     }
 
     private void applyRows(int from, int to) {
@@ -184,7 +185,7 @@ public final class Associator {
 
     private @Nullable Track winner(int row) {
         int chosen = assignment.chosenEdge(row);
-        return chosen == Assignment.NONE ? null : columns.get(assignment.column(chosen));
+        return chosen == Assignment.NONE ? null : columns.track(assignment.column(chosen));
     }
 
     private void applyRow(int row) {
@@ -214,35 +215,39 @@ public final class Associator {
         for (int row = 0; row < plots.size(); row++) {
             Report plot = plots.get(row);
             int chosen = assignment.chosenEdge(row);
-            Track winner = winner(row);
+            boolean isTaken = chosen != Assignment.NONE;
             if (!plot.isCoarse() && !plot.isLate()) {
-                plot.sensor.clutterMap.count(plot, winner != null && winner.isLive());
+                plot.sensor.clutterMap.count(plot, isTaken && columns.isLive(assignment.column(chosen)));
             }
             calibration.watchForJump(
                     plot,
-                    winner != null
-                            && winner.wasEverLive
-                            && assignment.cost(chosen) < plot.error.cost(GOOD_FIT_SQUARED));
+                    isTaken
+                            && columns.wasEverLive(assignment.column(chosen))
+                            && assignment.cost(chosen) < plot.costAt(GOOD_FIT_SQUARED));
         }
     }
 
     /** Each stage fetches for many plots at once, so that their waits for memory overlap. */
     private void addRows(int from, int to) {
-        tracks.index.nearEach(plots, from, to, Gate.SEARCH_SIGMAS, candidates, firstCandidate);
+        for (int row = from; row < to; row++) {
+            Report plot = plots.get(row);
+            double cost = Math.min(newTrackCost(plot), coarsePlots.explain(plot, Tuning.GATE_SQUARED) + COARSE_MARGIN);
+            newTrackCosts[row - from] = cost;
+            searchSigmas[row - from] = Gate.sigmasWithin(plot, cost);
+        }
+        tracks.index.nearEach(plots, from, to, searchSigmas, candidates, firstCandidate);
         tracks.prefetch.forGating(candidates);
         if (plots.get(from).isLate()) {
             tracks.prefetch.forTrails(candidates, false);
         }
         for (int row = from; row < to; row++) {
-            addRow(plots.get(row), firstCandidate[row - from], firstCandidate[row - from + 1]);
+            addRow(plots.get(row), newTrackCosts[row - from], firstCandidate[row - from], firstCandidate[row - from + 1]);
         }
     }
 
-    private void addRow(Report plot, int from, int to) {
+    private void addRow(Report plot, double newTrackCost, int from, int to) {
         int count = 0;
         int fitting = 0;
-        double newTrackCost =
-                Math.min(newTrackCost(plot), coarsePlots.explain(plot, Tuning.GATE_SQUARED) + COARSE_MARGIN);
         for (int i = from; i < to; i++) {
             Track track = tracks.at(candidates.getInt(i));
             if (track == null || plot.addsNothingTo(track)) {
@@ -264,12 +269,7 @@ public final class Associator {
         }
         assignment.addRow(newTrackCost);
         for (int i = 0; i < count; i++) {
-            Track track = nearest[i];
-            if (track.column == Track.NONE) {
-                track.column = columns.size();
-                columns.add(track);
-            }
-            assignment.addEdge(track.column, nearestCosts[i]);
+            assignment.addEdge(columns.numberOf(nearest[i]), nearestCosts[i]);
         }
     }
 
@@ -294,7 +294,7 @@ public final class Associator {
         double inThisClutter = Math.max(NEW_TRACK_COST, CLUTTER_MARGIN - Numbers.roughLog(report.clutterPerM2()));
         return Math.max(
                 report.isLate() && !report.hasIdentity() ? LATE_BIRTH_COST : inThisClutter,
-                report.error.cost(Tuning.GATE_SQUARED / 2));
+                report.costAt(Tuning.GATE_SQUARED / 2));
     }
 
     private int keepIfAmongNearest(int count, Track track, double cost) {
@@ -325,7 +325,7 @@ public final class Associator {
             int chosen = assignment.chosenEdge(row);
             if (chosen != Assignment.NONE) {
                 Report plot = plots.get(row);
-                double asClutter = Math.max(plot.clutterCost(), plot.isInHeavyClutter() ? 0 : plot.error.cost(8));
+                double asClutter = Math.max(plot.clutterCost(), plot.isInHeavyClutter() ? 0 : plot.costAt(GOOD_FIT_SQUARED));
                 worth[assignment.column(chosen)] = asClutter - assignment.cost(chosen);
                 if (assignment.firstEdge(row + 1) - assignment.firstEdge(row) > 1) {
                     contested.add(row);
@@ -356,10 +356,11 @@ public final class Associator {
         double still = 0;
         for (int edge = assignment.firstEdge(row); edge < assignment.firstEdge(row + 1); edge++) {
             if (edge != assignment.chosenEdge(row)) {
-                Track rival = columns.get(assignment.column(edge));
                 rivals++;
-                shown += rival.isLive() ? 1 : 0;
-                still += rival.isLive() ? tracks.filters.stillness(rival) : 0;
+                if (columns.isLive(assignment.column(edge))) {
+                    shown++;
+                    still += columns.stillness(assignment.column(edge));
+                }
             }
         }
         contest.crowding = rivals / (rivals + 1.0);
@@ -377,7 +378,7 @@ public final class Associator {
             odds += Numbers.roughExp(assignment.fullCost(chosen) - assignment.fullCost(edge));
             if (!assignment.isTaken(assignment.column(edge))
                     && assignment.cost(edge) < assignment.cost(chosen) + COVER_MARGIN) {
-                tracks.detections.recordCover(columns.get(assignment.column(edge)), plot);
+                tracks.detections.recordCover(columns.track(assignment.column(edge)), plot);
             }
         }
         contest.evidence = worth[assignment.column(chosen)] + Score.doubt(track) - WEAVING_EVIDENCE * track.weaving();

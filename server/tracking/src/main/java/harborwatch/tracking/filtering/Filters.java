@@ -27,7 +27,7 @@ public final class Filters {
     private static final int AGILE = STILLNESS + 1;
     private static final int STEADY = AGILE + Gaussian.FLOATS;
     private static final int STILL = STEADY + Gaussian.FLOATS;
-    private static final int STRIDE = 64;
+    private static final int STRIDE = STILL + Spot.FLOATS;
 
     private static final double MEAN_STEADY_S = 30;
     private static final double MEAN_AGILE_S = 50;
@@ -38,7 +38,6 @@ public final class Filters {
     private static final double STOPPING_MPS = 1.05;
     private static final double STILL_DRIFT_M2_PER_S = 0.06;
     private static final double SEEKING_M2_PER_S = 1.2;
-    private static final double STILL_MPS = 0.1;
     private static final double LONG_STILL_S = 15;
     static final double LOOSE_M = 10;
     static final double LOOSE_MPS = 4;
@@ -58,7 +57,8 @@ public final class Filters {
     private final Gaussian second = new Gaussian();
     private final Gaussian steady = new Gaussian();
     private final Gaussian agile = new Gaussian();
-    private final Gaussian still = new Gaussian();
+    private final Spot still = new Spot();
+    private final Spot stopped = new Spot();
     private final Position position = new Position();
     private double agility;
     private double stillness;
@@ -77,7 +77,7 @@ public final class Filters {
         second.vv += doubt;
         second.store(states, at + STEADY);
         second.store(states, at + AGILE);
-        still.load(states, at + MIXTURE).halt(square(STILL_MPS), 0).store(states, at + STILL);
+        System.arraycopy(states, at + MIXTURE, states, at + STILL, Spot.FLOATS);
         summarise(track, belief, agileShare, stillShare);
     }
 
@@ -132,7 +132,7 @@ public final class Filters {
 
     public int fetchModels(int slot) {
         int at = slot * STRIDE;
-        return Float.floatToRawIntBits(states[at + STILL] + states[at + STILL + Gaussian.FLOATS - 1]);
+        return Float.floatToRawIntBits(states[at + STEADY + Gaussian.FLOATS / 2] + states[at + STRIDE - 1]);
     }
 
     public double agility(Track track) {
@@ -148,8 +148,9 @@ public final class Filters {
         double seconds = secondsTo(track, timeMs);
         if (seconds > LONG_STILL_S && stillness(track) > Tuning.SURELY_STILL) {
             // The small chance that it has left would otherwise spread it over its neighbours' berths.
-            return into.load(states, track.slot * STRIDE + STILL)
-                    .halt(square(STILL_MPS), STILL_DRIFT_M2_PER_S * seconds);
+            return stopped.load(states, track.slot * STRIDE + STILL)
+                    .drift(STILL_DRIFT_M2_PER_S * seconds)
+                    .expand(into);
         }
         double speedSquared = track.speedSquared();
         double agileShare = agility(track);
@@ -179,7 +180,7 @@ public final class Filters {
         double speedSquared = track.speedSquared();
         weigh(steady, ahead, lag, Motion.steadyNoise(speedSquared), place, velocity);
         weigh(agile, ahead, lag, Motion.agileNoise(track.kind, speedSquared), place, velocity);
-        double steadyWeight = (1 - agility) * steady.likelihoodOver(agile);
+        double steadyWeight = (1 - agility) * agile.oddsFor(steady.distanceSquared, steady.determinant);
         double clutterWeight = steady.distanceSquared > POOR_FIT_SQUARED ? clutterPerM2 / agile.likelihood() : 0;
         if (clutterWeight > steadyWeight) {
             // The steady model stands for the case that the plot is false, so that the next true one can bring it back.
@@ -189,13 +190,13 @@ public final class Filters {
         double movingWeight = steadyWeight + agility;
         agility = Numbers.clamp(agility / movingWeight, LEAST_WEIGHT, 1 - LEAST_WEIGHT);
         if (stillness > 0) {
-            weigh(still.halt(square(STILL_MPS), stillDrift(track) * ahead), 0, 0, 0, place, velocity);
-            double stillWeight = stillness * still.likelihoodOver(agile);
+            still.drift(stillDrift(track) * ahead).update(place, velocity);
+            double stillWeight = stillness * agile.oddsFor(still.distanceSquared, still.determinant);
             stillness = stillWeight / (stillWeight + (1 - stillness) * movingWeight);
         }
 
         track.timeMs = Math.max(track.timeMs, timeMs);
-        if (isSound(steady) && isSound(agile) && (stillness == 0 || isSound(still))) {
+        if (isSound(steady) && isSound(agile) && (stillness == 0 || still.isSound())) {
             recentre(track);
         } else {
             moveTrack(track, place.east, place.north);
@@ -240,8 +241,8 @@ public final class Filters {
         double starts = wasStill * chanceOfChange(seconds, MEAN_STILL_S);
         stillness = wasStill - starts + stops;
         if (stillness > 0) {
-            first.load(states, at + (wasStill > 0 ? STILL : MIXTURE));
-            still.mix(first, second.load(states, at + MIXTURE), stops / stillness);
+            still.load(states, at + (wasStill > 0 ? STILL : MIXTURE)).expand(first);
+            still.mixIn(stopped.load(states, at + MIXTURE), stops / stillness);
             double agileWeight = agility * (1 - wasStill - stops) + starts;
             agile.mix(agile, first, starts / agileWeight);
             agility = agileWeight / (1 - stillness);
@@ -259,7 +260,7 @@ public final class Filters {
     private void recentre(Track track) {
         Gaussian mixture = first.mix(steady, agile, agility);
         if (stillness > 0) {
-            mixture.mix(mixture, still, stillness);
+            mixture.mix(mixture, still.expand(second), stillness);
         }
         double east = mixture.x;
         double north = mixture.y;
@@ -272,7 +273,7 @@ public final class Filters {
         steady.rebase(east, north, cosine, sine).store(states, at + STEADY);
         agile.rebase(east, north, cosine, sine).store(states, at + AGILE);
         if (stillness > 0) {
-            still.rebase(east, north, cosine, sine).store(states, at + STILL);
+            still.store(states, at + STILL, east, north);
         }
         summarise(track, mixture, agility, stillness);
     }

@@ -201,9 +201,9 @@ public final class Gaussian {
         return Numbers.roughExp(-Numbers.least(distanceSquared / 2, 30)) / (2 * Math.PI * Math.sqrt(determinant));
     }
 
-    /** How much better this belief foresaw the last measurements than another did. */
-    double likelihoodOver(Gaussian other) {
-        return Math.sqrt(other.determinant / determinant)
-                * Numbers.roughExp(Numbers.clamp((other.distanceSquared - distanceSquared) / 2, -30, 30));
+    /** How much better a belief with a squared distance and a determinant foresaw the last measurements than this did. */
+    double oddsFor(double otherSquared, double otherDeterminant) {
+        return Math.sqrt(determinant / otherDeterminant)
+                * Numbers.roughExp(Numbers.clamp((distanceSquared - otherSquared) / 2, -30, 30));
     }
 }

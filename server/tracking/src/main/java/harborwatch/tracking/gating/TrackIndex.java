@@ -168,10 +168,10 @@ public final class TrackIndex {
     }
 
     /** As {@link #near} for each of some reports, whose slots are listed one after another and end at {@code ends}. */
-    public void nearEach(List<Report> reports, int from, int to, double sigmas, IntArrayList slots, int[] ends) {
+    public void nearEach(List<Report> reports, int from, int to, double[] sigmas, IntArrayList slots, int[] ends) {
         for (int i = from; i < to; i++) {
             Report report = reports.get(i);
-            aim(report.position, report.timeMs, report.error, sigmas);
+            aim(report.position, report.timeMs, report.error, sigmas[i - from]);
         }
         run(to - from, slots, ends);
     }

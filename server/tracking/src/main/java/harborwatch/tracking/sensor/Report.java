@@ -78,6 +78,9 @@ public final class Report {
     /** Of its position as it was sent. */
     public int fingerprint;
 
+    private double leastCost;
+    private double patchClutterPerM2;
+
     Report(Sensor sensor, Patch patch) {
         this.sensor = sensor;
         this.patch = patch;
@@ -109,6 +112,8 @@ public final class Report {
         }
         findClutter();
         errorM = (float) Math.sqrt(Math.sqrt(error.determinant()));
+        leastCost = error.cost(0);
+        patchClutterPerM2 = patch.clutterPerM2();
     }
 
     public static int fingerprint(int latE7, int lonE7) {
@@ -145,12 +150,17 @@ public final class Report {
     }
 
     public double clutterPerM2() {
-        return Math.max(isInHeavyClutter() ? suspectedClutterPerM2() : 0, patch.clutterPerM2());
+        return Math.max(isInHeavyClutter() ? suspectedClutterPerM2() : 0, patchClutterPerM2);
     }
 
     /** What the plot costs as clutter, when it is weighed as evidence. */
     public double clutterCost() {
         return isInHeavyClutter() ? -Numbers.roughLog(clutterPerM2()) : patch.clutterCost();
+    }
+
+    /** Its cost on a track that is known exactly, at a squared distance. */
+    public double costAt(double distanceSquared) {
+        return leastCost + distanceSquared / 2;
     }
 
     public boolean isBeacon() {

@@ -15,6 +15,7 @@ public final class ScanQueue {
     // A sort key is a sensor's rank, a time and an index.
     private static final int INDEX_BITS = 20;
     private static final int TIME_BITS = 23;
+    private static final int RANK_SHIFT = TIME_BITS + INDEX_BITS;
     private static final int MOST_PER_SORT = 1 << INDEX_BITS;
 
     /** All of the step's, including those that have been drained. */
@@ -24,6 +25,9 @@ public final class ScanQueue {
     private final Sensors sensors;
     private final AwakeClock clock;
     private final List<Sensor> ranked = new ArrayList<>();
+    /** A rank, and the last and first index of a run. */
+    private final LongArrayList runKeys = new LongArrayList();
+
     private final LongArrayList rowKeys = new LongArrayList();
     private final LongArrayList scanKeys = new LongArrayList();
     private final IntArrayList scanStarts = new IntArrayList();
@@ -75,21 +79,41 @@ public final class ScanQueue {
         drained = 0;
     }
 
+    /** Reports come in runs of one sensor, most of them in order, so the runs are sorted and then what still needs it. */
     private void sortBySensorAndTime(int base, int count) {
-        rowKeys.clear();
-        Sensor sensor = null;
-        for (int i = 0; i < count; i++) {
-            String name = observations.sensor[base + i];
-            if (sensor == null || !name.equals(observations.sensor[base + i - 1])) {
-                sensor = sensors.named(name);
-                if (sensor.rank == Track.NONE) {
-                    sensor.rank = ranked.size();
-                    ranked.add(sensor);
+        runKeys.clear();
+        for (int from = 0, to; from < count; from = to) {
+            String name = observations.sensor[base + from];
+            to = from + 1;
+            while (to < count && name.equals(observations.sensor[base + to])) {
+                to++;
+            }
+            Sensor sensor = sensors.named(name);
+            if (sensor.rank == Track.NONE) {
+                sensor.rank = ranked.size();
+                ranked.add(sensor);
+            }
+            runKeys.add((long) sensor.rank << RANK_SHIFT | (long) (to - 1) << INDEX_BITS | from);
+        }
+        Arrays.sort(runKeys.elements(), 0, runKeys.size());
+        rowKeys.size(count);
+        long[] keys = rowKeys.elements();
+        int next = 0;
+        for (int run = 0; run < runKeys.size(); ) {
+            long rank = runKeys.getLong(run) >>> RANK_SHIFT;
+            int first = next;
+            boolean inOrder = true;
+            for (; run < runKeys.size() && runKeys.getLong(run) >>> RANK_SHIFT == rank; run++) {
+                int last = index(runKeys.getLong(run) >>> INDEX_BITS);
+                for (int i = index(runKeys.getLong(run)); i <= last; i++, next++) {
+                    keys[next] = rank << RANK_SHIFT | timeKey(base + i) | i;
+                    inOrder &= keys[next] >= keys[Math.max(next - 1, first)];
                 }
             }
-            rowKeys.add((long) sensor.rank << (TIME_BITS + INDEX_BITS) | timeKey(base + i) | i);
+            if (!inOrder) {
+                Arrays.sort(keys, first, next);
+            }
         }
-        Arrays.sort(rowKeys.elements(), 0, count);
     }
 
     private void splitIntoScans(int base) {
@@ -132,7 +156,7 @@ public final class ScanQueue {
     }
 
     private Sensor sensorOf(int sorted) {
-        return ranked.get((int) (rowKeys.getLong(sorted) >>> (TIME_BITS + INDEX_BITS)));
+        return ranked.get((int) (rowKeys.getLong(sorted) >>> RANK_SHIFT));
     }
 
     private long timeKey(int row) {
