@@ -241,7 +241,11 @@ public final class Associator {
             tracks.prefetch.forTrails(candidates, false);
         }
         for (int row = from; row < to; row++) {
-            addRow(plots.get(row), newTrackCosts[row - from], firstCandidate[row - from], firstCandidate[row - from + 1]);
+            addRow(
+                    plots.get(row),
+                    newTrackCosts[row - from],
+                    firstCandidate[row - from],
+                    firstCandidate[row - from + 1]);
         }
     }
 
@@ -325,7 +329,8 @@ public final class Associator {
             int chosen = assignment.chosenEdge(row);
             if (chosen != Assignment.NONE) {
                 Report plot = plots.get(row);
-                double asClutter = Math.max(plot.clutterCost(), plot.isInHeavyClutter() ? 0 : plot.costAt(GOOD_FIT_SQUARED));
+                double asClutter =
+                        Math.max(plot.clutterCost(), plot.isInHeavyClutter() ? 0 : plot.costAt(GOOD_FIT_SQUARED));
                 worth[assignment.column(chosen)] = asClutter - assignment.cost(chosen);
                 if (assignment.firstEdge(row + 1) - assignment.firstEdge(row) > 1) {
                     contested.add(row);

@@ -44,7 +44,8 @@ final class Columns {
             if (size == standing.length) {
                 standing = Arrays.copyOf(standing, tracks.length);
             }
-            standing[size] = track.isLive() ? (float) filters.stillness(track) : track.wasEverLive ? NOT_LIVE : NEVER_LIVE;
+            standing[size] =
+                    track.isLive() ? (float) filters.stillness(track) : track.wasEverLive ? NOT_LIVE : NEVER_LIVE;
             tracks[size] = track;
             track.column = size++;
         }
