@@ -21,13 +21,21 @@ final class Contributors {
     /** Leaves room for reports from before a track was shown. */
     private static final long START_BEFORE_FIRST_MS = 600_000;
 
+    // Counting each report as it comes would miss the cache each time. So many slots' entries stay in it, while so many
+    // reports are counted.
+    private static final int GROUP_BITS = 9;
+    private static final int REPORTS_AT_ONCE = 8_192;
+
     private final List<String> names = new ArrayList<>();
     private final Object2IntOpenHashMap<String> numbers = new Object2IntOpenHashMap<>();
     private final Int2ObjectOpenHashMap<LongArrayList> further = new Int2ObjectOpenHashMap<>();
     private long[] entries = new long[0];
     private long startTime;
 
-    /** What {@link #add(int, long)} takes for some reports of a sensor. */
+    /** By group of slots: reports that are not yet counted, each with its slot in the group added to its count. */
+    private LongArrayList[] waiting = {};
+
+    /** Stands for some reports of a sensor. */
     long entry(String sensor, int reports, long logTime) {
         if (names.isEmpty()) {
             startTime = logTime - START_BEFORE_FIRST_MS;
@@ -41,7 +49,46 @@ final class Contributors {
         add(slot, entry(reports.sensor(), reports.reports(), reports.last()));
     }
 
-    void add(int slot, long entry) {
+    /** Takes the {@link #entry} of one report. */
+    void addReport(int slot, long entry) {
+        int group = slot >>> GROUP_BITS;
+        if (group >= waiting.length) {
+            addGroups(group + 1);
+        }
+        LongArrayList reports = waiting[group];
+        reports.add(entry + ((slot & ((1 << GROUP_BITS) - 1L)) << FIELD_BITS));
+        if (reports.size() == REPORTS_AT_ONCE) {
+            settle(group);
+        }
+    }
+
+    /** Counts what is waiting, so that reads change nothing. */
+    void settle() {
+        for (int group = 0; group < waiting.length; group++) {
+            settle(group);
+        }
+    }
+
+    private void addGroups(int count) {
+        int known = waiting.length;
+        waiting = Arrays.copyOf(waiting, count);
+        for (int group = known; group < count; group++) {
+            waiting[group] = new LongArrayList();
+        }
+    }
+
+    private void settle(int group) {
+        if (group < waiting.length && !waiting[group].isEmpty()) {
+            long[] reports = waiting[group].elements();
+            for (int i = 0, count = waiting[group].size(); i < count; i++) {
+                long inGroup = ((reports[i] >> FIELD_BITS) & FIELD) - 1;
+                add((group << GROUP_BITS) + (int) inGroup, reports[i] - (inGroup << FIELD_BITS));
+            }
+            waiting[group].clear();
+        }
+    }
+
+    private void add(int slot, long entry) {
         int from = slot * SENSORS_PER_SLOT;
         if (from >= entries.length) {
             entries = Arrays.copyOf(entries, (slot + slot / 2 + 1) * SENSORS_PER_SLOT);
@@ -88,6 +135,7 @@ final class Contributors {
 
     /** In the order of the sensors' numbers, which is the same after a restart. */
     private long[] entriesOf(int slot) {
+        settle(slot >>> GROUP_BITS);
         LongArrayList more = further.get(slot);
         long[] found = new long[SENSORS_PER_SLOT + (more == null ? 0 : more.size())];
         int count = 0;

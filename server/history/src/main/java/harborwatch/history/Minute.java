@@ -2,7 +2,9 @@ package harborwatch.history;
 
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.Identity;
 import harborwatch.model.Revisions;
+import harborwatch.model.RowBlock;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackTable;
@@ -15,7 +17,7 @@ import java.util.TreeMap;
 
 /**
  * One minute of event time on one shard, while it is still in memory: each track's newest update, and its points,
- * thinned. Every replica runs {@link #record} for every update, so all of it lies in a few flat arrays. A track's
+ * thinned. Every replica runs {@link #skim} for every update, so all of it lies in a few flat arrays. A track's
  * place in them is its slot.
  */
 final class Minute {
@@ -26,14 +28,22 @@ final class Minute {
     private static final int LONGEST_GAP_MS = 20_000;
     private static final int MOVED_E6 = 225;
 
-    private static final int NONE = -1;
+    static final int NONE = -1;
     // For each slot: its newest point, and a copy of that point's time and place, which saves a cache miss.
     private static final int NEWEST_POINT = 0;
     private static final int KEPT_OFFSET = 1;
     private static final int KEPT_LAT = 2;
     private static final int KEPT_LON = 3;
     private static final int EPOCH = 4;
-    private static final int[] EMPTY_SLOT = {NONE, -LONGEST_GAP_MS, 0, 0, 0};
+    // For skimming: the identity of the newest row, and that row's place if it was only skimmed.
+    private static final int USUAL_IDENTITY = 5;
+    private static final int SKIMMED_AT = 6;
+
+    /** In place of an identity: the track's rows must be recorded whole, until one is. */
+    private static final int UNUSUAL = -1;
+
+    private static final int[] EMPTY_SLOT = {NONE, -LONGEST_GAP_MS, 0, 0, 0, UNUSUAL, NONE};
+    private static final int INTS_IN_FIRST_VERSION = 6;
 
     /** Minutes since 1970. */
     final long number;
@@ -51,6 +61,9 @@ final class Minute {
 
     @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the early reads.
     private long prefetched;
+
+    /** The columns that {@link #skim} reads. */
+    record Glance(RowBlock block, long[] times, long[] labels, long[] identities, long[] latsE7, long[] lonsE7) {}
 
     Minute(int shard, long number) {
         this.shard = shard;
@@ -71,14 +84,43 @@ final class Minute {
         return newest.rowOf(id);
     }
 
-    /** Reads what {@link #record} will need, in a loop short enough for the misses to overlap. Any numbers will do. */
-    void prefetch(int[] slotOfRow) {
-        TrackRows rows = rows();
+    /**
+     * Takes a measured row that changes no identity, and keeps its point if that is due. Such a row need not be recorded
+     * whole if the track's next is one too. From any other row on, all must be, and the last must be in any case.
+     *
+     * @return the place of a row that this one makes needless, or {@link #NONE}
+     */
+    int skim(int slot, Glance rows, int row, int place) {
         int[] state = slots.elements();
+        int at = slot * EMPTY_SLOT.length;
+        long time = rows.times[row];
+        int identity = shortened(rows.identities[row]);
+        if (identity != state[at + USUAL_IDENTITY]
+                || identity == UNUSUAL
+                || !isMeasured(RowBlock.status(rows.labels[row]), RowBlock.flags(rows.labels[row]), time)) {
+            state[at + USUAL_IDENTITY] = UNUSUAL;
+            return NONE;
+        }
+        if (isDue(at, time, (int) rows.latsE7[row], (int) rows.lonsE7[row])) {
+            keep(at, Point.of(rows, row));
+        }
+        int replaced = state[at + SKIMMED_AT];
+        state[at + SKIMMED_AT] = place;
+        return replaced;
+    }
+
+    /**
+     * Reads what {@link #record} will need, in a loop short enough for the misses to overlap.
+     *
+     * @param doubledSlots from {@code first} on, by row; odd or negative for those that are not here
+     */
+    void prefetch(int[] doubledSlots, int first, IntArrayList wanted) {
+        TrackRows rows = rows();
         long sum = 0;
-        for (int slot : slotOfRow) {
-            if (slot >= 0 && slot < rows.size()) {
-                sum += rows.id(slot) + rows.identity(slot) + state[slot * EMPTY_SLOT.length + KEPT_OFFSET];
+        for (int i = 0; i < wanted.size(); i++) {
+            int doubled = doubledSlots[first + wanted.getInt(i)];
+            if ((doubled & (Integer.MIN_VALUE | 1)) == 0) {
+                sum += rows.version(doubled >> 1) + rows.identity(doubled >> 1);
             }
         }
         prefetched = sum;
@@ -103,7 +145,9 @@ final class Minute {
         }
         int at = slot * EMPTY_SLOT.length;
         slots.elements()[at + EPOCH] = Math.toIntExact(epoch);
-        if (isMeasured && isDue(at, updates, row)) {
+        slots.elements()[at + USUAL_IDENTITY] = isMeasured ? shortened(updates.identity(row)) : UNUSUAL;
+        slots.elements()[at + SKIMMED_AT] = NONE;
+        if (isMeasured && isDue(at, updates.time(row), updates.latE7(row), updates.lonE7(row))) {
             keep(at, Point.of(updates, row));
         }
         return slot;
@@ -169,11 +213,13 @@ final class Minute {
             in.getInts(list.elements(), list.size());
         }
         if (version == 1) {
-            // Each slot had one more number, at its end.
+            // Each slot had another number after its epoch, and no more.
             int[] wide = minute.slots.toIntArray();
             minute.slots.size(0);
-            for (int at = 0; at < wide.length; at += EMPTY_SLOT.length + 1) {
-                minute.slots.addElements(minute.slots.size(), wide, at, EMPTY_SLOT.length);
+            for (int at = 0; at < wide.length; at += INTS_IN_FIRST_VERSION) {
+                minute.slots.addElements(minute.slots.size(), wide, at, USUAL_IDENTITY);
+                minute.slots.addElements(
+                        minute.slots.size(), EMPTY_SLOT, USUAL_IDENTITY, EMPTY_SLOT.length - USUAL_IDENTITY);
             }
         } else {
             minute.contributors.read(in, rows.size());
@@ -184,9 +230,18 @@ final class Minute {
 
     /** Predictions are not history, and an update from a minute that is already final adds nothing to it. */
     private boolean isMeasured(TrackRows updates, int row) {
-        return updates.isOnScreen(row)
-                && (updates.flags(row) & TrackRows.FLAG_COASTING) == 0
-                && of(updates.time(row)) == number;
+        return isMeasured(updates.status(row), updates.flags(row), updates.time(row));
+    }
+
+    private boolean isMeasured(Status status, int flags, long time) {
+        return TrackRows.isOnScreen(status, flags)
+                && (flags & TrackRows.FLAG_COASTING) == 0
+                && Long.compareUnsigned(time - number * LENGTH_MS, LENGTH_MS) < 0;
+    }
+
+    /** Exact, except for the hash of a text. */
+    private static int shortened(long identity) {
+        return Identity.needsText(identity) ? UNUSUAL : (int) identity << 2 | (int) (identity >> Integer.SIZE);
     }
 
     private boolean isNewestUnkept(int slot) {
@@ -194,13 +249,11 @@ final class Minute {
                 && offset(rows().time(slot)) > slots.getInt(slot * EMPTY_SLOT.length + KEPT_OFFSET);
     }
 
-    private boolean isDue(int at, TrackRows updates, int row) {
+    private boolean isDue(int at, long time, int latE7, int lonE7) {
         int[] state = slots.elements();
-        int gap = offset(updates.time(row)) - state[at + KEPT_OFFSET];
+        int gap = offset(time) - state[at + KEPT_OFFSET];
         // A degree of longitude counts as on the equator, which only keeps more points toward the poles.
-        int moved = Math.max(
-                Math.abs(updates.latE7(row) / 10 - state[at + KEPT_LAT]),
-                Math.abs(updates.lonE7(row) / 10 - state[at + KEPT_LON]));
+        int moved = Math.max(Math.abs(latE7 / 10 - state[at + KEPT_LAT]), Math.abs(lonE7 / 10 - state[at + KEPT_LON]));
         return gap >= LONGEST_GAP_MS || (gap >= SHORTEST_GAP_MS && moved >= MOVED_E6);
     }
 

@@ -3,6 +3,7 @@ package harborwatch.history;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Revisions;
+import harborwatch.model.RowBlock;
 import harborwatch.model.TrackRows;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,13 +31,34 @@ public record Point(
     }
 
     static Point of(TrackRows rows, int row) {
-        return new Point(
+        return of(
                 rows.time(row),
-                Math.floorDiv(rows.latE7(row) + 5, 10),
-                Math.floorDiv(rows.lonE7(row) + 5, 10),
-                Math.round(rows.eastMps(row) * 10),
-                Math.round(rows.northMps(row) * 10),
-                Float.isNaN(rows.altM(row)) ? NO_ALTITUDE : Math.round(rows.altM(row)));
+                rows.latE7(row),
+                rows.lonE7(row),
+                rows.eastMps(row),
+                rows.northMps(row),
+                rows.altM(row));
+    }
+
+    static Point of(Minute.Glance rows, int row) {
+        RowBlock block = rows.block();
+        return of(
+                rows.times()[row],
+                (int) rows.latsE7()[row],
+                (int) rows.lonsE7()[row],
+                block.eastMps(row),
+                block.northMps(row),
+                block.altM(row));
+    }
+
+    private static Point of(long time, int latE7, int lonE7, float eastMps, float northMps, float altM) {
+        return new Point(
+                time,
+                Math.floorDiv(latE7 + 5, 10),
+                Math.floorDiv(lonE7 + 5, 10),
+                Math.round(eastMps * 10),
+                Math.round(northMps * 10),
+                Float.isNaN(altM) ? NO_ALTITUDE : Math.round(altM));
     }
 
     static Point of(Revisions revisions, int point, TrackRows rows) {

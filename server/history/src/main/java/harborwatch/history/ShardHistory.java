@@ -3,7 +3,6 @@ package harborwatch.history;
 import harborwatch.history.observations.ObservationStore;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
-import harborwatch.model.TrackRows;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.CommitBatch;
 import harborwatch.stream.log.KeyValueStore;
@@ -85,7 +84,6 @@ public final class ShardHistory implements CommitListener {
             }
         }
         observations.carryOnWriting();
-        List<Minute> minutes;
         synchronized (lock) {
             timeline.advanceTo(commit.logTime());
             unrecorded.add(commit);
@@ -93,9 +91,8 @@ public final class ShardHistory implements CommitListener {
                 unrecorded.flush();
             }
             lock.notifyAll();
-            minutes = open.all();
         }
-        writeFinalMinutes(minutes, commit.logTime());
+        writeFinalMinutes(commit.logTime());
         if (Minute.of(commit.logTime()) != lastMinute) {
             lastMinute = Minute.of(commit.logTime());
             int era = oldestEraToKeep.applyAsInt(timeline);
@@ -155,8 +152,8 @@ public final class ShardHistory implements CommitListener {
         return newestSequence;
     }
 
-    private void record(Commit commit, TrackRows rows) {
-        open.record(commit, rows);
+    private void record(List<Commit> commits) {
+        open.record(commits);
     }
 
     /** Afterwards no reader changes the open minutes, until the next commit. */
@@ -173,15 +170,12 @@ public final class ShardHistory implements CommitListener {
     /** Before time steps back. A minute that comes round again is then written beside what it had. */
     private void writeAllMinutes() {
         flush();
-        writeFinalMinutes(open.all(), Long.MAX_VALUE);
+        writeFinalMinutes(Long.MAX_VALUE);
     }
 
-    private void writeFinalMinutes(List<Minute> minutes, long logTime) {
-        for (Minute minute : minutes) {
+    private void writeFinalMinutes(long logTime) {
+        for (Minute minute = oldestIfFinal(logTime); minute != null; minute = oldestIfFinal(logTime)) {
             long sinceFinal = logTime - OpenMinutes.finalAt(minute.number);
-            if (sinceFinal < 0) {
-                return;
-            }
             writer = writer == null ? archive.writerFor(minute, timeline.stepsBack()) : writer;
             if (!writer.writeUpTo(sinceFinal / WRITING_MS)) {
                 return;
@@ -193,6 +187,12 @@ public final class ShardHistory implements CommitListener {
             synchronized (lock) {
                 open.removeOldest();
             }
+        }
+    }
+
+    private @Nullable Minute oldestIfFinal(long logTime) {
+        synchronized (lock) {
+            return open.oldestIfFinal(logTime);
         }
     }
 

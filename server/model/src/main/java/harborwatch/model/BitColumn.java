@@ -21,8 +21,19 @@ final class BitColumn {
     /** By row, for the caller to fill or read. A float is held as its bits. */
     final long[] values = new long[ROWS];
 
-    private final long[] present = new long[ROWS];
+    /** The values that are not absent. */
+    private final long[] present;
+
     private final Type type;
+
+    // Of the column that was opened last.
+    private byte[] bytes = {};
+    private int from;
+    private int width;
+    private long valueMask;
+    private long least;
+    private long mask;
+    private boolean isFull;
 
     enum Type {
         REQUIRED(0),
@@ -38,7 +49,9 @@ final class BitColumn {
         }
     }
 
-    BitColumn(Type type) {
+    /** Columns may share their {@code scratch}, of {@link #ROWS} words. */
+    BitColumn(Type type, long[] scratch) {
+        present = scratch;
         this.type = type;
     }
 
@@ -69,29 +82,74 @@ final class BitColumn {
         pack(out.putSignedVarint(least), dense, count, least, width);
     }
 
-    void read(ByteReader in, int rows) {
+    /** Passes over the column, whose values can then be had all together or one by one. */
+    void open(ByteReader in, int rows) {
         int head = in.getByte();
-        if (head == NONE_PRESENT) {
-            Arrays.fill(values, type.absent);
-            return;
-        }
-        int width = head & ~HAS_MASK;
+        width = head == NONE_PRESENT ? 0 : head & ~HAS_MASK;
         if (width > WIDEST_PACKED && width != Long.SIZE) {
             throw new FormatException("a column of rows claims to be " + width + " bits wide");
         }
-        long mask = head == width ? all(rows) : in.getLong();
-        int count = Long.bitCount(mask);
-        long[] dense = head == width ? values : present;
-        unpack(in, dense, count, in.getSignedVarint(), width);
-        for (int i = 0; type == Type.FLOAT && i < count; i++) {
-            dense[i] = Float.floatToRawIntBits(dense[i] / UNITS);
-        }
-        if (head != width) {
-            scatterPresent(mask);
+        mask = head == NONE_PRESENT ? 0 : head == width ? all(rows) : in.getLong();
+        isFull = mask == all(rows);
+        least = head == NONE_PRESENT ? 0 : in.getSignedVarint();
+        valueMask = width == Long.SIZE ? -1 : (1L << width) - 1;
+        int length = (Long.bitCount(mask) * width + 7) >>> 3;
+        from = in.skip(length);
+        if (from + length + Long.BYTES > in.array().length) {
+            bytes = Arrays.copyOfRange(in.array(), from, from + length + Long.BYTES);
+            from = 0;
+        } else if (bytes != in.array()) {
+            // Storing a reference costs the collector's barrier.
+            bytes = in.array();
         }
     }
 
-    private static long all(int rows) {
+    /** Fills {@link #values}, and returns them. */
+    long[] unpack() {
+        int count = Long.bitCount(mask);
+        long[] dense = isFull ? values : present;
+        for (int i = 0; i < count; i++) {
+            dense[i] = presentAt(i);
+        }
+        for (int i = 0; type == Type.FLOAT && i < count; i++) {
+            dense[i] = floatBits(dense[i]);
+        }
+        if (!isFull) {
+            scatterPresent();
+        }
+        return values;
+    }
+
+    /** Fills only some rows of {@link #values}, given as bits. */
+    void unpack(long rows) {
+        for (long left = rows & ~mask; left != 0; left &= left - 1) {
+            values[Long.numberOfTrailingZeros(left)] = type.absent;
+        }
+        for (long left = rows & mask; left != 0; left &= left - 1) {
+            long value = presentAt(Long.bitCount(mask & ~left & (left - 1)));
+            values[Long.numberOfTrailingZeros(left)] = type == Type.FLOAT ? floatBits(value) : value;
+        }
+    }
+
+    /** One row's value. */
+    long get(int row) {
+        if (((mask >>> row) & 1) == 0) {
+            return type.absent;
+        }
+        long value = presentAt(Long.bitCount(mask & ((1L << row) - 1)));
+        return type == Type.FLOAT ? floatBits(value) : value;
+    }
+
+    private long presentAt(int index) {
+        int bit = index * width;
+        return least + ((ByteWriter.longAt(bytes, from + (bit >>> 3)) >>> (bit & 7)) & valueMask);
+    }
+
+    private static long floatBits(long units) {
+        return Float.floatToRawIntBits(units / UNITS);
+    }
+
+    static long all(int rows) {
         return -1L >>> (ROWS - rows);
     }
 
@@ -109,7 +167,7 @@ final class BitColumn {
         return mask;
     }
 
-    private void scatterPresent(long mask) {
+    private void scatterPresent() {
         Arrays.fill(values, type.absent);
         int next = 0;
         for (long left = mask; left != 0; left &= left - 1) {
@@ -131,19 +189,5 @@ final class BitColumn {
             bits &= 7;
         }
         out.extendTo(bits == 0 ? at : at + 1);
-    }
-
-    private static void unpack(ByteReader in, long[] dense, int count, long least, int width) {
-        int length = (count * width + 7) >>> 3;
-        int from = in.skip(length);
-        byte[] bytes = in.array();
-        if (from + length + Long.BYTES > bytes.length) {
-            bytes = Arrays.copyOfRange(bytes, from, from + length + Long.BYTES);
-            from = 0;
-        }
-        long mask = width == Long.SIZE ? -1 : (1L << width) - 1;
-        for (int i = 0, bit = 0; i < count; i++, bit += width) {
-            dense[i] = least + ((ByteWriter.longAt(bytes, from + (bit >>> 3)) >>> (bit & 7)) & mask);
-        }
     }
 }

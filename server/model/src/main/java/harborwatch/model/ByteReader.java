@@ -77,6 +77,19 @@ public final class ByteReader {
         return gatherSevens(word & (ends ^ (ends - 1)));
     }
 
+    /** Passes over the second. Where both lie in one word, the next read waits for only one load. */
+    long getFirstOfTwoVarints() {
+        long word = remaining() >= Long.BYTES ? ByteWriter.longAt(bytes, at) : -1;
+        long ends = ~word & 0x8080808080808080L;
+        if ((ends & (ends - 1)) == 0) {
+            long first = getVarint();
+            getVarint();
+            return first;
+        }
+        at += (Long.numberOfTrailingZeros(ends & (ends - 1)) >>> 3) + 1;
+        return gatherSevens(word & (ends ^ (ends - 1)));
+    }
+
     private static long gatherSevens(long word) {
         word = (word & 0x007f007f007f007fL) | (word & 0x7f007f007f007f00L) >>> 1;
         word = (word & 0x00003fff00003fffL) | (word & 0x3fff00003fff0000L) >>> 2;

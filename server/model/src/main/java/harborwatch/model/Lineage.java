@@ -1,6 +1,8 @@
 package harborwatch.model;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 
 /** Which observations went into which rows of a {@link TrackRows}, in the order that they were applied. */
@@ -9,6 +11,11 @@ public final class Lineage {
     private String[] sensor;
     private long[] seq;
     private int size;
+
+    public interface RunVisitor {
+        /** The entries {@code [from, to)} are all of one sensor. */
+        void accept(String sensor, int[] trackRows, int from, int to);
+    }
 
     public Lineage() {
         this(16);
@@ -69,6 +76,25 @@ public final class Lineage {
         var out = new ByteWriter();
         write(out);
         return out.view();
+    }
+
+    /** Goes through what {@link #write} wrote, for a reader that needs no sequence numbers. */
+    public static void forEachRun(ByteBuffer encoded, RunVisitor visitor) {
+        var in = new ByteReader(encoded);
+        int[] trackRows = new int[in.getCount()];
+        var sensors = new ArrayList<String>();
+        var ends = new IntArrayList();
+        TextColumn.readRuns(in, trackRows.length, (sensor, _, to) -> {
+            sensors.add(sensor);
+            ends.add(to);
+        });
+        for (int entry = 0, row = 0; entry < trackRows.length; entry++) {
+            row += (int) ByteReader.unzigzag(in.getFirstOfTwoVarints());
+            trackRows[entry] = row;
+        }
+        for (int run = 0; run < ends.size(); run++) {
+            visitor.accept(sensors.get(run), trackRows, run == 0 ? 0 : ends.getInt(run - 1), ends.getInt(run));
+        }
     }
 
     public static Lineage read(ByteReader in) {

@@ -1,6 +1,8 @@
 package harborwatch.model;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 public final class PackedRows {
     /** A block takes at least a byte for each of its columns. */
     private static final int MOST_ROWS_A_BYTE = 8;
+
+    private static final int MEMO_BYTES = TrackRows.MEMO_WORDS * Long.BYTES;
 
     private final ByteBuffer published;
     private final ByteBuffer memos;
@@ -47,14 +51,14 @@ public final class PackedRows {
         int section = out.beginSection();
         out.putVarint(rows.size());
         var block = new RowBlock();
-        for (int from = 0; from < rows.size(); from += BitColumn.ROWS) {
-            block.write(out, rows, from, Math.min(BitColumn.ROWS, rows.size() - from));
+        for (int from = 0; from < rows.size(); from += RowBlock.ROWS) {
+            block.write(out, rows, from, Math.min(RowBlock.ROWS, rows.size() - from));
         }
         rows.writeTexts(out);
         out.endSection(section);
         section = out.beginSection();
-        for (int from = 0; from < rows.size(); from += BitColumn.ROWS) {
-            writeMemos(out, rows, from, Math.min(BitColumn.ROWS, rows.size() - from));
+        for (int from = 0; from < rows.size(); from += RowBlock.ROWS) {
+            writeMemos(out, rows, from, Math.min(RowBlock.ROWS, rows.size() - from));
         }
         out.endSection(section);
     }
@@ -75,18 +79,46 @@ public final class PackedRows {
 
     /** Replaces a table's rows by these, and returns it. A table that is used again and again stays in the cache. */
     public TrackRows unpackInto(TrackRows rows) {
-        long[] words = readPublished(new ByteReader(published), rows).words();
-        var in = new ByteReader(memos);
-        for (int from = 0; from < size; from += BitColumn.ROWS) {
-            for (long left = in.getLong(); left != 0; left &= left - 1) {
+        unpackInto(rows, new RowBlock(), everyRow(size), 0);
+        return rows;
+    }
+
+    /** {@code wanted} has a word of bits for each block, from {@code firstWord} on. */
+    void unpackInto(TrackRows rows, RowBlock block, long[] wanted, int firstWord) {
+        var in = new ByteReader(published);
+        readBlocks(in, in.getVarintAsInt(), rows, block, wanted, firstWord);
+        long[] words = rows.words();
+        in = new ByteReader(memos);
+        for (int from = 0; from < size; from += RowBlock.ROWS) {
+            long present = in.getLong();
+            int first = in.skip((long) Long.bitCount(present) * MEMO_BYTES);
+            for (long left = present & wanted[firstWord + from / RowBlock.ROWS]; left != 0; left &= left - 1) {
                 int memo = (from + Long.numberOfTrailingZeros(left)) * TrackRows.WORDS + TrackRows.MEMO;
-                int at = in.skip(TrackRows.MEMO_WORDS * Long.BYTES);
+                int at = first + Long.bitCount(present & (~left & (left - 1))) * MEMO_BYTES;
                 for (int word = 0; word < TrackRows.MEMO_WORDS; word++) {
                     words[memo + word] = ByteWriter.longAt(in.array(), at + word * Long.BYTES);
                 }
             }
         }
-        return rows;
+    }
+
+    void skim(RowBlock block, Consumer<RowBlock> visitor) {
+        var in = new ByteReader(published);
+        in.getVarint();
+        for (int from = 0; from < size; from += RowBlock.ROWS) {
+            block.open(in, from, Math.min(RowBlock.ROWS, size - from));
+            visitor.accept(block);
+        }
+    }
+
+    /** Sets the bits of the rows that have one. */
+    void markMemos(long[] bits, int firstWord) {
+        var in = new ByteReader(memos);
+        for (int word = firstWord; in.remaining() > 0; word++) {
+            long present = in.getLong();
+            in.skip((long) Long.bitCount(present) * MEMO_BYTES);
+            bits[word] |= present;
+        }
     }
 
     /** The rows without their memos. */
@@ -94,19 +126,31 @@ public final class PackedRows {
         return published;
     }
 
-    /** Reads what {@link #published} gave into a table, and returns it. */
-    static TrackRows readPublished(ByteReader in, TrackRows rows) {
+    /** Reads what {@link #published} gave. */
+    static TrackRows readPublished(ByteReader in) {
         int size = in.getVarintAsInt();
         if (size < 0 || size / MOST_ROWS_A_BYTE > in.remaining()) {
             throw new FormatException("the data is too short for " + size + " rows");
         }
+        var rows = new TrackRows(size);
+        readBlocks(in, size, rows, new RowBlock(), everyRow(size), 0);
+        return rows;
+    }
+
+    private static void readBlocks(
+            ByteReader in, int size, TrackRows rows, RowBlock block, long[] wanted, int firstWord) {
         rows.overwrite(size);
-        var block = new RowBlock();
-        for (int from = 0; from < size; from += BitColumn.ROWS) {
-            block.read(in, rows.words(), from, Math.min(BitColumn.ROWS, size - from));
+        for (int from = 0; from < size; from += RowBlock.ROWS) {
+            block.open(in, from, Math.min(RowBlock.ROWS, size - from));
+            block.unpackInto(rows, wanted[firstWord + from / RowBlock.ROWS]);
         }
         rows.readTexts(in);
-        return rows;
+    }
+
+    private static long[] everyRow(int size) {
+        long[] bits = new long[Math.ceilDiv(size, RowBlock.ROWS)];
+        Arrays.fill(bits, -1);
+        return bits;
     }
 
     private static void writeMemos(ByteWriter out, TrackRows rows, int from, int count) {

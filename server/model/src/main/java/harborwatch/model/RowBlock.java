@@ -1,79 +1,179 @@
 package harborwatch.model;
 
-/** Turns up to 64 {@link TrackRows} into a {@link BitColumn} for each published field, and back. */
-final class RowBlock {
+/**
+ * Up to 64 {@link TrackRows}, as a {@link BitColumn} for each published field. {@link RowPicker#skim} gives one after
+ * another. Each call for a field unpacks that column alone, into an array that the next block reuses.
+ */
+public final class RowBlock {
+    public static final int ROWS = BitColumn.ROWS;
+
+    /** Stands for any identity's key that is the hash of a text, which would make the whole column 64 bits wide. */
+    public static final long HASHED = -1;
+
     /** These bits of an id name the shard of the track's birth, and the rest count births there. */
     private static final int LOW_ID_BITS = 12;
 
-    /** Stands for any key that is the hash of a text, which would make the whole column 64 bits wide. */
-    private static final long HASHED = -1;
+    /** From this many on, it is quicker to unpack all rows than to pick some out. */
+    private static final int MANY_ROWS = 40;
 
     private final BitColumn[] columns = new BitColumn[14];
+    private final long[] scratch = new long[ROWS];
     private int added;
 
-    private final long[] highId = add(BitColumn.Type.REQUIRED);
-    private final long[] lowId = add(BitColumn.Type.REQUIRED);
-    private final long[] version = add(BitColumn.Type.REQUIRED);
-    private final long[] labels = add(BitColumn.Type.REQUIRED);
-    private final long[] time = add(BitColumn.Type.REQUIRED);
-    private final long[] lat = add(BitColumn.Type.REQUIRED);
-    private final long[] lon = add(BitColumn.Type.REQUIRED);
-    private final long[] east = add(BitColumn.Type.FLOAT);
-    private final long[] north = add(BitColumn.Type.FLOAT);
-    private final long[] error = add(BitColumn.Type.FLOAT);
-    private final long[] altitude = add(BitColumn.Type.FLOAT);
-    private final long[] condition = add(BitColumn.Type.OPTIONAL);
-    private final long[] identity = add(BitColumn.Type.OPTIONAL);
-    private final long[] survivor = add(BitColumn.Type.OPTIONAL);
+    private final BitColumn highId = add(BitColumn.Type.REQUIRED);
+    private final BitColumn lowId = add(BitColumn.Type.REQUIRED);
+    private final BitColumn version = add(BitColumn.Type.REQUIRED);
+    private final BitColumn labels = add(BitColumn.Type.REQUIRED);
+    private final BitColumn time = add(BitColumn.Type.REQUIRED);
+    private final BitColumn lat = add(BitColumn.Type.REQUIRED);
+    private final BitColumn lon = add(BitColumn.Type.REQUIRED);
+    private final BitColumn east = add(BitColumn.Type.FLOAT);
+    private final BitColumn north = add(BitColumn.Type.FLOAT);
+    private final BitColumn error = add(BitColumn.Type.FLOAT);
+    private final BitColumn altitude = add(BitColumn.Type.FLOAT);
+    private final BitColumn condition = add(BitColumn.Type.OPTIONAL);
+    private final BitColumn identity = add(BitColumn.Type.OPTIONAL);
+    private final BitColumn survivor = add(BitColumn.Type.OPTIONAL);
 
-    void write(ByteWriter out, TrackRows rows, int from, int count) {
-        for (int i = 0; i < count; i++) {
-            int row = from + i;
-            int head = rows.labels(row);
-            highId[i] = rows.id(row) >>> LOW_ID_BITS;
-            lowId[i] = rows.id(row) & ((1 << LOW_ID_BITS) - 1);
-            version[i] = rows.version(row);
-            labels[i] = (head >>> 16) | ((head >>> 8) & 3L) << 2 | (head & 0xffL) << 4;
-            time[i] = rows.time(row);
-            lat[i] = rows.latE7(row);
-            lon[i] = rows.lonE7(row);
-            east[i] = Float.floatToIntBits(rows.eastMps(row));
-            north[i] = Float.floatToIntBits(rows.northMps(row));
-            error[i] = Float.floatToIntBits(rows.errM(row));
-            altitude[i] = Float.floatToIntBits(rows.altM(row));
-            condition[i] = rows.condition(row);
-            identity[i] = Math.max(rows.identity(row), HASHED);
-            survivor[i] = head >>> 16 == Status.MERGED.ordinal() ? rows.mergedInto(row) : 0;
-        }
-        for (BitColumn column : columns) {
-            column.write(out, count);
-        }
+    private int first;
+    private int size;
+
+    RowBlock() {}
+
+    /** The number of the block's first row among all. */
+    public int first() {
+        return first;
     }
 
-    void read(ByteReader in, long[] words, int from, int count) {
-        for (BitColumn column : columns) {
-            column.read(in, count);
+    public int size() {
+        return size;
+    }
+
+    public long[] ids() {
+        long[] ids = highId.unpack();
+        long[] low = lowId.unpack();
+        for (int i = 0; i < size; i++) {
+            ids[i] = ids[i] << LOW_ID_BITS | low[i];
         }
-        for (int i = 0; i < count; i++) {
-            int at = (from + i) * TrackRows.WORDS;
-            int packed = (int) labels[i];
-            words[at + TrackRows.ID] = highId[i] << LOW_ID_BITS | lowId[i];
+        return ids;
+    }
+
+    public long[] versions() {
+        return version.unpack();
+    }
+
+    /** For {@link #status} and {@link #flags}. */
+    public long[] labels() {
+        return labels.unpack();
+    }
+
+    public long[] times() {
+        return time.unpack();
+    }
+
+    public long[] latsE7() {
+        return lat.unpack();
+    }
+
+    public long[] lonsE7() {
+        return lon.unpack();
+    }
+
+    /** Keys, or {@link #HASHED}. */
+    public long[] identities() {
+        return identity.unpack();
+    }
+
+    public float eastMps(int row) {
+        return Float.intBitsToFloat((int) east.get(row));
+    }
+
+    public float northMps(int row) {
+        return Float.intBitsToFloat((int) north.get(row));
+    }
+
+    public float altM(int row) {
+        return Float.intBitsToFloat((int) altitude.get(row));
+    }
+
+    public static Status status(long labels) {
+        return Status.of((int) labels & 3);
+    }
+
+    public static int flags(long labels) {
+        return (int) (labels >>> 4) & 0xff;
+    }
+
+    /**
+     * Overwrites some of the block's rows, given as bits, in a table of all rows. They get no memos and no texts.
+     */
+    void unpackInto(TrackRows rows, long wanted) {
+        long[] words = rows.words();
+        wanted &= BitColumn.all(size);
+        for (BitColumn column : columns) {
+            if (Long.bitCount(wanted) >= MANY_ROWS) {
+                column.unpack();
+            } else {
+                column.unpack(wanted);
+            }
+        }
+        for (long left = wanted; left != 0; left &= left - 1) {
+            int i = Long.numberOfTrailingZeros(left);
+            int at = (first + i) * TrackRows.WORDS;
+            int packed = (int) labels.values[i];
+            words[at + TrackRows.ID] = highId.values[i] << LOW_ID_BITS | lowId.values[i];
             words[at + TrackRows.HEAD] =
-                    TrackRows.head(version[i], packed & 3, (packed >>> 2) & 3, (packed >>> 4) & 0xff);
-            words[at + TrackRows.TIME] = condition[i] << TrackRows.TIME_BITS | time[i];
-            words[at + TrackRows.POSITION] = TrackRows.pair((int) lat[i], (int) lon[i]);
-            words[at + TrackRows.VELOCITY] = TrackRows.pair((int) east[i], (int) north[i]);
-            words[at + TrackRows.ERROR_AND_ALTITUDE] = TrackRows.pair((int) error[i], (int) altitude[i]);
-            words[at + TrackRows.IDENTITY] = identity[i];
-            words[at + TrackRows.MEMO] = survivor[i];
+                    TrackRows.head(version.values[i], packed & 3, (packed >>> 2) & 3, flags(packed));
+            words[at + TrackRows.TIME] = condition.values[i] << TrackRows.TIME_BITS | time.values[i];
+            words[at + TrackRows.POSITION] = pair(lat, lon, i);
+            words[at + TrackRows.VELOCITY] = pair(east, north, i);
+            words[at + TrackRows.ERROR_AND_ALTITUDE] = pair(error, altitude, i);
+            words[at + TrackRows.IDENTITY] = identity.values[i];
+            words[at + TrackRows.MEMO] = survivor.values[i];
             words[at + TrackRows.MEMO + 1] = 0;
             words[at + TrackRows.MEMO + 2] = 0;
             words[at + TrackRows.MEMO + 3] = 0;
         }
     }
 
-    private long[] add(BitColumn.Type type) {
-        columns[added] = new BitColumn(type);
-        return columns[added++].values;
+    void write(ByteWriter out, TrackRows rows, int from, int count) {
+        for (int i = 0; i < count; i++) {
+            int row = from + i;
+            int head = rows.labels(row);
+            highId.values[i] = rows.id(row) >>> LOW_ID_BITS;
+            lowId.values[i] = rows.id(row) & ((1 << LOW_ID_BITS) - 1);
+            version.values[i] = rows.version(row);
+            labels.values[i] = (head >>> 16) | ((head >>> 8) & 3L) << 2 | (head & 0xffL) << 4;
+            time.values[i] = rows.time(row);
+            lat.values[i] = rows.latE7(row);
+            lon.values[i] = rows.lonE7(row);
+            east.values[i] = Float.floatToIntBits(rows.eastMps(row));
+            north.values[i] = Float.floatToIntBits(rows.northMps(row));
+            error.values[i] = Float.floatToIntBits(rows.errM(row));
+            altitude.values[i] = Float.floatToIntBits(rows.altM(row));
+            condition.values[i] = rows.condition(row);
+            identity.values[i] = Math.max(rows.identity(row), HASHED);
+            survivor.values[i] = head >>> 16 == Status.MERGED.ordinal() ? rows.mergedInto(row) : 0;
+        }
+        for (BitColumn column : columns) {
+            column.write(out, count);
+        }
+    }
+
+    void open(ByteReader in, int from, int count) {
+        first = from;
+        size = count;
+        for (BitColumn column : columns) {
+            column.open(in, count);
+        }
+    }
+
+    private static long pair(BitColumn high, BitColumn low, int i) {
+        return TrackRows.pair((int) high.values[i], (int) low.values[i]);
+    }
+
+    private BitColumn add(BitColumn.Type type) {
+        columns[added] = new BitColumn(type, scratch);
+        return columns[added++];
     }
 }

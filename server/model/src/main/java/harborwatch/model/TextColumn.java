@@ -30,7 +30,15 @@ final class TextColumn {
         }
     }
 
+    interface Runs {
+        void accept(String value, int from, int to);
+    }
+
     static void readRuns(ByteReader in, String[] column, int rows) {
+        readRuns(in, rows, (value, from, to) -> Arrays.fill(column, from, to, value));
+    }
+
+    static void readRuns(ByteReader in, int rows, Runs runs) {
         String[] dictionary = new String[16];
         int known = 0;
         int row = 0;
@@ -44,7 +52,7 @@ final class TextColumn {
                 dictionary = known < dictionary.length ? dictionary : Arrays.copyOf(dictionary, known * 2);
                 dictionary[known++] = in.getString();
             }
-            Arrays.fill(column, row, row + length, dictionary[index]);
+            runs.accept(dictionary[index], row, row + length);
             row += length;
         }
     }

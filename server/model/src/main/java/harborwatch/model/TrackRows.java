@@ -209,7 +209,11 @@ public final class TrackRows {
 
     /** True if screens draw the track as an object: it is live or unconfirmed. */
     public boolean isOnScreen(int row) {
-        return status(row) == Status.LIVE || isUnconfirmed(row);
+        return isOnScreen(status(row), flags(row));
+    }
+
+    public static boolean isOnScreen(Status status, int flags) {
+        return status == Status.LIVE || (flags & FLAG_UNCONFIRMED) != 0;
     }
 
     /** Before 0.5.0, only a bit of the first memo format told this. */

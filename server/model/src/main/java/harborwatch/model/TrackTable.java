@@ -1,6 +1,9 @@
 package harborwatch.model;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 
 /** The newest row of each track, by id. */
 public final class TrackTable {
@@ -34,23 +37,30 @@ public final class TrackTable {
 
     /** Takes in changed rows. A track that has ended or merged leaves the table. */
     public void apply(TrackRows changes) {
+        apply(changes, IntArrayList.wrap(IntStream.range(0, changes.size()).toArray()), _ -> {});
+    }
+
+    /** The same for some of the rows. It also tells the ids of those that leave. */
+    public void apply(TrackRows changes, IntArrayList changedRows, LongConsumer finished) {
+        int[] changed = changedRows.elements();
         // Looking all up first lets the processor wait for many cache misses at once.
-        int[] known = new int[changes.size()];
-        for (int row = 0; row < known.length; row++) {
-            known[row] = rowById.get(changes.id(row));
+        int[] known = new int[changedRows.size()];
+        for (int i = 0; i < known.length; i++) {
+            known[i] = rowById.get(changes.id(changed[i]));
         }
-        int finished = 0;
-        for (int row = 0; row < known.length; row++) {
-            if (changes.status(row).isFinal()) {
-                known[finished++] = row;
-            } else if (known[row] == ABSENT) {
-                put(changes, row);
+        int leaving = 0;
+        for (int i = 0; i < known.length; i++) {
+            if (changes.status(changed[i]).isFinal()) {
+                known[leaving++] = changed[i];
+            } else if (known[i] == ABSENT) {
+                put(changes, changed[i]);
             } else {
-                rows.update(known[row], changes, row);
+                rows.update(known[i], changes, changed[i]);
             }
         }
-        for (int i = 0; i < finished; i++) {
+        for (int i = 0; i < leaving; i++) {
             remove(changes.id(known[i]));
+            finished.accept(changes.id(known[i]));
         }
     }
 

@@ -74,7 +74,7 @@ public sealed interface UpdateFrame {
                 new Updates(
                         in.getVarintAsInt(),
                         in.getVarint(),
-                        isCompact ? PackedRows.readPublished(in, new TrackRows(0)) : TrackRows.read(in),
+                        isCompact ? PackedRows.readPublished(in) : TrackRows.read(in),
                         Lineage.read(in));
             case Cursor.TAG -> new Cursor(in.getString(), isCompact ? in.getVarint() : 0);
             default -> throw new FormatException("an update frame has the unknown type " + tag);

@@ -1,7 +1,8 @@
 package harborwatch.api.monitoring;
 
+import harborwatch.model.RowBlock;
+import harborwatch.model.RowPicker;
 import harborwatch.model.Status;
-import harborwatch.model.TrackRows;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.CommitBatch;
 import harborwatch.stream.commit.LogPosition;
@@ -9,6 +10,7 @@ import harborwatch.stream.shard.CommitListener;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /** Reads what the shards publish, apart from the code that wrote it, and counts signs of a broken promise. */
@@ -42,10 +44,11 @@ public final class PromiseWatch {
     private final class Replica implements CommitListener {
         private final BooleanSupplier isWorker;
         /** Twice the version, plus one if the track is live. */
-        private final Long2LongOpenHashMap lastSeen = new Long2LongOpenHashMap();
+        private final Long2LongOpenHashMap lastSeen = new Long2LongOpenHashMap(16, 0.5f);
 
         private final Long2LongOpenHashMap liveSince = new Long2LongOpenHashMap();
         private final CommitBatch unchecked = new CommitBatch(this::check);
+        private final RowPicker picker = new RowPicker();
         private long epoch;
 
         Replica(BooleanSupplier isWorker) {
@@ -66,12 +69,21 @@ public final class PromiseWatch {
             unchecked.add(commit);
         }
 
-        private void check(Commit commit, TrackRows rows) {
-            for (int row = 0; row < rows.size(); row++) {
-                check(rows, row, commit.logTime());
+        private void check(List<Commit> commits) {
+            for (Commit commit : commits) {
+                picker.skim(commit.rows(), block -> check(block, commit.logTime()));
+                for (long id : commit.released()) {
+                    forget(id);
+                }
             }
-            for (long id : commit.released()) {
-                forget(id);
+        }
+
+        private void check(RowBlock block, long logTime) {
+            long[] ids = block.ids();
+            long[] versions = block.versions();
+            long[] labels = block.labels();
+            for (int i = 0; i < block.size(); i++) {
+                check(ids[i], versions[i], RowBlock.status(labels[i]), logTime);
             }
         }
 
@@ -82,12 +94,10 @@ public final class PromiseWatch {
             liveSince.clear();
         }
 
-        private void check(TrackRows tracks, int row, long logTime) {
-            long id = tracks.id(row);
-            Status status = tracks.status(row);
-            long before = lastSeen.put(id, 2 * tracks.version(row) + (status == Status.LIVE ? 1 : 0));
+        private void check(long id, long version, Status status, long logTime) {
+            long before = lastSeen.put(id, 2 * version + (status == Status.LIVE ? 1 : 0));
             boolean wasLive = before % 2 == 1;
-            if (before != 0 && tracks.version(row) <= before / 2) {
+            if (before != 0 && version <= before / 2) {
                 versionRegressions.inc();
             }
             if (status == Status.LIVE && !wasLive) {

@@ -1,13 +1,12 @@
 package harborwatch.stream.commit;
 
-import harborwatch.model.TrackRows;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /**
- * Holds commits back from a table of tracks, and applies them together and in order. Between two commits the table
- * falls out of the processor's cache, so a track that is updated several times in a batch misses it only once.
+ * Holds commits back from a table of tracks, and applies them together and in order. A track is updated several
+ * times in a batch, and the table needs only its last row whole.
  * Whoever reads the table calls {@link #flush} first.
  */
 public final class CommitBatch {
@@ -18,14 +17,13 @@ public final class CommitBatch {
 
     private static final int LIGHT_ROWS = 1_024;
 
-    private final BiConsumer<Commit, TrackRows> table;
-    private final TrackRows unpacked = new TrackRows();
+    private final Consumer<List<Commit>> table;
     private final List<Commit> held = new ArrayList<>();
     private int rows;
     private long flushedLogTime;
 
-    /** {@code table} is given each commit with its rows, which it must not keep. */
-    public CommitBatch(BiConsumer<Commit, TrackRows> table) {
+    /** {@code table} is given the commits in order, in a list that it must not keep. */
+    public CommitBatch(Consumer<List<Commit>> table) {
         this.table = table;
     }
 
@@ -47,9 +45,9 @@ public final class CommitBatch {
     }
 
     public void flush() {
-        for (Commit commit : held) {
-            table.accept(commit, commit.rows().unpackInto(unpacked));
-            flushedLogTime = commit.logTime();
+        if (!held.isEmpty()) {
+            table.accept(held);
+            flushedLogTime = held.getLast().logTime();
         }
         held.clear();
         rows = 0;

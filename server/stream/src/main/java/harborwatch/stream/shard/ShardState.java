@@ -5,17 +5,15 @@ import harborwatch.model.ByteWriter;
 import harborwatch.model.CellMap;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
-import harborwatch.model.TrackTable;
 import harborwatch.stream.commit.Cargo;
 import harborwatch.stream.commit.Commit;
-import harborwatch.stream.commit.CommitBatch;
+import harborwatch.stream.commit.CommittedTracks;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.Ledger;
 import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.commit.Transfer;
 import harborwatch.stream.shard.ShardSnapshot.InTransit;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Objects;
@@ -24,13 +22,7 @@ import java.util.Objects;
 final class ShardState {
     private static final int VERSION = 1;
 
-    private static final int MAX_RECENTLY_FINISHED = 1 << 16;
-
-    private final TrackTable tracks = new TrackTable();
-    private final CommitBatch unapplied = new CommitBatch(this::applyTracks);
-
-    /** In no checkpoint, so each replica knows only those that it has seen. */
-    private final LongArrayList recentlyFinished = new LongArrayList();
+    private final CommittedTracks tracks = new CommittedTracks();
 
     final IdSet savedIds = new IdSet();
     final Outbox outbox = new Outbox();
@@ -51,7 +43,7 @@ final class ShardState {
     }
 
     void apply(Commit commit) {
-        unapplied.add(commit);
+        tracks.add(commit);
         Ledger ledger = commit.ledger();
         applyLedger(ledger);
         ownershipRevision = ledger.ownership() == null
@@ -66,20 +58,17 @@ final class ShardState {
 
     /** The newest row of each track. The table itself, not a copy. */
     TrackRows tracks() {
-        unapplied.flush();
         return tracks.rows();
     }
 
     /** The latest tracks to have ended or merged here. */
     LongList recentlyFinished() {
-        unapplied.flush();
-        return recentlyFinished;
+        return tracks.recentlyFinished();
     }
 
     /** On a busy shard, as of up to two seconds ago. */
     int liveTracks() {
-        unapplied.flushIfLight();
-        TrackRows rows = tracks.rows();
+        TrackRows rows = tracks.recentRows();
         int live = 0;
         for (int row = 0; row < rows.size(); row++) {
             live += rows.status(row) == Status.LIVE ? 1 : 0;
@@ -120,24 +109,9 @@ final class ShardState {
         state.epoch = in.getVarint();
         state.logTime = in.getLong();
         state.dependencies = ShardCounters.read(in);
-        state.tracks.apply(TrackRows.read(in));
+        state.tracks.restore(TrackRows.read(in));
         state.applyLedger(Ledger.read(in));
         return state;
-    }
-
-    private void applyTracks(Commit commit, TrackRows rows) {
-        tracks.apply(rows);
-        for (int row = 0; row < rows.size(); row++) {
-            if (rows.status(row).isFinal()) {
-                recentlyFinished.add(rows.id(row));
-            }
-        }
-        if (recentlyFinished.size() > MAX_RECENTLY_FINISHED) {
-            recentlyFinished.removeElements(0, recentlyFinished.size() - MAX_RECENTLY_FINISHED / 2);
-        }
-        for (long id : commit.released()) {
-            tracks.remove(id);
-        }
     }
 
     private void applyLedger(Ledger ledger) {
