@@ -101,7 +101,10 @@ final class Contributors {
 
     List<Contribution> of(int slot) {
         var all = new ArrayList<Contribution>();
-        for (long entry : entriesOf(slot)) {
+        long[] found = entriesOf(slot);
+        // By the sensors' numbers, which are the same after a restart.
+        Arrays.sort(found);
+        for (long entry : found) {
             all.add(new Contribution(
                     names.get((int) (entry >> SENSOR_SHIFT) - 1),
                     (int) ((entry >> FIELD_BITS) & FIELD),
@@ -133,7 +136,6 @@ final class Contributors {
         }
     }
 
-    /** In the order of the sensors' numbers, which is the same after a restart. */
     private long[] entriesOf(int slot) {
         settle(slot >>> GROUP_BITS);
         LongArrayList more = further.get(slot);
@@ -146,7 +148,6 @@ final class Contributors {
         for (int i = 0; more != null && i < more.size(); i++) {
             found[count++] = more.getLong(i);
         }
-        Arrays.sort(found, 0, count);
         return Arrays.copyOf(found, count);
     }
 

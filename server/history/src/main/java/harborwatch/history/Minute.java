@@ -8,6 +8,7 @@ import harborwatch.model.RowBlock;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackTable;
+import harborwatch.stream.commit.Commit;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -127,15 +128,16 @@ final class Minute {
     }
 
     /** Takes what {@link #slotOf} gave, and returns the track's slot. */
-    int record(int slot, TrackRows updates, int row, long epoch) {
+    int record(int slot, TrackRows updates, int row, Commit commit) {
         boolean isMeasured = isMeasured(updates, row);
         if (slot == TrackTable.ABSENT) {
             newest.put(updates, row);
             slot = slotOf(updates.id(row));
             slots.addElements(slots.size(), EMPTY_SLOT, 0, rows().size() * EMPTY_SLOT.length - slots.size());
         } else {
-            // A track that falls silent keeps its last reported position, though that was not due.
-            if (!isMeasured && isNewestUnkept(slot)) {
+            // A track that falls silent keeps its last reported position, though that was not due. Earlier releases
+            // did not do so, and a replay of their records must give the minute that they may have stored.
+            if (!isMeasured && isNewestUnkept(slot) && !commit.isOld()) {
                 keep(slot * EMPTY_SLOT.length, Point.of(rows(), slot));
             }
             if (rows().identity(slot) != updates.identity(row)) {
@@ -144,7 +146,7 @@ final class Minute {
             rows().update(slot, updates, row);
         }
         int at = slot * EMPTY_SLOT.length;
-        slots.elements()[at + EPOCH] = Math.toIntExact(epoch);
+        slots.elements()[at + EPOCH] = Math.toIntExact(commit.epoch());
         slots.elements()[at + USUAL_IDENTITY] = isMeasured ? shortened(updates.identity(row)) : UNUSUAL;
         slots.elements()[at + SKIMMED_AT] = NONE;
         if (isMeasured && isDue(at, updates.time(row), updates.latE7(row), updates.lonE7(row))) {
@@ -154,10 +156,10 @@ final class Minute {
     }
 
     /** Takes a point that late reports have added or corrected. It replaces those near it, when the chunk is made. */
-    void revise(TrackRows updates, int row, long epoch, Point point) {
+    void revise(TrackRows updates, int row, Commit commit, Point point) {
         int slot = slotOf(updates.id(row));
         if (slot == TrackTable.ABSENT) {
-            slot = record(slot, updates, row, epoch);
+            slot = record(slot, updates, row, commit);
         }
         append(slot * EMPTY_SLOT.length, ~offset(point.time()), point);
     }

@@ -122,7 +122,7 @@ final class Recorder {
         Minute minute = isOlder ? filing.older : filing.newer;
         int known = skimmed >= 0 ? skimmed >> 1 : minute.slotOf(updates.id(row));
         boolean mayBeNew = known == TrackTable.ABSENT || !minute.rows().wasEverShown(known);
-        int slot = minute.record(known, updates, row, filing.commit.epoch());
+        int slot = minute.record(known, updates, row, filing.commit);
         if (mayBeNew) {
             for (Contribution early : unshown.forget(updates.id(row))) {
                 minute.contributors.add(slot, early);
@@ -162,7 +162,7 @@ final class Recorder {
             long number = Minute.of(point.time());
             if (number == filing.older.number || number == filing.newer.number) {
                 (number == filing.older.number ? filing.older : filing.newer)
-                        .revise(updates, revisions.trackRow(at), filing.commit.epoch(), point);
+                        .revise(updates, revisions.trackRow(at), filing.commit, point);
             }
         }
     }

@@ -38,7 +38,7 @@ public final class ShardHistory implements CommitListener {
     final int shard;
     private final ToIntFunction<Timeline> oldestEraToKeep;
     private final LongSupplier observationsFitFrom;
-    private final CommitBatch unrecorded = new CommitBatch(this::record);
+    private final CommitBatch unrecorded = new CommitBatch(this::record, 0.5);
     private OpenMinutes open;
     private Timeline timeline = new Timeline(0);
     private volatile long newestSequence;

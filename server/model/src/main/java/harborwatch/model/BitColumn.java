@@ -34,6 +34,7 @@ final class BitColumn {
     private long least;
     private long mask;
     private boolean isFull;
+    private boolean isRounded;
 
     enum Type {
         REQUIRED(0),
@@ -55,7 +56,8 @@ final class BitColumn {
         this.type = type;
     }
 
-    void write(ByteWriter out, int rows) {
+    /** Floats that are not {@code rounded} keep their bits. */
+    void write(ByteWriter out, int rows, boolean rounded) {
         long mask = type == Type.REQUIRED ? all(rows) : gatherPresent(rows);
         if (mask == 0) {
             out.putByte(NONE_PRESENT);
@@ -63,7 +65,7 @@ final class BitColumn {
         }
         long[] dense = type == Type.REQUIRED ? values : present;
         int count = Long.bitCount(mask);
-        for (int i = 0; type == Type.FLOAT && i < count; i++) {
+        for (int i = 0; rounded && type == Type.FLOAT && i < count; i++) {
             dense[i] = (long) Math.rint(Float.intBitsToFloat((int) dense[i]) * UNITS);
         }
         long least = dense[0];
@@ -83,7 +85,9 @@ final class BitColumn {
     }
 
     /** Passes over the column, whose values can then be had all together or one by one. */
-    void open(ByteReader in, int rows) {
+    @SuppressWarnings("ReferenceEquality")
+    void open(ByteReader in, int rows, boolean rounded) {
+        isRounded = rounded && type == Type.FLOAT;
         int head = in.getByte();
         width = head == NONE_PRESENT ? 0 : head & ~HAS_MASK;
         if (width > WIDEST_PACKED && width != Long.SIZE) {
@@ -111,7 +115,7 @@ final class BitColumn {
         for (int i = 0; i < count; i++) {
             dense[i] = presentAt(i);
         }
-        for (int i = 0; type == Type.FLOAT && i < count; i++) {
+        for (int i = 0; isRounded && i < count; i++) {
             dense[i] = floatBits(dense[i]);
         }
         if (!isFull) {
@@ -127,7 +131,7 @@ final class BitColumn {
         }
         for (long left = rows & mask; left != 0; left &= left - 1) {
             long value = presentAt(Long.bitCount(mask & ~left & (left - 1)));
-            values[Long.numberOfTrailingZeros(left)] = type == Type.FLOAT ? floatBits(value) : value;
+            values[Long.numberOfTrailingZeros(left)] = isRounded ? floatBits(value) : value;
         }
     }
 
@@ -137,7 +141,7 @@ final class BitColumn {
             return type.absent;
         }
         long value = presentAt(Long.bitCount(mask & ((1L << row) - 1)));
-        return type == Type.FLOAT ? floatBits(value) : value;
+        return isRounded ? floatBits(value) : value;
     }
 
     private long presentAt(int index) {

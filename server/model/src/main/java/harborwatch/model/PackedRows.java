@@ -24,23 +24,34 @@ public final class PackedRows {
     private final ByteBuffer published;
     private final ByteBuffer memos;
     private final int size;
+    private final boolean isRounded;
     private volatile @Nullable TrackRows unpacked;
 
-    private PackedRows(ByteBuffer published, ByteBuffer memos) {
-        this.published = published;
-        this.memos = memos;
+    private PackedRows(ByteReader in, boolean isRounded) {
+        this.isRounded = isRounded;
+        published = in.take(in.getInt());
+        memos = in.take(in.getInt());
         size = new ByteReader(published).getVarintAsInt();
     }
 
     public static PackedRows of(TrackRows rows) {
+        return of(rows, true);
+    }
+
+    /** For the rows of a release before 0.5.0, which must come out as that release published and stored them. */
+    public static PackedRows unrounded(TrackRows rows) {
+        return of(rows, false);
+    }
+
+    private static PackedRows of(TrackRows rows, boolean rounded) {
         var out = new ByteWriter(256 + 32 * rows.size());
-        write(out, rows);
-        return take(new ByteReader(out.view()));
+        write(out, rows, rounded);
+        return new PackedRows(new ByteReader(out.view()), rounded);
     }
 
     /** Takes what {@link #write} wrote, without a copy and without unpacking it. */
     public static PackedRows take(ByteReader in) {
-        return new PackedRows(in.take(in.getInt()), in.take(in.getInt()));
+        return new PackedRows(in, true);
     }
 
     public static TrackRows read(ByteReader in) {
@@ -48,11 +59,15 @@ public final class PackedRows {
     }
 
     public static void write(ByteWriter out, TrackRows rows) {
+        write(out, rows, true);
+    }
+
+    private static void write(ByteWriter out, TrackRows rows, boolean rounded) {
         int section = out.beginSection();
         out.putVarint(rows.size());
         var block = new RowBlock();
         for (int from = 0; from < rows.size(); from += RowBlock.ROWS) {
-            block.write(out, rows, from, Math.min(RowBlock.ROWS, rows.size() - from));
+            block.write(out, rows, from, Math.min(RowBlock.ROWS, rows.size() - from), rounded);
         }
         rows.writeTexts(out);
         out.endSection(section);
@@ -86,7 +101,7 @@ public final class PackedRows {
     /** {@code wanted} has a word of bits for each block, from {@code firstWord} on. */
     void unpackInto(TrackRows rows, RowBlock block, long[] wanted, int firstWord) {
         var in = new ByteReader(published);
-        readBlocks(in, in.getVarintAsInt(), rows, block, wanted, firstWord);
+        readBlocks(in, in.getVarintAsInt(), isRounded, rows, block, wanted, firstWord);
         long[] words = rows.words();
         in = new ByteReader(memos);
         for (int from = 0; from < size; from += RowBlock.ROWS) {
@@ -106,7 +121,7 @@ public final class PackedRows {
         var in = new ByteReader(published);
         in.getVarint();
         for (int from = 0; from < size; from += RowBlock.ROWS) {
-            block.open(in, from, Math.min(RowBlock.ROWS, size - from));
+            block.open(in, from, Math.min(RowBlock.ROWS, size - from), isRounded);
             visitor.accept(block);
         }
     }
@@ -123,7 +138,7 @@ public final class PackedRows {
 
     /** The rows without their memos. */
     ByteBuffer published() {
-        return published;
+        return isRounded ? published : of(unpacked()).published;
     }
 
     /** Reads what {@link #published} gave. */
@@ -133,15 +148,15 @@ public final class PackedRows {
             throw new FormatException("the data is too short for " + size + " rows");
         }
         var rows = new TrackRows(size);
-        readBlocks(in, size, rows, new RowBlock(), everyRow(size), 0);
+        readBlocks(in, size, true, rows, new RowBlock(), everyRow(size), 0);
         return rows;
     }
 
     private static void readBlocks(
-            ByteReader in, int size, TrackRows rows, RowBlock block, long[] wanted, int firstWord) {
+            ByteReader in, int size, boolean rounded, TrackRows rows, RowBlock block, long[] wanted, int firstWord) {
         rows.overwrite(size);
         for (int from = 0; from < size; from += RowBlock.ROWS) {
-            block.open(in, from, Math.min(RowBlock.ROWS, size - from));
+            block.open(in, from, Math.min(RowBlock.ROWS, size - from), rounded);
             block.unpackInto(rows, wanted[firstWord + from / RowBlock.ROWS]);
         }
         rows.readTexts(in);

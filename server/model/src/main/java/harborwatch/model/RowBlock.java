@@ -136,7 +136,7 @@ public final class RowBlock {
         }
     }
 
-    void write(ByteWriter out, TrackRows rows, int from, int count) {
+    void write(ByteWriter out, TrackRows rows, int from, int count, boolean rounded) {
         for (int i = 0; i < count; i++) {
             int row = from + i;
             int head = rows.labels(row);
@@ -156,15 +156,15 @@ public final class RowBlock {
             survivor.values[i] = head >>> 16 == Status.MERGED.ordinal() ? rows.mergedInto(row) : 0;
         }
         for (BitColumn column : columns) {
-            column.write(out, count);
+            column.write(out, count, rounded);
         }
     }
 
-    void open(ByteReader in, int from, int count) {
+    void open(ByteReader in, int from, int count, boolean rounded) {
         first = from;
         size = count;
         for (BitColumn column : columns) {
-            column.open(in, count);
+            column.open(in, count, rounded);
         }
     }
 

@@ -21,11 +21,12 @@ public sealed interface UpdateFrame {
             if (version == FIXED_ROWS) {
                 return withFixedRows(shard, epoch, rows.unpackInto(new TrackRows(0)), lineage);
             }
-            int bytes = rows.published().remaining() + lineage.remaining();
+            ByteBuffer published = rows.published();
+            int bytes = published.remaining() + lineage.remaining();
             return end(begin(COMPACT, TAG, bytes)
                     .putVarint(shard)
                     .putVarint(epoch)
-                    .putBytes(rows.published())
+                    .putBytes(published)
                     .putBytes(lineage));
         }
 

@@ -45,6 +45,16 @@ class PackedRowsTest {
     }
 
     @Test
+    void anEarlierReleasesRowsAreNotRounded() {
+        var rows = new TrackRows();
+        for (int i = 0; i < 200; i++) {
+            rows.setVelocity(rows.add(i), random.nextFloat(-300, 300), i % 3 == 0 ? Float.NaN : random.nextFloat());
+        }
+
+        assertThat(plain(PackedRows.unrounded(rows).unpacked())).isEqualTo(plain(rows));
+    }
+
+    @Test
     void aTableKeepsTheLastMemoOfATrack() {
         var changes = new TrackRows();
         changes.setMemo(changes.add(7), 3, 99);

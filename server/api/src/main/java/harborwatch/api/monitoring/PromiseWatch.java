@@ -47,7 +47,7 @@ public final class PromiseWatch {
         private final Long2LongOpenHashMap lastSeen = new Long2LongOpenHashMap(16, 0.5f);
 
         private final Long2LongOpenHashMap liveSince = new Long2LongOpenHashMap();
-        private final CommitBatch unchecked = new CommitBatch(this::check);
+        private final CommitBatch unchecked = new CommitBatch(this::check, 0.25);
         private final RowPicker picker = new RowPicker();
         private long epoch;
 

@@ -27,6 +27,9 @@ public final class ObservationStore {
     /** A finished segment is stored a little at each commit, so that the replica's thread is never held long. */
     private static final int LANES_PER_COMMIT = 4;
 
+    /** The lanes' ends leave the processor's cache between two commits. */
+    private static final int PARTS_AT_ONCE = 16;
+
     private static final Segment NONE = new Segment(0, 0, 0, Span.EMPTY, 0);
 
     private final KeyValueStore store;
@@ -36,6 +39,7 @@ public final class ObservationStore {
     private Segment open = NONE;
     private ByteWriter[] openLanes = Lanes.empty();
 
+    private final List<SegmentPart> waiting = new ArrayList<>();
     private @Nullable Unwritten unwritten;
     private int nextLane;
 
@@ -78,19 +82,17 @@ public final class ObservationStore {
 
     public void add(SegmentPart part, Commit commit) {
         if (part.begins()) {
+            appendWaiting();
             if (!open.span().isEmpty()) {
                 store(open, view().openLanes());
             }
             begin(commit);
         }
         synchronized (this) {
-            long bytes = open.bytes() + part.appendTo(openLanes);
-            open = new Segment(
-                    open.number(),
-                    open.startedAt(),
-                    open.completeFrom(),
-                    open.span().union(part.span()),
-                    bytes);
+            waiting.add(part);
+            if (part.begins() || waiting.size() == PARTS_AT_ONCE) {
+                appendWaiting();
+            }
         }
     }
 
@@ -126,6 +128,7 @@ public final class ObservationStore {
     }
 
     public synchronized long bytes() {
+        appendWaiting();
         return storedBytes + open.bytes();
     }
 
@@ -160,6 +163,7 @@ public final class ObservationStore {
     }
 
     public synchronized void write(ByteWriter out) {
+        appendWaiting();
         writeLanes(Lanes.COUNT);
         open.write(out.putVarint((stored.isEmpty() ? open : stored.getFirst()).number()));
         for (ByteWriter lane : openLanes) {
@@ -170,6 +174,7 @@ public final class ObservationStore {
     /** A checkpoint from before observations were kept has ended by now. A replay writes any later segments again. */
     public synchronized void restore(ByteReader in) {
         unwritten = null;
+        waiting.clear();
         boolean present = in.remaining() > 0;
         long first = present ? in.getVarint() : 0;
         open = present ? Segment.read(in) : NONE;
@@ -181,12 +186,26 @@ public final class ObservationStore {
     }
 
     synchronized View view() {
+        appendWaiting();
         return new View(
                 store,
                 stored,
                 open,
                 Arrays.stream(openLanes).map(ByteWriter::view).toArray(ByteBuffer[]::new),
                 unwritten);
+    }
+
+    private synchronized void appendWaiting() {
+        for (SegmentPart part : waiting) {
+            long bytes = open.bytes() + part.appendTo(openLanes);
+            open = new Segment(
+                    open.number(),
+                    open.startedAt(),
+                    open.completeFrom(),
+                    open.span().union(part.span()),
+                    bytes);
+        }
+        waiting.clear();
     }
 
     private void store(Segment segment, ByteBuffer[] lanes) {

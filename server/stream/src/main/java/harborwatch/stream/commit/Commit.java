@@ -93,7 +93,7 @@ public record Commit(
         long skipped = version == FIRST_VERSION ? 0 : in.getVarint();
         long logTime = in.getLong();
         ShardCounters dependencies = ShardCounters.read(in);
-        PackedRows rows = version == FIRST_VERSION ? PackedRows.of(TrackRows.read(in)) : PackedRows.take(in);
+        PackedRows rows = version == FIRST_VERSION ? PackedRows.unrounded(TrackRows.read(in)) : PackedRows.take(in);
         long[] released = new long[in.getCount()];
         in.getLongs(released, released.length);
         ByteBuffer lineage = in.take(in.getInt());
@@ -120,6 +120,11 @@ public record Commit(
     /** Unpacks the rows, and keeps them with the commit. What reads every commit uses {@link PackedRows#unpackInto}. */
     public TrackRows tracks() {
         return rows.unpacked();
+    }
+
+    /** True if a release before 0.5.0 wrote the record. */
+    public boolean isOld() {
+        return entry.hasRemaining() && entry.get(entry.position()) == FIRST_VERSION;
     }
 
     public Revisions revisions() {

@@ -12,27 +12,30 @@ import java.util.function.Consumer;
 public final class CommitBatch {
     // These bound the pause that a flush causes, and what a collection finds alive.
     private static final long MAX_SPAN_MS = 2_000;
-    private static final int MAX_ROWS = 65_536;
+    private static final int MAX_ROWS = 131_072;
     private static final int MAX_COMMITS = 128;
 
     private static final int LIGHT_ROWS = 1_024;
 
     private final Consumer<List<Commit>> table;
     private final List<Commit> held = new ArrayList<>();
+    private final long phaseMs;
     private int rows;
     private long flushedLogTime;
 
-    /** {@code table} is given the commits in order, in a list that it must not keep. */
-    public CommitBatch(Consumer<List<Commit>> table) {
+    /**
+     * @param table is given the commits in order, in a list that it must not keep
+     * @param phase from 0 to 1: the tables of one replica take turns, so that their pauses do not add up
+     */
+    public CommitBatch(Consumer<List<Commit>> table, double phase) {
         this.table = table;
+        phaseMs = Math.round(phase * MAX_SPAN_MS);
     }
 
     public void add(Commit commit) {
         held.add(commit);
         rows += commit.rows().size();
-        if (rows >= MAX_ROWS
-                || held.size() >= MAX_COMMITS
-                || Math.abs(commit.logTime() - flushedLogTime) >= MAX_SPAN_MS) {
+        if (rows >= MAX_ROWS || held.size() >= MAX_COMMITS || turnAt(commit.logTime()) != turnAt(flushedLogTime)) {
             flush();
         }
     }
@@ -51,5 +54,9 @@ public final class CommitBatch {
         }
         held.clear();
         rows = 0;
+    }
+
+    private long turnAt(long logTime) {
+        return Math.floorDiv(logTime + phaseMs, MAX_SPAN_MS);
     }
 }

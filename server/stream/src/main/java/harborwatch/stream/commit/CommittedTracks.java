@@ -18,7 +18,7 @@ public final class CommittedTracks {
     private static final int MAX_RECENTLY_FINISHED = 1 << 16;
 
     private final TrackTable table = new TrackTable();
-    private final CommitBatch unapplied = new CommitBatch(this::apply);
+    private final CommitBatch unapplied = new CommitBatch(this::apply, 0);
     private final RowPicker picker = new RowPicker();
     private final LongOpenHashSet seen = new LongOpenHashSet(16, 0.5f);
     private final LongArrayList recentlyFinished = new LongArrayList();

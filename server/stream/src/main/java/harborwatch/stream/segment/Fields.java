@@ -37,6 +37,7 @@ final class Fields {
     static final int ALL = (1 << KIND_SHIFT) - 1;
 
     static final int OF_SENSOR = 1 << ERR | 1 << ERR_AXIS | 1 << ERR_MINOR | 1 << SCAN | 1 << SHAPE | 1 << ERR_ALT;
+    static final int OF_TRACK = ALL & ~OF_SENSOR;
 
     // The last values of a sensor in a lane, or of a track, take a cache line. A track's first two words are free.
     static final int SENSOR_WORDS = 8;

@@ -45,7 +45,7 @@ public final class LaneReader {
                 Fields.latE7(before) + (int) in.getSignedVarint(), Fields.lonE7(before) + (int) in.getSignedVarint());
         ofTracks[track + Fields.TRACK_POSITION] = position;
         readFields(changed & Fields.OF_SENSOR, ofSensors, sensor);
-        readFields(changed & ~Fields.OF_SENSOR, ofTracks, track);
+        readFields(changed & Fields.OF_TRACK, ofTracks, track);
         if (((changed >> Fields.IDENTITY) & 1) != 0 && Identity.needsText(value(Fields.IDENTITY))) {
             identityTexts.set(trackNumber, in.getString());
         }

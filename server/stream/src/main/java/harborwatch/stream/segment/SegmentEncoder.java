@@ -97,12 +97,16 @@ public final class SegmentEncoder {
         int[] shapes = new int[rows.size()];
         Fields.findShapes(rows, shapes);
         tracks.reserve(rows.size());
+        // Also brings the lanes back into the cache, all at once.
+        for (ByteWriter lane : added) {
+            lane.room(MAX_OBSERVATION_BYTES);
+        }
         long earliest = Long.MAX_VALUE;
         long latest = Long.MIN_VALUE;
         for (int from = 0, to; from < shapes.length; from = to) {
             to = endOfRun(rows, from);
             Sensor sensor = sensors.computeIfAbsent(rows.sensor[from], name -> new Sensor(name, sensors.size()));
-            prefetch(sensor, trackIds, from, to);
+            prefetch(sensor, trackIds, shapes[from], from, to);
             for (int row = from; row < to; row++) {
                 add(rows, row, shapes[row], sensor, trackIds[row]);
                 earliest = Math.min(earliest, rows.time[row]);
@@ -123,14 +127,15 @@ public final class SegmentEncoder {
     }
 
     /** The tables have left the cache since the last step. Reading them in a short loop first overlaps the misses. */
-    private void prefetch(Sensor sensor, long[] trackIds, int from, int to) {
+    private void prefetch(Sensor sensor, long[] trackIds, int firstShape, int from, int to) {
+        int lastWord = (firstShape & Fields.OF_TRACK) == 0 ? Fields.TRACK_POSITION : Fields.TRACK_WORDS - 1;
         long[] ofTracks = tracks.words;
         long[] ofSensor = ofSensors;
         long sum = 0;
         for (int row = from; row < to; row++) {
             int track = tracks.home(trackIds[row]);
             int inLane = sensor.placeByLane[Lanes.dataLane(trackIds[row])];
-            sum += ofTracks[track] + ofTracks[track + Fields.TRACK_WORDS - 1];
+            sum += ofTracks[track] + ofTracks[track + lastWord];
             sum += ofSensor[inLane] + ofSensor[inLane + Fields.SENSOR_WORDS - 1];
         }
         prefetched = sum;
@@ -159,7 +164,7 @@ public final class SegmentEncoder {
         ofTrack[track + Fields.TRACK_POSITION] = position;
         lanes[lane].position = position;
         at = writeFields(out, at, changed & Fields.OF_SENSOR, ofSensor, sensor);
-        added[lane].extendTo(writeFields(out, at, changed & ~Fields.OF_SENSOR, ofTrack, track));
+        added[lane].extendTo(writeFields(out, at, changed & Fields.OF_TRACK, ofTrack, track));
         if (((changed >> Fields.IDENTITY) & 1) != 0) {
             index(rows.identity[row], lane);
             if (Identity.needsText(rows.identity[row])) {
@@ -178,7 +183,7 @@ public final class SegmentEncoder {
     }
 
     private int changedOfTrack(Observations rows, int row, int shape, long[] last, int at) {
-        if ((shape & Fields.ALL & ~Fields.OF_SENSOR) == 0) {
+        if ((shape & Fields.OF_TRACK) == 0) {
             return 0;
         }
         return shape

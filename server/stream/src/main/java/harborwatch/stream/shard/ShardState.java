@@ -24,6 +24,8 @@ final class ShardState {
 
     private final CommittedTracks tracks = new CommittedTracks();
 
+    private int checkpointBytes = 1 << 10;
+
     final IdSet savedIds = new IdSet();
     final Outbox outbox = new Outbox();
     LogPosition position = LogPosition.START;
@@ -89,7 +91,7 @@ final class ShardState {
 
     /** The whole state, written as the one record that would build it from nothing. */
     byte[] checkpoint() {
-        ByteWriter out = new ByteWriter(1 << 20).putByte(VERSION);
+        ByteWriter out = new ByteWriter(checkpointBytes + checkpointBytes / 4).putByte(VERSION);
         out.putLong(position.index())
                 .putVarint(position.sequence())
                 .putVarint(epoch)
@@ -98,6 +100,7 @@ final class ShardState {
         tracks().write(out);
         new Ledger(tracksBorn, savedIds, outbox.transfers(), received, outbox.delivered(), ownership, sensorModels)
                 .write(out);
+        checkpointBytes = out.size();
         return out.toBytes();
     }
 
