@@ -8,6 +8,8 @@ import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.net.JdkSSLEngineOptions;
+import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.ext.web.Router;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -103,6 +105,8 @@ public final class ApiServer implements AutoCloseable {
         return new HttpServerOptions()
                 .setSsl(config.tls() != null)
                 .setKeyCertOptions(config.tls())
+                // BoringSSL is quick from its first handshake, with nothing to compile.
+                .setSslEngineOptions(config.tls() != null && OpenSSLEngineOptions.isAvailable() ? new OpenSSLEngineOptions() : new JdkSSLEngineOptions())
                 // HTTP/2 would save connections, but pin a large sender to one event loop. It would suit only many
                 // small
                 // senders behind one proxy (journal/gateway.md).
