@@ -5,6 +5,7 @@ import harborwatch.model.CellMap;
 import harborwatch.model.Observations;
 import harborwatch.simulator.Simulation;
 import harborwatch.simulator.scenario.Scenarios;
+import harborwatch.simulator.scenario.Storms;
 import harborwatch.stream.cluster.Directory;
 import harborwatch.stream.cluster.Directory.Leader;
 import harborwatch.stream.cluster.SoleNodeDirectory;
@@ -36,7 +37,6 @@ final class Rehearsal implements Network {
     private static final int NODE = 1;
     private static final int SENDER = 1;
     private static final int JSON_EVERY = 4;
-    private static final int HANDSHAKES = 150;
     private static final int SHARDS = 3;
     private static final int CELL_LEVEL = 10;
     private static final int OBJECTS = 4000;
@@ -46,6 +46,8 @@ final class Rehearsal implements Network {
     private static final long STEP_MS = 100;
     // Taking over is part of what is rehearsed.
     private static final long EPOCH_MS = 8000;
+    // Code that first meets a flush in earnest is thrown away and compiled again, just when CPU is shortest.
+    private static final Storms STORM = new Storms(16_000, 90_000, 0.7, 2_000, 10_000, Storms.FlushOrder.BY_FEED);
 
     private final CellMap cells = new CellMap(CELL_LEVEL, SHARDS);
     private final Directory directory = new SoleNodeDirectory(cells, SHARDS, this::leader);
@@ -53,7 +55,6 @@ final class Rehearsal implements Network {
     private final Queue<Runnable> events = new ArrayDeque<>();
     private final Router router = new Router(NODE, directory, this, this::nanoTime, 0);
     private final RehearsedWires wires = new RehearsedWires();
-    private final RehearsedHandshake handshake = new RehearsedHandshake();
     private long packets;
     private long nowMs = START_MS;
     private long epoch;
@@ -77,7 +78,11 @@ final class Rehearsal implements Network {
     }
 
     private int play(BooleanSupplier cutShort) {
-        var coast = new Simulation(Scenarios.named("tessaly", OBJECTS).withRate(OBSERVATIONS_PER_SECOND), START_MS);
+        var coast = new Simulation(
+                Scenarios.named("tessaly", OBJECTS)
+                        .withRate(OBSERVATIONS_PER_SECOND)
+                        .with(STORM),
+                START_MS);
         for (; nowMs < START_MS + LENGTH_MS && !cutShort.getAsBoolean(); nowMs += STEP_MS) {
             if ((nowMs - START_MS) % EPOCH_MS == 0) {
                 epoch++;
@@ -85,9 +90,6 @@ final class Rehearsal implements Network {
             }
             coast.advanceTo(nowMs, packet -> submit(packet.rows()), _ -> {});
             router.poll();
-            if ((nowMs - START_MS) / STEP_MS < HANDSHAKES) {
-                handshake.run();
-            }
             do {
                 for (Runnable event; (event = events.poll()) != null; ) {
                     event.run();

@@ -30,8 +30,9 @@ final class WarmUp {
     }
 
     /**
-     * In a busy cluster the whole rehearsal is run, while the others carry the load. In an idle one it has a time limit,
-     * and runs beside a probe that goes on until it is passed. Both end when real work comes.
+     * In a busy cluster the whole rehearsal is run, while the others carry the load. In an idle one it runs beside a
+     * probe, which goes on until it is passed. At a time limit the node is ready if the probe is passed, and rehearses on; if not,
+     * the rehearsal gives way to the probe. Both end when real work comes.
      *
      * @param rehearsal runs until it ends or its argument turns true
      */
@@ -41,10 +42,9 @@ final class WarmUp {
         if (busy) {
             rehearsal.accept(() -> false);
         } else if (highestLoad() == 0) {
-            runWhileIdle(rehearsal, probe);
+            runWhileIdle(rehearsal, probe, startedMs);
         }
-        log.info("warmed-up took_ms={}", monotonicMs.getAsLong() - startedMs);
-        done = true;
+        finish(startedMs);
     }
 
     boolean isDone() {
@@ -56,14 +56,26 @@ final class WarmUp {
         return done || busy ? Optional.empty() : Optional.of("this node is warming up");
     }
 
-    private void runWhileIdle(Consumer<BooleanSupplier> rehearsal, CommitProbe probe) {
-        long rehearsedAtMs = monotonicMs.getAsLong() + compilation.longestIdleRehearsalMs;
+    private void runWhileIdle(Consumer<BooleanSupplier> rehearsal, CommitProbe probe, long startedMs) {
+        long rehearsedAtMs = startedMs + compilation.longestIdleRehearsalMs;
         rehearsal.accept(() -> {
-            probe.keepUp();
-            return !isIdleBefore(rehearsedAtMs);
+            if (!done) {
+                probe.keepUp();
+            }
+            if (monotonicMs.getAsLong() > rehearsedAtMs && probe.isPassed()) {
+                finish(startedMs);
+            }
+            return !isIdleBefore(done ? Long.MAX_VALUE : rehearsedAtMs);
         });
         while (!probe.isPassed() && isIdleBefore(rehearsedAtMs + LONGEST_PROBE_MS)) {
             probe.finishRound();
+        }
+    }
+
+    private void finish(long startedMs) {
+        if (!done) {
+            log.info("warmed-up took_ms={}", monotonicMs.getAsLong() - startedMs);
+            done = true;
         }
     }
 

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -52,6 +53,22 @@ final class WarmUpTest {
 
         assertThat(nowMs).as(situation).isBetween(earliestMs, latestMs);
         assertThat(warmUp.whyNotReady()).isEmpty();
+    }
+
+    @Test
+    void aPromptNodeIsReadyAtItsLimitAndRehearsesOnUntilWorkComes() {
+        var warmUp = new WarmUp(() -> healthAt(nowMs < 9_000 ? 0 : 100), () -> nowMs, Compilation.ON_SPARE_CORES);
+
+        warmUp.run(
+                cutShort -> {
+                    for (; !cutShort.getAsBoolean(); nowMs += 100) {
+                        rehearsedMs += warmUp.whyNotReady().isPresent() ? 100 : 0;
+                    }
+                },
+                drillThatIsSlowUntil(0));
+
+        assertThat(rehearsedMs).as("before it was ready").isBetween(4_900L, 5_100L);
+        assertThat(nowMs).isBetween(9_000L, 9_100L);
     }
 
     private void rehearse(BooleanSupplier cutShort) {

@@ -106,7 +106,10 @@ public final class ApiServer implements AutoCloseable {
                 .setSsl(config.tls() != null)
                 .setKeyCertOptions(config.tls())
                 // BoringSSL is quick from its first handshake, with nothing to compile.
-                .setSslEngineOptions(config.tls() != null && OpenSSLEngineOptions.isAvailable() ? new OpenSSLEngineOptions() : new JdkSSLEngineOptions())
+                .setSslEngineOptions(
+                        config.tls() != null && OpenSSLEngineOptions.isAvailable()
+                                ? new OpenSSLEngineOptions()
+                                : new JdkSSLEngineOptions())
                 // HTTP/2 would save connections, but pin a large sender to one event loop. It would suit only many
                 // small
                 // senders behind one proxy (journal/gateway.md).
