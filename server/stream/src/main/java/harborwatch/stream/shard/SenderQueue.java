@@ -27,6 +27,8 @@ final class SenderQueue {
     private static final long MEMORY_MS = 1_000;
     /** A queue that is too long is trimmed to this much work. Less would cut into every radar's burst. */
     private static final long TRIMMED_MS = 500;
+    /** No queue holds more work than this many times its longest delay. */
+    private static final double HOPELESS = 1.5;
     /** A gateway refuses blindly. So it lets this many times more through than is served, for the worker to choose from. */
     private static final int ROOM_TO_CHOOSE = 6;
 
@@ -176,8 +178,9 @@ final class SenderQueue {
             return;
         }
         double rowsPerMs = servedRows / Math.max(servedMs, 1);
-        int keptRows = (int) (rowsPerMs * TRIMMED_MS);
-        if (tooLong && waitingRows > keptRows) {
+        int keptRows = (int) (rowsPerMs * (tooLong ? TRIMMED_MS : HOPELESS * (double) longestDelayMs()));
+        // The rate at which the first rows are served is too gloomy to go by.
+        if (2 * delayMs > targetDelayMs(nowMs) && waitingRows > keptRows) {
             triage.trim(waiting().toList(), keptRows, rowsPerMs * (double) delayMs);
             waitingRows = waiting().mapToInt(Batch::wantedRows).sum();
         }
@@ -189,7 +192,7 @@ final class SenderQueue {
     /** Enough for a queue to pass its limit. One that stands is held at its limit, unless there is something to choose. */
     private long creditMs(long delayMs, long nowMs) {
         if (triage.hasChoice()) {
-            return targetDelayMs(nowMs) + ROOM_TO_CHOOSE * (delayMs + HARMLESS_DELAY_MS);
+            return targetDelayMs(nowMs) + ROOM_TO_CHOOSE * (Math.min(delayMs, STANDING_DELAY_MS) + HARMLESS_DELAY_MS);
         }
         return nowMs < standingUntilMs ? STANDING_DELAY_MS : longestDelayMs() + HARMLESS_DELAY_MS;
     }

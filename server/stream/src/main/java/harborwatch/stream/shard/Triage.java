@@ -86,12 +86,9 @@ final class Triage {
         }
         int liveRows = Arrays.stream(rowsByRank, 0, ranksByArea(AREAS)).sum();
         lesserShare = Math.max(0, 1 - (double) liveRows / Math.max(keptRows, 1));
-        int lastRank = 0;
         int allowedRows = Math.max(keptRows, Math.min(liveRows, (int) (DRAINING_SHARE * servedRows)));
-        int room = allowedRows;
-        while (lastRank < rowsByRank.length && rowsByRank[lastRank] <= room) {
-            room -= rowsByRank[lastRank++];
-        }
+        int lastRank = rankThatFills(allowedRows, rowsByRank);
+        int room = allowedRows - Arrays.stream(rowsByRank, 0, lastRank).sum();
         for (Batch batch : waiting) {
             for (int row = batch.nextWanted(batch.next); row < batch.rows(); row = batch.nextWanted(row + 1)) {
                 int rank = rank(batch, row, loud);
@@ -102,8 +99,8 @@ final class Triage {
         }
         if (isClosing()) {
             grow(-CLOSING_PER_QUEUE * Math.max(0, liveRows - allowedRows) / Math.max(allowedRows, 1));
-        } else {
-            openUpTo(lastRank / DRAINING_SHARE);
+        } else if (liveRows > allowedRows) {
+            openUpTo(rankThatFills((int) servedRows, rowsByRank));
         }
     }
 
@@ -133,6 +130,14 @@ final class Triage {
 
     ClosedAreas closed() {
         return closed;
+    }
+
+    private static int rankThatFills(int rows, int[] rowsByRank) {
+        int rank = 0;
+        for (int room = rows; rank < rowsByRank.length && rowsByRank[rank] <= room; rank++) {
+            room -= rowsByRank[rank];
+        }
+        return rank;
     }
 
     private void grow(double exponent) {
