@@ -99,13 +99,17 @@ final class Lane {
 
     /** By shard, as the last answer gave them. They lapse, since a lane that is sent nothing gets no answers. */
     synchronized Map<Integer, ClosedAreas> closedAreas(long now) {
-        return Math.abs(now - closedAt) < CLOSED_FOR_MS ? closedAreas : Map.of();
+        return requests > 0 || Math.abs(now - closedAt) < CLOSED_FOR_MS ? closedAreas : Map.of();
+    }
+
+    synchronized boolean isOverloaded(long now) {
+        return Math.abs(now - overloadAt) < OVERLOAD_MEMORY_MS || !closedAreas(now).isEmpty();
     }
 
     /** The parts that have waited too long. */
     synchronized List<Part> takeOverdue(long now) {
         var parts = new ArrayList<Part>();
-        boolean overloaded = Math.abs(now - overloadAt) < OVERLOAD_MEMORY_MS;
+        boolean overloaded = isOverloaded(now);
         for (int left = overloaded ? resends.size() : 0; left > 0; left--) {
             Part part = take(resends);
             if (now - part.packet().sentAt > OLDEST_RESEND_IN_OVERLOAD_MS) {

@@ -36,6 +36,9 @@ public final class Sender implements AutoCloseable {
     private static final Duration ROUTES_TIMEOUT = Duration.ofSeconds(2);
     private static final long FIRST_RESEND_DELAY_MS = 10;
     private static final long LAST_RESEND_DELAY_MS = 250;
+    /** In failed attempts. A node that is refusing rows is slow, and sending them twice would make it slower. */
+    private static final int PATIENCE_IN_OVERLOAD = 3;
+
     private static final int MAX_UNSETTLED_ROWS = 4_000_000;
 
     private final Nodes nodes;
@@ -148,7 +151,7 @@ public final class Sender implements AutoCloseable {
                 .sendAsync(
                         shipment.toRequest(nodes.request(node, "/v1/observations"), format),
                         HttpResponse.BodyHandlers.ofByteArray());
-        var _ = watchdog.watch(node, exchange, shipment.failedAttempts())
+        var _ = watchdog.watch(node, exchange, shipment.failedAttempts() + (lane.isOverloaded(clock.millis()) ? PATIENCE_IN_OVERLOAD : 0))
                 .whenComplete((reply, failure) -> {
                     lane.onRequestEnded(failure == null && reply.statusCode() < 500, clock.millis());
                     if (failure == null) {

@@ -58,29 +58,30 @@ public final class IngestEndpoints implements Endpoints {
     }
 
     private void post(RoutingContext request) {
+        int sender = Senders.idOf(request);
         MemoryBudget.Claim memory = budget.claim();
-        Future.fromCompletionStage(Upload.receive(request, memory, hasCredit.test(Senders.idOf(request))))
-                .compose(submission -> save(request, submission))
-                .andThen(_ -> tellClosedAreas(request))
+        Future.fromCompletionStage(Upload.receive(request, memory, () -> hasCredit.test(sender)))
+                .compose(submission -> save(request, sender, submission))
+                .andThen(_ -> tellClosedAreas(request, sender))
                 .compose(submission -> Replies.send(request, "application/json", submission.toReply()))
                 .andThen(sent -> memory.release())
                 .onFailure(request::fail);
     }
 
-    private void tellClosedAreas(RoutingContext request) {
+    private void tellClosedAreas(RoutingContext request, int sender) {
         if (request.request().headers().contains(ClosedAreas.HEADER)) {
-            Map<Integer, ClosedAreas> closed = closedAreas.apply(Senders.idOf(request));
+            Map<Integer, ClosedAreas> closed = closedAreas.apply(sender);
             if (!closed.isEmpty()) {
                 request.response().putHeader(ClosedAreas.HEADER, ClosedAreas.toHeader(closed));
             }
         }
     }
 
-    private Future<Submission> save(RoutingContext request, Submission submission) {
+    private Future<Submission> save(RoutingContext request, int sender, Submission submission) {
         long start = System.nanoTime();
         screenSensors(submission, Routes.caller(request));
         return Future.fromCompletionStage(
-                        workers.submit(Senders.idOf(request), submission.batch()),
+                        workers.submit(sender, submission.batch()),
                         request.vertx().getOrCreateContext())
                 .map(outcome -> account(submission, outcome, System.nanoTime() - start));
     }

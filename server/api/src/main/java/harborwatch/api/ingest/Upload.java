@@ -1,5 +1,6 @@
 package harborwatch.api.ingest;
 
+import java.util.function.BooleanSupplier;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Limits;
 import harborwatch.model.ObservationFormat;
@@ -21,40 +22,40 @@ final class Upload {
     private static final int FIXED_BYTES = 4 << 10;
 
     private final MemoryBudget.Claim memory;
+    private final BooleanSupplier hasCredit;
     private final CompletableFuture<Submission> result = new CompletableFuture<>();
     private @Nullable Body body;
     private long received;
 
-    private Upload(MemoryBudget.Claim memory, Body body) {
+    private Upload(MemoryBudget.Claim memory, BooleanSupplier hasCredit, Body body) {
+        this.hasCredit = hasCredit;
         this.memory = memory;
         this.body = body;
     }
 
     /** Completes on the request's event loop. */
-    static CompletableFuture<Submission> receive(RoutingContext context, MemoryBudget.Claim memory, boolean hasCredit) {
+    static CompletableFuture<Submission> receive(RoutingContext context, MemoryBudget.Claim memory, BooleanSupplier hasCredit) {
         HttpServerRequest request = context.request();
         boolean binary = header(request, HttpHeaders.CONTENT_TYPE, "").startsWith(ObservationFormat.BINARY_TYPE);
-        var upload = new Upload(memory, binary ? new BinaryBody(memory) : new JsonBody(memory));
+        var upload = new Upload(memory, hasCredit, binary ? new BinaryBody(memory) : new JsonBody(memory));
         request.handler(upload::onPiece).endHandler(end -> upload.onEnd());
         request.exceptionHandler(failure -> upload.refuse(new ApiException(400, "the body was cut short")));
         long timer = context.vertx()
                 .setTimer(
                         DEADLINE_S * 1000,
                         id -> upload.refuse(new ApiException(408, "the body took over " + DEADLINE_S + " s to come")));
-        upload.onHead(request, hasCredit);
+        upload.onHead(request);
         return upload.result.whenComplete(
                 (submission, failure) -> context.vertx().cancelTimer(timer));
     }
 
-    private void onHead(HttpServerRequest request, boolean hasCredit) {
+    private void onHead(HttpServerRequest request) {
         try {
             if (!header(request, HttpHeaders.CONTENT_ENCODING, "identity").equalsIgnoreCase("identity")) {
                 throw new ApiException(415, "send the body without compression");
             }
             checkLength(Long.parseLong(header(request, HttpHeaders.CONTENT_LENGTH, "0")));
-            if (!hasCredit) {
-                throw new ApiException(429, "the cluster is receiving more than it can publish in time");
-            }
+            checkCredit();
             memory.add(FIXED_BYTES);
         } catch (RuntimeException e) {
             refuse(e);
@@ -77,6 +78,8 @@ final class Upload {
     private void onEnd() {
         try {
             if (body != null) {
+                // Many bodies may have been on their way in together.
+                checkCredit();
                 result.complete(body.finish());
                 body = null;
             }
@@ -88,6 +91,12 @@ final class Upload {
     private void refuse(RuntimeException reason) {
         body = null;
         result.completeExceptionally(reason);
+    }
+
+    private void checkCredit() {
+        if (!hasCredit.getAsBoolean()) {
+            throw new ApiException(429, "the cluster is receiving more than it can publish in time");
+        }
     }
 
     private static void checkLength(long bytes) {

@@ -19,7 +19,7 @@ import java.util.function.Function;
  */
 public final class MachineThread<M extends LogMachine> {
     private static final int MAX_POSTED_TASKS = 10_000;
-    private static final long LONGEST_RUN_OF_TASKS_NS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final long USUAL_RUN_OF_TASKS_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
     private final M machine;
     private final Consumer<Throwable> onFatal;
@@ -121,8 +121,11 @@ public final class MachineThread<M extends LogMachine> {
     private void run() {
         try {
             // A checkpoint may be waiting to be restored, and that comes before the first poll.
-            for (runWaiting(); running; runWaiting()) {
+            long polledForNs = 0;
+            for (runWaiting(0); running; runWaiting(polledForNs)) {
+                long startNs = System.nanoTime();
                 call(() -> pollInMs = machine.poll());
+                polledForNs = System.nanoTime() - startNs;
                 if (awaitsRestore) {
                     pollInMs = Long.MAX_VALUE;
                 }
@@ -137,8 +140,9 @@ public final class MachineThread<M extends LogMachine> {
         refuseWaiting();
     }
 
-    private void runWaiting() {
-        long endNs = System.nanoTime() + LONGEST_RUN_OF_TASKS_NS;
+    /** Tasks may take as long as the poll before them, or a slow machine would queue them where it cannot see them. */
+    private void runWaiting(long polledForNs) {
+        long endNs = System.nanoTime() + Math.max(USUAL_RUN_OF_TASKS_NS, polledForNs);
         for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
             task.run();
             if (!running || System.nanoTime() - endNs > 0) {

@@ -12,6 +12,9 @@ import java.util.TreeMap;
  */
 final class Credits {
     private static final long VALID_MS = 1_000;
+    /** A worker that is short of CPU answers seldom. */
+    private static final long VALID_WHILE_WAITING_MS = 3_000;
+
     private static final double MOSTLY = 0.7;
 
     private static final class Account {
@@ -30,7 +33,11 @@ final class Credits {
         boolean hasRoom(long nowMs) {
             return unanswered == 0
                     || unanswered
-                            < (nowMs - creditedAtMs > VALID_MS ? Math.max(credit, Answered.USUAL_CREDIT) : credit);
+                            < (isValid(nowMs) ? credit : Math.max(credit, Answered.USUAL_CREDIT));
+        }
+
+        boolean isValid(long nowMs) {
+            return nowMs - creditedAtMs <= (unanswered == 0 ? VALID_MS : VALID_WHILE_WAITING_MS);
         }
 
         double recentRows(long nowMs) {
@@ -61,7 +68,7 @@ final class Credits {
     synchronized Map<Integer, ClosedAreas> closedAreas(int sender, long nowMs) {
         var closed = new TreeMap<Integer, ClosedAreas>();
         bySenderAndShard.getOrDefault(sender, Map.of()).forEach((shard, account) -> {
-            if (!account.closed.isEmpty() && nowMs - account.creditedAtMs <= VALID_MS) {
+            if (!account.closed.isEmpty() && account.isValid(nowMs)) {
                 closed.put(shard, account.closed);
             }
         });

@@ -19,7 +19,7 @@ final class FairQueue {
     private static final double STEP_MS = 40;
     /** About 3 MB of record, and within the log's limit even if every row has the longest names. */
     private static final int STEP_ROWS = 16_000;
-    /** A longer gap between two events was a pause of the process, which is no sign of overload. */
+    /** A longer step, or gap between steps, was a pause of the process or the log, which is no sign of overload. */
     private static final long LONGEST_GAP_MS = 400;
 
     /** A new worker runs code that is not compiled yet, which doing the work cures. */
@@ -37,6 +37,7 @@ final class FairQueue {
     private double recentIdleMs;
     private long lastEventMs;
     private long awakeMs;
+    private long gapMs;
     private long warmAtMs = Long.MAX_VALUE;
     private long stepEndedAtMs;
 
@@ -70,11 +71,12 @@ final class FairQueue {
     /** A slow log takes fewer records, so a step may be as long as half the wait before it. */
     List<Slice> takeStep(Verdict ifNew, long nowMs) {
         advanceTo(nowMs);
+        gapMs = 0;
         senders.values().removeIf(queue -> queue.isIdleSince(awakeMs - FORGET_SENDER_AFTER_MS));
         var slices = new ArrayList<Slice>();
         served.clear();
         for (SenderQueue queue : senders.values()) {
-            queue.beginStep(slices, awakeMs);
+            queue.beginStep(slices, awakeMs, nowMs);
             served.add(queue);
         }
         served.sort(Comparator.comparingDouble(queue -> queue.usedMs() + Math.min(queue.waitingMs(), STEP_MS)));
@@ -97,6 +99,7 @@ final class FairQueue {
     /** Charges the step to its senders, in proportion to what their rows were expected to cost. */
     void onStepDone(double tookMs, long nowMs) {
         advanceTo(nowMs);
+        gapMs = 0;
         double elapsedMs = (double) (awakeMs - stepEndedAtMs);
         double fading = StrictMath.exp(-elapsedMs / RECENT_MS);
         recentIdleMs = recentIdleMs * fading + Math.max(0, elapsedMs - tookMs);
@@ -130,10 +133,12 @@ final class FairQueue {
     }
 
     private void advanceTo(long nowMs) {
-        if (nowMs - lastEventMs > LONGEST_GAP_MS) {
+        long awakeForMs = Math.clamp(nowMs - lastEventMs, 0, LONGEST_GAP_MS - gapMs);
+        if (awakeForMs < nowMs - lastEventMs) {
             senders.values().stream().filter(queue -> !queue.isEmpty()).forEach(SenderQueue::allowBurst);
         }
-        awakeMs += Math.clamp(nowMs - lastEventMs, 0, LONGEST_GAP_MS);
+        gapMs += awakeForMs;
+        awakeMs += awakeForMs;
         lastEventMs = nowMs;
     }
 }

@@ -71,9 +71,9 @@ final class SenderQueue {
     }
 
     /** Refuses what is overdue. Not after a step that left nothing behind: then the worker was away, not overloaded. */
-    void beginStep(List<Slice> slices, long nowMs) {
+    void beginStep(List<Slice> slices, long nowMs, long realMs) {
         takenRows = 0;
-        while (backlogged && !queue.isEmpty() && isOverdue(queue.getFirst(), nowMs)) {
+        while (backlogged && !queue.isEmpty() && isOverdue(queue.getFirst(), nowMs, realMs)) {
             addNext(slices, Integer.MAX_VALUE, Verdict.OVERLOAD);
         }
     }
@@ -192,12 +192,17 @@ final class SenderQueue {
     /** Enough for a queue to pass its limit. One that stands is held at its limit, unless there is something to choose. */
     private long creditMs(long delayMs, long nowMs) {
         if (triage.hasChoice()) {
-            return targetDelayMs(nowMs) + ROOM_TO_CHOOSE * (Math.min(delayMs, STANDING_DELAY_MS) + HARMLESS_DELAY_MS);
+            return targetDelayMs(nowMs) + ROOM_TO_CHOOSE * (Math.min(delayMs, LIVE_DELAY_MS) + HARMLESS_DELAY_MS);
         }
         return nowMs < standingUntilMs ? STANDING_DELAY_MS : longestDelayMs() + HARMLESS_DELAY_MS;
     }
 
-    private boolean isOverdue(Queued head, long nowMs) {
+    /** {@code nowMs} leaves out pauses, and {@code realMs} does not. */
+    private boolean isOverdue(Queued head, long nowMs, long realMs) {
+        // A node that is short of CPU seems to pause all the time.
+        if (triage.isClosing() && realMs - head.batch().arrivedAtMs > LIVE_DELAY_MS + GRACE_MS) {
+            return true;
+        }
         return nowMs - head.sinceMs() > Math.max(head.longestDelayMs(), longestDelayMs()) + GRACE_MS;
     }
 

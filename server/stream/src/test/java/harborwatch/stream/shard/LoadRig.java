@@ -38,6 +38,8 @@ final class LoadRig {
 
     final SplittableRandom random;
     long upkeepMsPerStep;
+    private long logStalledUntilMs;
+
 
     private final List<Feed> feeds = new ArrayList<>();
     private final PriorityQueue<Event> events = new PriorityQueue<>(Comparator.comparingLong(Event::atMs));
@@ -188,6 +190,10 @@ final class LoadRig {
         shard.nowMs = Math.max(shard.nowMs, nowMs) + ms;
     }
 
+    void stallLog(long ms) {
+        logStalledUntilMs = nowMs + ms;
+    }
+
     void takeOverAfter(long ms) {
         shard.commitAppended(term);
         shard.replica.onFollower();
@@ -200,7 +206,7 @@ final class LoadRig {
         while (!toWorker.isEmpty()) {
             shard.replica.receive(toWorker.remove());
         }
-        if (nowMs % COMMIT_MS == 0 || shard.appended.size() > 1) {
+        if (nowMs >= logStalledUntilMs && (nowMs % COMMIT_MS == 0 || shard.appended.size() > 1)) {
             shard.commitAppended(term);
             shard.commits.clear();
         }

@@ -89,6 +89,52 @@ class OverloadTest {
         assertThat(coast.refused()).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void aLogThatStallsJustAfterABurstIsNoOverload(long seed) {
+        var rig = new LoadRig(seed);
+        Feed coast = rig.feed(2_000).covering(0, 10);
+        rig.run(11_000);
+        coast.send(5_000);
+        rig.run(100);
+        rig.stallLog(2_000);
+        rig.run(5_000);
+
+        assertThat(coast.refused()).isZero();
+    }
+
+    /** Its code is four times slower at first, and reaches full speed in 3 s. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aColdWorkerTakesWhatAWarmOneCould(long seed) {
+        var rig = new LoadRig(seed);
+        Feed coast = rig.feed(5_000).covering(0, 20);
+        for (int tenth = 0; tenth < 80; tenth++) {
+            coast.cost = Math.max(1, 4 - tenth / 10.0);
+            rig.run(100);
+        }
+
+        assertThat(coast.refused()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 15000", "2, 30000", "3, 100000"})
+    void aColdWorkerUnderAFloodAnswersInTimeAndSavesWhatItCan(long seed, int rate) {
+        var rig = new LoadRig(seed);
+        Feed flood = rig.feed(rate).covering(0, 50);
+        flood.heedsClosedAreas = true;
+        for (int tenth = 0; tenth < 50; tenth++) {
+            flood.cost = Math.max(1, 4 - tenth / 10.0);
+            rig.run(100);
+        }
+        assertThat(flood.longestWaitMs).isLessThan(2_500);
+        flood.resetCounts();
+        rig.run(5_000);
+
+        assertThat(flood.saved).isGreaterThan(42_500);
+        assertThat(flood.longestWaitMs).isLessThan(1_000);
+    }
+
     /** Steps once shrank to a few rows, as their upkeep was taken for the cost of those rows. */
     @Test
     void dearUpkeepDoesNotShrinkWhatIsSaved() {
