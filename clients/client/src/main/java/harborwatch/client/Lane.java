@@ -103,7 +103,8 @@ final class Lane {
     }
 
     synchronized boolean isOverloaded(long now) {
-        return Math.abs(now - overloadAt) < OVERLOAD_MEMORY_MS || !closedAreas(now).isEmpty();
+        return Math.abs(now - overloadAt) < OVERLOAD_MEMORY_MS
+                || !closedAreas(now).isEmpty();
     }
 
     /** The parts that have waited too long. */

@@ -151,7 +151,10 @@ public final class Sender implements AutoCloseable {
                 .sendAsync(
                         shipment.toRequest(nodes.request(node, "/v1/observations"), format),
                         HttpResponse.BodyHandlers.ofByteArray());
-        var _ = watchdog.watch(node, exchange, shipment.failedAttempts() + (lane.isOverloaded(clock.millis()) ? PATIENCE_IN_OVERLOAD : 0))
+        var _ = watchdog.watch(
+                        node,
+                        exchange,
+                        shipment.failedAttempts() + (lane.isOverloaded(clock.millis()) ? PATIENCE_IN_OVERLOAD : 0))
                 .whenComplete((reply, failure) -> {
                     lane.onRequestEnded(failure == null && reply.statusCode() < 500, clock.millis());
                     if (failure == null) {

@@ -1,6 +1,5 @@
 package harborwatch.api.ingest;
 
-import java.util.function.BooleanSupplier;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Limits;
 import harborwatch.model.ObservationFormat;
@@ -10,6 +9,7 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.RoutingContext;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +34,8 @@ final class Upload {
     }
 
     /** Completes on the request's event loop. */
-    static CompletableFuture<Submission> receive(RoutingContext context, MemoryBudget.Claim memory, BooleanSupplier hasCredit) {
+    static CompletableFuture<Submission> receive(
+            RoutingContext context, MemoryBudget.Claim memory, BooleanSupplier hasCredit) {
         HttpServerRequest request = context.request();
         boolean binary = header(request, HttpHeaders.CONTENT_TYPE, "").startsWith(ObservationFormat.BINARY_TYPE);
         var upload = new Upload(memory, hasCredit, binary ? new BinaryBody(memory) : new JsonBody(memory));

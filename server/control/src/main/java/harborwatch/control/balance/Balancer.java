@@ -78,8 +78,7 @@ public final class Balancer {
             var usual = new Layout(lasting.profile(), expected, workers);
             if (gathers
                     && workers.stream().filter(this::isStrained).count() <= MOST_STRAINED_TO_GATHER * workers.size()) {
-                moves = gathering.advance(
-                        usual, Sets.filter(free, shard -> strainedRounds.getOrDefault(shard, 0) == 0), nowMs);
+                moves = gathering.advance(usual, Sets.filter(free, shard -> hasTime(shard)), nowMs);
             }
             if (moves.isEmpty() && !(gathers && gathering.isUnderWay())) {
                 moves = level(usual, now, free, nowMs);
@@ -98,7 +97,7 @@ public final class Balancer {
         IntPredicate gives = shard ->
                 isStrained(shard) && layout.costOf(shard) > Math.max(STRAINED_OVER_MEAN * mean, EASY_BUSY_FRACTION);
         // When every worker is short of time, a move only adds work.
-        IntPredicate takes = shard -> free.contains(shard) && !isStrained(shard);
+        IntPredicate takes = shard -> free.contains(shard) && hasTime(shard);
         layout.coldestFirst().reversed().stream()
                 .filter(free::contains)
                 .forEach(shard -> Levelling.relieve(layout, shard, gives, takes, Math.max(mean, EASY_BUSY_FRACTION)));
@@ -109,7 +108,7 @@ public final class Balancer {
         double mean = Math.max(0, layout.meanCost());
         double meanNow = now.meanCost();
         IntPredicate takes = shard ->
-                free.contains(shard) && !isStrained(shard) && nowMs >= restsUntilMs.getOrDefault(shard, Long.MIN_VALUE);
+                free.contains(shard) && hasTime(shard) && nowMs >= restsUntilMs.getOrDefault(shard, Long.MIN_VALUE);
         double uneven = Math.clamp(DELAYING_BUSY_FRACTION, UNEVEN_OVER_MEAN * mean, VERY_UNEVEN_OVER_MEAN * mean);
         IntPredicate takesAsIdle = shard -> takes.test(shard) && layout.costOf(shard) < IDLE_OF_MEAN * mean;
         for (int giver : layout.coldestFirst().reversed()) {
@@ -128,6 +127,10 @@ public final class Balancer {
                     .forEach(shard -> Levelling.join(layout, shard, takes));
         }
         return layout.moves();
+    }
+
+    private boolean hasTime(int shard) {
+        return strainedRounds.getOrDefault(shard, 0) == 0;
     }
 
     private boolean isStrained(int shard) {

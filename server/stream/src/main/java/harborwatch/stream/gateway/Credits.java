@@ -31,9 +31,7 @@ final class Credits {
         }
 
         boolean hasRoom(long nowMs) {
-            return unanswered == 0
-                    || unanswered
-                            < (isValid(nowMs) ? credit : Math.max(credit, Answered.USUAL_CREDIT));
+            return unanswered == 0 || unanswered < (isValid(nowMs) ? credit : Math.max(credit, Answered.USUAL_CREDIT));
         }
 
         boolean isValid(long nowMs) {

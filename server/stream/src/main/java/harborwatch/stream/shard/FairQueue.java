@@ -59,6 +59,11 @@ final class FairQueue {
         return senders.values().stream().allMatch(SenderQueue::isEmpty);
     }
 
+    /** True while any sender has areas closed. */
+    boolean isClosing() {
+        return senders.values().stream().anyMatch(SenderQueue::isClosing);
+    }
+
     /** True if nothing is gained by waiting for more. */
     boolean hasFullStep() {
         double waitingMs = 0;

@@ -10,6 +10,7 @@ final class LoadMeter {
 
     private final LongArrayList samples = new LongArrayList();
     private long windowStartMs;
+    private long steppedAtMs;
     private long offered;
     private long sampleEvery = 1;
     private double busyMs;
@@ -33,8 +34,10 @@ final class LoadMeter {
         lagMs = Math.max(lagMs, waitedMs);
     }
 
-    void noteStep(double tookMs, long nowMs) {
-        busyMs += tookMs;
+    /** A worker that is {@code refusing} has no time to offer, though it may idle while it seeks its limit. */
+    void noteStep(double tookMs, boolean refusing, long nowMs) {
+        busyMs += refusing ? Math.max(tookMs, (double) (nowMs - steppedAtMs)) : tookMs;
+        steppedAtMs = nowMs;
         long elapsedMs = nowMs - windowStartMs;
         if (elapsedMs >= WINDOW_MS) {
             float rate = offered * 1000f / elapsedMs;

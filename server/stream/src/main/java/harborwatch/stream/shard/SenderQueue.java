@@ -157,6 +157,10 @@ final class SenderQueue {
         return credit / gateways;
     }
 
+    boolean isClosing() {
+        return triage.isClosing();
+    }
+
     ClosedAreas closed() {
         return triage.closed();
     }

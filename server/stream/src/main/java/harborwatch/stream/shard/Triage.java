@@ -5,6 +5,8 @@ import static harborwatch.model.ClosedAreas.PARTS_OF_AN_AREA;
 
 import harborwatch.model.ClosedAreas;
 import harborwatch.model.Observations;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntIterator;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -27,7 +29,7 @@ final class Triage {
     /** Fixes are taken from this many times as many areas as plots. */
     private static final int REACH_OF_FIXES = 4;
 
-    private static final long OLD_AFTER_MS = 3_000;
+    private static final long OLD_AFTER_MS = 2_000;
     private static final double LOUD_SHARE = 0.25;
     private static final int SAMPLE_EVERY = 8;
     // An area that opens for a moment leaves tracks that cost for a minute, so one stall or lull must change little.
@@ -56,11 +58,11 @@ final class Triage {
 
     private ClosedAreas closed = ClosedAreas.NONE;
 
-    /** Sheds the rows that fall in closed areas. */
+    /** While areas are closed, sheds their rows, and old ones: those may have waited where no worker could see it. */
     void screen(Batch batch) {
         Observations rows = batch.submit.observations();
         for (int row = 0; row < batch.rows(); row += isClosing() ? 1 : SAMPLE_EVERY) {
-            if (rankByArea(batch, row) > highestOpenRank) {
+            if (rank(batch, row, Set.of()) > highestOpenRank) {
                 batch.shed(row);
             }
             if (!severalSensors) {
@@ -78,10 +80,13 @@ final class Triage {
      */
     void trim(Collection<Batch> waiting, int keptRows, double servedRows) {
         Set<String> loud = loudSensors(waiting);
+        var ranks = new IntArrayList();
         int[] rowsByRank = new int[3 * ranksByArea(AREAS)];
         for (Batch batch : waiting) {
             for (int row = batch.nextWanted(batch.next); row < batch.rows(); row = batch.nextWanted(row + 1)) {
-                rowsByRank[rank(batch, row, loud)]++;
+                int rank = rank(batch, row, loud);
+                ranks.add(rank);
+                rowsByRank[rank]++;
             }
         }
         int liveRows = Arrays.stream(rowsByRank, 0, ranksByArea(AREAS)).sum();
@@ -89,9 +94,10 @@ final class Triage {
         int allowedRows = Math.max(keptRows, Math.min(liveRows, (int) (DRAINING_SHARE * servedRows)));
         int lastRank = rankThatFills(allowedRows, rowsByRank);
         int room = allowedRows - Arrays.stream(rowsByRank, 0, lastRank).sum();
+        IntIterator inOrder = ranks.iterator();
         for (Batch batch : waiting) {
             for (int row = batch.nextWanted(batch.next); row < batch.rows(); row = batch.nextWanted(row + 1)) {
-                int rank = rank(batch, row, loud);
+                int rank = inOrder.nextInt();
                 if (rank > lastRank || (rank == lastRank && room-- <= 0)) {
                     batch.shed(row);
                 }

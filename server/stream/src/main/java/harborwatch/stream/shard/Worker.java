@@ -245,7 +245,7 @@ final class Worker {
 
         double tookMs = (context.nanoTime().getAsLong() - startNanos) / 1e6;
         queue.onStepDone(restores ? 0 : tookMs, context.monotonicMs());
-        meter.noteStep(tookMs, context.monotonicMs());
+        meter.noteStep(tookMs, queue.isClosing(), context.monotonicMs());
         tickMs = Tick.msToNext(clusterTime, config.tickMs(), meter.load(false).observationsPerSecond());
     }
 

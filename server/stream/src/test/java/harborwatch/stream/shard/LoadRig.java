@@ -40,7 +40,6 @@ final class LoadRig {
     long upkeepMsPerStep;
     private long logStalledUntilMs;
 
-
     private final List<Feed> feeds = new ArrayList<>();
     private final PriorityQueue<Event> events = new PriorityQueue<>(Comparator.comparingLong(Event::atMs));
     private final Deque<Message.ToShard> toWorker = new ArrayDeque<>();
