@@ -173,9 +173,10 @@ public final class Tracker implements Tracking {
         long dueMs = clock.awakeMs() - reviewedUntilMs;
         if (clock.awakeMs() / REVIEW_MS != reviewedUntilMs / REVIEW_MS) {
             sensors.upkeep(REVIEW_MS);
-            if (sensors.takeResumption()) {
-                tracks.alarms.wakeDormant();
-            }
+            vigilance.wakeWhereSensorsResume();
+        }
+        if (edges.haveMoved() || clock.downtimeSince(reviewedUntilMs + 1) > 0) {
+            tracks.forEach(tracks.alarms::wake);
         }
         reviewedUntilMs = clock.awakeMs();
         budget.open(dueMs);

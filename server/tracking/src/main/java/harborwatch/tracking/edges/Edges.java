@@ -56,6 +56,7 @@ public final class Edges {
     private final Borders borders;
     private final RowCodec codec;
     private final SortedMap<Integer, Shipment> parcels = new TreeMap<>();
+    private long revision;
     private long blindUntilMs;
     private int handoffs;
     private int forwarded;
@@ -109,6 +110,13 @@ public final class Edges {
         }
         int owner = borders.ownerAt(track, clock.nowMs());
         return owner == territory.self() || territory.isReachable(owner);
+    }
+
+    /** True if cells have changed owner since the last call. */
+    public boolean haveMoved() {
+        long before = revision;
+        revision = territory.revision();
+        return revision != before;
     }
 
     /** Marks a failover, after which the neighbours' ghosts take a moment to come. */

@@ -10,6 +10,7 @@ import harborwatch.tracking.sensor.Sensors;
 import harborwatch.tracking.state.AwakeClock;
 import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
+import it.unimi.dsi.fastutil.longs.LongSet;
 
 /**
  * Decides when a track is next reviewed, and when a review searches for its doubles. A track that is <i>at ease</i>
@@ -86,6 +87,19 @@ public final class Vigilance {
         track.restsUntilAwakeMs = awakeMs + restMs;
         putOff(track);
         return restMs;
+    }
+
+    /** Call it once a second. Their scans will now miss the tracks whose objects have gone. */
+    public void wakeWhereSensorsResume() {
+        LongSet tiles = sensors.takeResumedTiles();
+        if (!tiles.isEmpty()) {
+            tracks.alarms.wakeDormantIn(tiles);
+        }
+    }
+
+    /** True if no scan has passed over a track since its last search, so that none can tell it from another. */
+    boolean hasNoNews(Track track) {
+        return track.searchRestMs > 0 && track.heardAwakeMs < track.searchedAwakeMs && clock.awakeMs() - track.heardAwakeMs > Sensors.SILENCE_MS && !isWatched(track);
     }
 
     boolean isSearchDue(Track track) {

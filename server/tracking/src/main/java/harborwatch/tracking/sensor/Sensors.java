@@ -10,6 +10,8 @@ import harborwatch.tracking.state.AwakeClock;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -33,7 +35,7 @@ public final class Sensors {
     private final Int2ObjectOpenHashMap<Sensor> byKey = new Int2ObjectOpenHashMap<>(64, 0.4f);
     private int patches;
     private long forgotAwakeMs;
-    private boolean hasResumed;
+    private LongSet resumedTiles = new LongOpenHashSet();
 
     public Sensors(AwakeClock clock) {
         this.clock = clock;
@@ -48,16 +50,18 @@ public final class Sensors {
             byName.put(name, sensor);
             byKey.put(sensor.key, sensor);
         }
-        hasResumed |= clock.awakeMs() - sensor.heardAwakeMs > SILENCE_MS && sensor.rhythm.isRegular();
+        if (clock.awakeMs() - sensor.heardAwakeMs > SILENCE_MS && sensor.rhythm.periodMs() > 0) {
+            resumedTiles.addAll(sensor.patches.keySet());
+        }
         sensor.heardAwakeMs = clock.awakeMs();
         return sensor;
     }
 
-    /** True if a sensor that scans has ended a silence since the last call. */
-    public boolean takeResumption() {
-        boolean had = hasResumed;
-        hasResumed = false;
-        return had;
+    /** The tiles of the patches of those scanning sensors that have ended a silence since the last call. */
+    public LongSet takeResumedTiles() {
+        LongSet taken = resumedTiles;
+        resumedTiles = new LongOpenHashSet();
+        return taken;
     }
 
     public @Nullable Sensor withKey(int key) {

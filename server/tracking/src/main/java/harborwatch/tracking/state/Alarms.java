@@ -1,6 +1,8 @@
 package harborwatch.tracking.state;
 
 import harborwatch.tracking.Tuning;
+import harborwatch.tracking.sensor.Patch;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 
 /** When each slot is next due for a review. Kept apart from the tracks, so that one which rests is not even read. */
@@ -11,6 +13,9 @@ public final class Alarms {
     /** The low bits of awake times. The lowest says whether the track is dormant. */
     private int[] dueMs = new int[16];
 
+    /** The tile of {@link Patch} in which each dormant track was last seen. */
+    private long[] tiles = new long[16];
+
     Alarms(AwakeClock clock) {
         this.clock = clock;
     }
@@ -19,6 +24,7 @@ public final class Alarms {
     public void wake(Track track) {
         if (track.slot >= dueMs.length) {
             dueMs = Arrays.copyOf(dueMs, 2 * track.slot);
+            tiles = Arrays.copyOf(tiles, 2 * track.slot);
         }
         track.restsUntilAwakeMs = 0;
         set(track, clock.awakeMs());
@@ -37,12 +43,15 @@ public final class Alarms {
     /** For a track whose sensors are silent. */
     public void setDormant(Track track, long awakeMs) {
         dueMs[track.slot] = (int) awakeMs | DORMANT;
+        tiles[track.slot] = Patch.TILING.tileAt(track.latE7, track.lonE7);
     }
 
-    public void wakeDormant() {
+    public void wakeDormantIn(LongSet wokenTiles) {
         int nowMs = (int) clock.awakeMs() & ~DORMANT;
         for (int slot = 0; slot < dueMs.length; slot++) {
-            dueMs[slot] = (dueMs[slot] & DORMANT) == 0 ? dueMs[slot] : nowMs;
+            if ((dueMs[slot] & DORMANT) != 0 && wokenTiles.contains(tiles[slot])) {
+                dueMs[slot] = nowMs;
+            }
         }
     }
 

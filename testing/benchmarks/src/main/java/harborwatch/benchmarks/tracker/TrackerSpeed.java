@@ -95,6 +95,23 @@ public final class TrackerSpeed {
         System.out.printf(
                 " %.2f s in all, digest %016x%n",
                 trackers.trackerNanos() * 1e-9, digest.hash().asLong());
+        timeLeftTracks();
+    }
+
+    /** All reports stop, as when an area is refused. */
+    private void timeLeftTracks() {
+        System.out.print("  with no more reports, ms a second:");
+        int fromS = 0;
+        for (int untilS : new int[] {10, 30, 80, 200}) {
+            long nanos = trackers.trackerNanos();
+            for (long step = 0; step < (untilS - fromS) * 1000L / OfflineRun.STEP_MS; step++) {
+                nowMs += OfflineRun.STEP_MS;
+                trackers.step(nowMs, _ -> {});
+            }
+            System.out.printf(" until %d s %.1f,", untilS, (trackers.trackerNanos() - nanos) * 1e-6 / (untilS - fromS));
+            fromS = untilS;
+        }
+        System.out.println();
     }
 
     private void play(Observations batch) {
