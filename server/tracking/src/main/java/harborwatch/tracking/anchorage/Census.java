@@ -29,7 +29,7 @@ public final class Census {
     private static final double MARGIN_M = 400;
     private static final long WATCHED_MS = 60_000;
     /** Every track that gets reports is reviewed in this time, and is counted once. */
-    private static final long COUNTING_MS = 10_000;
+    private static final long COUNTING_MS = 20_000;
 
     private static final long UPKEEP_MS = 1_000;
     private static final double AREA_M = 20_000;

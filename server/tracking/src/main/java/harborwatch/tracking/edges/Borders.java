@@ -11,6 +11,8 @@ import harborwatch.tracking.state.AwakeClock;
 import harborwatch.tracking.state.Track;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import harborwatch.tracking.geometry.Earth;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
@@ -28,12 +30,18 @@ public final class Borders {
     /** How finely a tile of each level is sampled for its owners. */
     private static final int[] SURVEY_STEPS = {1, 8, 8};
 
+    private static final Tiling CLEARANCES = new Tiling(16);
+    private static final int MOST_CLEARANCE_M = 800;
+    /** The oldest admissible report's age, with an allowance for turns. */
+    private static final double PAST_S = 42;
+
     private static final int MOST_CACHED_TILES = 500_000;
 
     private final Territory territory;
     private final Trails trails;
     private final AwakeClock clock;
     private final Long2ObjectOpenHashMap<int[]> neighboursByTile = new Long2ObjectOpenHashMap<>();
+    private final Long2IntOpenHashMap clearanceByTile = new Long2IntOpenHashMap();
     private final Trails.Chord chord = new Trails.Chord();
     private final Sweep sweep = new Sweep();
     private final LongArrayList tiles = new LongArrayList();
@@ -47,12 +55,22 @@ public final class Borders {
         this.territory = territory;
         this.trails = trails;
         this.clock = clock;
+        clearanceByTile.defaultReturnValue(-1);
     }
 
     /** The neighbours in whose cells a report of the track could fall. */
     int[] neighboursOf(Track track) {
         forgetIfRevised();
         long nowMs = clock.nowMs();
+        double spareM = track.isFlying() ? 0 : clearanceM(track) - reachM(track, nowMs);
+        track.inlandMs = (int) (1000 * Math.max(spareM, 0) / (track.speedMps() + Sweep.spreadMps(track) + 1));
+        if (spareM > 0) {
+            if (track.neighbours.length > 0) {
+                track.neighbours = NOBODY;
+                track.surveyedMs = Long.MIN_VALUE;
+            }
+            return NOBODY;
+        }
         boolean mayHaveSwerved = track.hits < Tuning.PREDICTABLE_HITS && track.hits != track.surveyedHits;
         if (mayHaveSwerved
                 || track.surveyedMs <= Math.max(revisedMs, nowMs - (track.isLive() ? FORESIGHT_MS : 0) - 1)) {
@@ -91,11 +109,41 @@ public final class Borders {
         return true;
     }
 
+    /** A circle that holds both of a ship's sweeps. */
+    private static double reachM(Track track, long nowMs) {
+        double aheadS = (Math.max(nowMs - track.timeMs, 0) + FORESIGHT_MS) * 1e-3;
+        double speedMps = track.speedMps();
+        return 3 * track.errM + Math.max(PLOT_SCATTER_M + (speedMps + Sweep.spreadMps(track)) * aheadS, track.wasEverLive ? PAST_S * speedMps : 0);
+    }
+
+    /** How far the track is from any neighbour's cell, at least. */
+    private int clearanceM(Track track) {
+        long tile = CLEARANCES.tileAt(track.latE7, track.lonE7);
+        int clearanceM = clearanceByTile.get(tile);
+        if (clearanceM < 0) {
+            clearanceM = MOST_CLEARANCE_M;
+            while (clearanceM > 0 && hasNeighbourWithin(tile, clearanceM)) {
+                clearanceM = clearanceM > PLOT_SCATTER_M * 2 ? clearanceM / 2 : 0;
+            }
+            clearanceByTile.put(tile, clearanceM);
+        }
+        return clearanceM;
+    }
+
+    private boolean hasNeighbourWithin(long tile, double distanceM) {
+        double halfM = distanceM + CLEARANCES.sideM() * 0.51;
+        int latE7 = CLEARANCES.latE7(tile, 0.5);
+        box.around(latE7, CLEARANCES.lonE7(tile, 0.5), halfM, halfM);
+        // Tiles are far from square near a pole.
+        return Earth.isPolar(latE7) || (addNeighbours(1, new IntArraySet()) && addNeighbours(0, new IntArraySet()));
+    }
+
     private void forgetIfRevised() {
-        if (revision != territory.revision() || neighboursByTile.size() > MOST_CACHED_TILES) {
+        if (revision != territory.revision() || neighboursByTile.size() + clearanceByTile.size() > MOST_CACHED_TILES) {
             revision = territory.revision();
             revisedMs = clock.nowMs();
             neighboursByTile.clear();
+            clearanceByTile.clear();
         }
     }
 

@@ -105,11 +105,13 @@ public final class Edges {
 
     /** False for a track that has strayed into the cells of a neighbour that is down: its reports cannot reach us. */
     public boolean hearsReportsOf(Track track) {
-        if (track.neighbours.length == 0) {
-            return true;
+        for (int neighbour : track.neighbours) {
+            if (!territory.isReachable(neighbour)) {
+                int owner = borders.ownerAt(track, clock.nowMs());
+                return owner == territory.self() || territory.isReachable(owner);
+            }
         }
-        int owner = borders.ownerAt(track, clock.nowMs());
-        return owner == territory.self() || territory.isReachable(owner);
+        return true;
     }
 
     /** True if cells have changed owner since the last call. */

@@ -106,6 +106,7 @@ public final class Lifecycle {
         if (track.isInDistress()) {
             showDistress(track);
         } else if (!track.hasIdentity()) {
+            vigilance.noteNewPlot(track);
             edges.ghosts.announce(track);
         } else if (!edges.ghosts.askForNamesakes(track)) {
             propose(track);

@@ -30,6 +30,7 @@ public final class Pace {
         track.plots = (float) (recentPlots(track, awakeMs) + 1);
         track.plotAwakeMs = awakeMs;
         track.patch = plot.patch;
+        track.isLean = track.plots < LEAN_SHARE * plot.patch.plots;
         if (track.isLive() && track.hits >= Tuning.CONVERGED_HITS && !track.isFlying()) {
             Patch patch = plot.patch;
             patch.plots += (track.plots - patch.plots) * (track.plots > patch.plots ? RISE : FALL);
@@ -45,10 +46,6 @@ public final class Pace {
     /** How many plots it lacks, of those that its neighbours have had. */
     static double shortfall(Track track, long awakeMs) {
         return Math.max(0, lacking(track, USUAL_SHARE, awakeMs));
-    }
-
-    static boolean isLean(Track track, long awakeMs) {
-        return lacking(track, LEAN_SHARE, awakeMs) > 0;
     }
 
     static boolean isStarved(Track track, long awakeMs) {

@@ -19,9 +19,12 @@ import it.unimi.dsi.fastutil.longs.LongSet;
  */
 public final class Vigilance {
     private static final long ROUTINE_MS = 4_000;
-    private static final long ROUTINE_AT_REST_MS = 8_000;
+    private static final long ROUTINE_INLAND_MS = 16_000;
+    private static final long ROUTINE_AT_REST_MS = 16_000;
     /** A track rests for no more than this part of its age, since young ones are the likeliest to be false. */
-    private static final int AGE_PER_REST = 6;
+    private static final int AGE_PER_REST = 3;
+
+    private static final long FIRST_REVIEW_MS = 2_500;
 
     private static final long QUIET_TO_DOZE_MS = 8_000;
     private static final int QUIET_PER_REST = 4;
@@ -40,7 +43,7 @@ public final class Vigilance {
     private static final double NOTABLE_ODDS = 0.0007;
     private static final int UNEASY_SEARCH_MS = 2_000;
     private static final int NOTABLE_SEARCH_MS = 4_000;
-    private static final int ROUTINE_SEARCH_MS = 12_000;
+    private static final int ROUTINE_SEARCH_MS = 16_000;
     /** The chance that a neighbour comes within a track's error grows with the area of that. */
     private static final double SEARCH_M2_MS = 300_000;
 
@@ -56,8 +59,13 @@ public final class Vigilance {
 
     /** The longest time between the reviews of a track that gets reports. */
     public static long routineMs(Track track) {
-        return Math.clamp(
-                track.spanMs() / AGE_PER_REST, REVIEW_MS, track.speedSquared() < 1 ? ROUTINE_AT_REST_MS : ROUTINE_MS);
+        long longestMs = track.speedSquared() < 1 ? ROUTINE_AT_REST_MS : Math.clamp(track.inlandMs, ROUTINE_MS, ROUTINE_INLAND_MS);
+        return Math.clamp(track.spanMs() / AGE_PER_REST, REVIEW_MS, longestMs);
+    }
+
+    /** No scan can miss a new plot's track any sooner. */
+    void noteNewPlot(Track track) {
+        tracks.alarms.set(track, clock.awakeMs() + FIRST_REVIEW_MS);
     }
 
     /** Call it for each report that has moved a track on. */
@@ -162,7 +170,8 @@ public final class Vigilance {
                 && track.score > Score.TO_SHOW
                 && track.leap == null
                 && !track.lastFixWasFarOff
-                && !Pace.isLean(track, clock.awakeMs());
+                && !track.isLean
+                && (track.patch == null || clock.awakeMs() - track.plotAwakeMs <= track.overdueMs());
     }
 
     private long dormancyMs(Track track) {

@@ -20,13 +20,14 @@ public final class Holders {
     /** Another track with this one's identity, a live one if there is any. */
     public @Nullable Track namesake(Track track) {
         Track found = null;
-        for (Track holder = track.hasIdentity() ? first(track.identity) : null;
+        for (Track holder = track.mayHaveNamesake ? first(track.identity) : null;
                 holder != null;
                 holder = holder.nextWithIdentity) {
             if (holder != track && (found == null || holder.isLive())) {
                 found = holder;
             }
         }
+        track.mayHaveNamesake = found != null;
         return found;
     }
 
@@ -41,6 +42,10 @@ public final class Holders {
             return;
         }
         track.nextWithIdentity = firstHolders.put(identity, track);
+        if (track.nextWithIdentity != null) {
+            // Any further holders know already.
+            track.mayHaveNamesake = track.nextWithIdentity.mayHaveNamesake = true;
+        }
         Track last = track;
         for (int listed = 1; last != null && listed < MOST_LISTED; listed++) {
             last = last.nextWithIdentity;
@@ -65,6 +70,7 @@ public final class Holders {
             firstHolders.remove(track.identity);
         }
         track.nextWithIdentity = null;
+        track.mayHaveNamesake = false;
         track.identity = Identity.NONE;
         track.identityText = null;
     }

@@ -45,6 +45,8 @@ public final class Track extends Estimate {
 
     public long surveyedMs = Long.MIN_VALUE;
     public int surveyedHits;
+    /** For how long after its last review its reports cannot fall in a neighbour's cell. */
+    public int inlandMs;
     /** While it is at ease, its reports put its review off, but not beyond this; see {@code Vigilance}. */
     public long restsUntilAwakeMs;
     /** When its doubles were last searched for, and how long that holds. */
@@ -77,6 +79,7 @@ public final class Track extends Estimate {
     /** The fading count of its plots, as of the last, and since when they have been counted; see {@code Pace}. */
     public float plots;
 
+    public boolean isLean;
     public long plotAwakeMs;
     public long countedAwakeMs;
 
@@ -136,6 +139,8 @@ public final class Track extends Estimate {
     public @Nullable String identityText;
 
     public @Nullable Track nextWithIdentity;
+    /** False if no other track has its identity. */
+    public boolean mayHaveNamesake;
 
     /** Its {@link Condition}, and when that was stated. */
     char condition;
