@@ -218,11 +218,11 @@ public final class Detections {
                 double ageMs = endMs - entries[at + TIME] + (sensor == null ? 0 : 1000 * sensor.clockS.value());
                 int scans = (int) Numbers.clamp(Math.ceil((spanMs - ageMs) / periodMs), 0, 31);
                 int seen = entries[at + SEEN] & ((1 << scans) - 1);
-                int other = find(side == 0 ? second : first, entries[at + SENSOR]);
+                int other = side == 0 ? find(second, entries[at + SENSOR]) : -1;
                 double weight = sensor == null ? 1 : sensor.rhythm.scanWeight();
                 hits += weight * Integer.bitCount(seen);
                 seers++;
-                if (other >= 0 && side == 0) {
+                if (other >= 0) {
                     shared++;
                     both += weight * Integer.bitCount(seen & alignedTo(at, other, periodMs));
                 }

@@ -77,8 +77,16 @@ final class Duplicates {
     private final Position centre = new Position();
     private final Offset offset = new Offset();
 
-    /** Of the last pair that was tested for sharing an object: a few more scans could show that they do. */
-    private boolean areSeldomSeenTogether;
+    /** Of the last two tracks that were tested for sharing an object. */
+    private Pair pair = Pair.APART;
+
+    private enum Pair {
+        APART,
+        NEAR,
+        SEEN_TOGETHER,
+        /** A few more scans could show that they do. */
+        SELDOM_SEEN_TOGETHER
+    }
 
     enum Finding {
         DISTINCT,
@@ -133,6 +141,7 @@ final class Duplicates {
         boolean inQuestion = false;
         boolean waiting = false;
         IntArrayList around = neighbours(track, overdue ? LOST_SEARCH_M / 2 : 0);
+        tracks.prefetch.forGating(around);
         for (int i = 0; i < around.size(); i++) {
             Track other = tracks.at(around.getInt(i));
             if (other == null || !isLiveRival(track, other)) {
@@ -144,7 +153,10 @@ final class Duplicates {
             }
             boolean junior =
                     Identities.conflict(track, other) ? Identities.isDisplacedBy(track, other) : other.outranks(track);
-            boolean shares = shareOneObject(track, other, around);
+            // A senior speaks up only if it has cause, or its junior would not look soon.
+            boolean weighs = junior || other.isGhost() || track.searchRestMs == 0 || (!track.isAtEase && other.isAtEase);
+            pair = Pair.APART;
+            boolean shares = weighs && shareOneObject(track, other, around);
             boolean doubled = shares && (junior || other.isGhost());
             waiting |= doubled;
             // The junior's owner should act, but it may not be getting our ghosts.
@@ -153,12 +165,13 @@ final class Duplicates {
                 merge(track, other);
                 return Finding.IN_QUESTION;
             }
-            if ((shares || areSeldomSeenTogether) && (junior || other.isGhost())) {
+            if ((shares || pair == Pair.SELDOM_SEEN_TOGETHER) && (junior || other.isGhost())) {
                 inQuestion = true;
-            } else if (shares || areSeldomSeenTogether) {
+            } else if (shares || pair == Pair.SELDOM_SEEN_TOGETHER) {
                 tracks.alarms.alert(other);
             }
-            untested |= junior && track.spanMs() < PROBATION_MS && isUntested(track, other, around);
+            boolean isTested = pair == Pair.APART || (pair == Pair.SEEN_TOGETHER && track.isProvenDistinct);
+            untested |= junior && !isTested && track.spanMs() < PROBATION_MS && isUntested(track, other, around);
         }
         track.reviewsDoubled = waiting ? track.reviewsDoubled + 1 : 0;
         return untested ? Finding.UNTESTED : inQuestion ? Finding.IN_QUESTION : Finding.DISTINCT;
@@ -292,7 +305,7 @@ final class Duplicates {
     }
 
     private boolean shareOneObject(Track track, Track other, IntArrayList around) {
-        areSeldomSeenTogether = false;
+        pair = Pair.APART;
         compare(track, other, Math.max(track.timeMs, other.timeMs));
         if (areOneAircraft(track, other)) {
             return true;
@@ -302,7 +315,8 @@ final class Duplicates {
             return false;
         }
         Detections.Overlap overlap = tracks.detections.overlap(track, other, sensors, WINDOW_MS, Tuning.LEAST_SCANS);
-        areSeldomSeenTogether = overlap.both() + (isClose() ? 0 : 2) < QUESTIONED_SHARE * (overlap.either() + 1);
+        boolean seldom = overlap.both() + (isClose() ? 0 : 2) < QUESTIONED_SHARE * (overlap.either() + 1);
+        pair = seldom ? Pair.SELDOM_SEEN_TOGETHER : overlap.both() > 1 ? Pair.SEEN_TOGETHER : Pair.NEAR;
         if (splitBySensor) {
             return overlap.either() >= Tuning.LEAST_SCANS;
         }

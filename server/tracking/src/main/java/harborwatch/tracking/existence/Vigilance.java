@@ -70,7 +70,8 @@ public final class Vigilance {
 
     /** Call it for each report that has moved a track on. */
     void noteReport(Track track) {
-        if (track.restsUntilAwakeMs > clock.awakeMs() && isAtEase(track)) {
+        track.isAtEase = isAtEase(track);
+        if (track.isAtEase && track.restsUntilAwakeMs > clock.awakeMs()) {
             putOff(track);
         } else {
             tracks.alarms.wake(track);
@@ -111,9 +112,10 @@ public final class Vigilance {
     }
 
     boolean isSearchDue(Track track) {
+        track.isAtEase = isAtEase(track) && !track.isOverdue(clock.awakeMs());
         long sinceMs = clock.awakeMs() - track.searchedAwakeMs + REVIEW_MS / 2;
         return sinceMs >= searchRestMs(track)
-                || (sinceMs >= UNEASY_SEARCH_MS && (!isAtEase(track) || track.isOverdue(clock.awakeMs())));
+                || (sinceMs >= UNEASY_SEARCH_MS && !track.isAtEase);
     }
 
     /** A track is in question if scans have seldom seen it together with a close neighbour. */

@@ -49,6 +49,8 @@ public final class Track extends Estimate {
     public int inlandMs;
     /** While it is at ease, its reports put its review off, but not beyond this; see {@code Vigilance}. */
     public long restsUntilAwakeMs;
+
+    public boolean isAtEase;
     /** When its doubles were last searched for, and how long that holds. */
     public long searchedAwakeMs;
 
