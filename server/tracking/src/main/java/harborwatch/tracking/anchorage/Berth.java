@@ -44,6 +44,9 @@ final class Berth {
     /** The log likelihood ratio of a ship here, over its likeliest stay. */
     double evidence;
 
+    /** What is taken off that for a neighbour which lies too close. */
+    double crampedBy;
+
     int scans;
     double passingPlots;
     /** Set for a round when a neighbour has come or gone, which makes its findings stale. */
@@ -70,6 +73,7 @@ final class Berth {
     Berth(double x, double y) {
         this.x = x;
         this.y = y;
+        beginRound();
     }
 
     boolean isOccupiedAt(long timeMs) {
@@ -102,13 +106,9 @@ final class Berth {
         lastScanMs = Long.MAX_VALUE;
     }
 
-    /** Takes in a plot, weighted by the probability that it is this berth's, over its determinant. */
-    void pullTowards(Measurement plot, double weight) {
-        double east = plot.east - x;
-        double north = plot.north - y;
-        pull.east += weight * (plot.nn * east - plot.en * north);
-        pull.north += weight * (plot.ee * north - plot.en * east);
-        pull.spread(pull.ee + weight * plot.nn, pull.en - weight * plot.en, pull.nn + weight * plot.ee);
+    /** Takes in a scan's plots: the sum of their information matrices, and of those times their offsets from here. */
+    void pull(double ee, double en, double nn, double east, double north) {
+        pull.at(pull.east + east, pull.north + north).spread(pull.ee + ee, pull.en + en, pull.nn + nn);
     }
 
     /** Takes in a scan, oldest first. The fit is how much likelier the scan is if it saw a ship here than if not. */
@@ -118,18 +118,26 @@ final class Berth {
         watchForLeaving(timeMs, radar, detection + UNMERGED_BONUS, fit);
     }
 
-    /** Draws the round's conclusions, and takes one step of expectation-maximisation. */
-    void endRound() {
-        rounds++;
+    /** Draws conclusions from the scans so far. */
+    void judgeStay() {
         boolean stays = running >= best;
-        double lent = repute * Math.max(0, 1 - scans / REPUTE_SCANS);
-        evidence = Math.max(running, best) + lent;
+        evidence = Math.max(running, best) + lent() - crampedBy;
         arrivedMs = stays ? runningFromMs : bestFromMs;
         leftMs = stays ? Long.MAX_VALUE : bestUntilMs;
+    }
+
+    /** Takes one step of expectation-maximisation. */
+    void endRound() {
+        rounds++;
+        double lent = lent();
         pull.spread(pull.ee + lent * REPUTE_PER_M2, pull.en, pull.nn + lent * REPUTE_PER_M2);
         variance = Math.min(FIRST_VARIANCE, VARIANCE_STRETCH * (pull.ee + pull.nn) / (2 * pull.determinant()));
         x += OVERSHOOT * pull.weigh(1, 0, pull.east, pull.north);
         y += OVERSHOOT * pull.weigh(0, 1, pull.east, pull.north);
+    }
+
+    private double lent() {
+        return repute * Math.max(0, 1 - scans / REPUTE_SCANS);
     }
 
     /** Finds the run of scans that speaks most for a ship, so that one which has left still explains its old plots. */

@@ -35,6 +35,11 @@ final class Berthing {
     private static final double PASSING_SHARE = 0.15;
     private static final double PASSING_AROUND = 0.05;
 
+    private static final double SETTLED_SHARE = 0.015;
+
+    /** The last round changed hardly any berth. */
+    boolean isSettled;
+
     private final BerthGrid berths;
     /** Only scatters the probes. Its seed is fixed, so the tracker stays deterministic. */
     private final SplittableRandom scatter = new SplittableRandom(1);
@@ -49,7 +54,8 @@ final class Berthing {
         List<Berth> changing = new ArrayList<>();
         for (Berth berth : berths.all) {
             berth.disturbed = false;
-            berth.evidence -= EVIDENCE_PER_M * (CLEARANCE_M - clearanceM(berth));
+            berth.crampedBy = EVIDENCE_PER_M * (CLEARANCE_M - clearanceM(berth));
+            berth.judgeStay();
             if (berth.state == State.HELD ? berth.evidence < TO_DROP : berth.evidence > TO_HOLD) {
                 changing.add(berth);
             } else if (berth.state == State.PROPOSED && isGivenUp(berth)) {
@@ -63,6 +69,7 @@ final class Berthing {
                 change(berth);
             }
         }
+        isSettled = changing.size() < SETTLED_SHARE * berths.all.size();
         probeGaps();
     }
 

@@ -112,7 +112,6 @@ public final class Census {
         }
         for (CrowdedArea area : areas) {
             if (area.work(fit, awakeMs - workedAwakeMs)) {
-                area.berthing.decide();
                 assigner.assign(area);
             }
         }

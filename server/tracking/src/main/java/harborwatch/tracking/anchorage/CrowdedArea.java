@@ -1,5 +1,6 @@
 package harborwatch.tracking.anchorage;
 
+import harborwatch.tracking.Tuning;
 import harborwatch.tracking.geometry.Numbers;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
@@ -28,6 +29,12 @@ final class CrowdedArea {
 
     private static final double SHORTEST_ROUND_MS = 200;
     private static final double LONGEST_ROUND_MS = 2_500;
+    private static final long SETTLING_MS = 30_000;
+    /** Three follow-ups, and a step to spare. */
+    private static final long REST_MS = 7_800;
+    /** A scan that has had no plot for this long has passed. */
+    private static final long PAUSE_MS = 300;
+
     private static final int LEAST_PLOTS = 4;
 
     final BerthGrid berths = new BerthGrid();
@@ -44,6 +51,8 @@ final class CrowdedArea {
     private int scansAtStart;
     private boolean hasNews;
     private boolean inRound;
+    private long judgedAwakeMs;
+    private long restsUntilAwakeMs;
     private double plotsPerMs;
     private double plotsDue;
 
@@ -68,6 +77,7 @@ final class CrowdedArea {
         Scan scan = scanOf(plot);
         if (scan != null) {
             scan.add(plot, placeOf(plot.position.latE7, plot.position.lonE7), passing);
+            scan.grownAwakeMs = clock.awakeMs();
             hasNews = true;
         }
     }
@@ -80,8 +90,11 @@ final class CrowdedArea {
         return scans.stream().mapToInt(scan -> scan.size).sum();
     }
 
-    /** Weighs as many scans as are due, so that no step is long. Returns true if that has completed a round. */
+    /** Weighs as many scans as are due, so that no step is long. Returns true if the berths have been judged anew. */
     boolean work(ScanFit fit, long elapsedMs) {
+        if (!inRound && clock.awakeMs() < restsUntilAwakeMs) {
+            return followUp(fit);
+        }
         if (!inRound && !beginRound()) {
             return false;
         }
@@ -91,12 +104,46 @@ final class CrowdedArea {
             plotsDue -= next < scansAtStart ? scan.size : 0;
             if (clock.awakeMs() - scan.openedAwakeMs < GATHERING_MS) {
                 hasNews = true;
-            } else if (scan.size >= LEAST_PLOTS) {
-                fit.weigh(scan, numberOf(scan.radar), berths);
+            } else {
+                weigh(scan, fit);
             }
         }
         inRound = next < scans.size();
+        if (!inRound) {
+            berthing.decide();
+            judgedAwakeMs = clock.awakeMs();
+            restsUntilAwakeMs = berthing.isSettled && ageMs() > SETTLING_MS ? judgedAwakeMs + REST_MS : 0;
+        }
         return !inRound;
+    }
+
+    /** Between the rounds of a settled area its berths stay put, and only new scans are weighed, for ships that leave. */
+    private boolean followUp(ScanFit fit) {
+        for (Scan scan : scans) {
+            if (!scan.wasWeighed
+                    && clock.awakeMs() - scan.grownAwakeMs > PAUSE_MS
+                    && clock.awakeMs() - scan.openedAwakeMs >= GATHERING_MS) {
+                if (clock.nowMs() - scan.lastMs > 2 * Tuning.LATE_MS) {
+                    // A backlog must be taken in order.
+                    restsUntilAwakeMs = 0;
+                    return false;
+                }
+                weigh(scan, fit);
+            }
+        }
+        if (clock.awakeMs() - judgedAwakeMs < LONGEST_ROUND_MS) {
+            return false;
+        }
+        judgedAwakeMs = clock.awakeMs();
+        berths.all.forEach(Berth::judgeStay);
+        return true;
+    }
+
+    private void weigh(Scan scan, ScanFit fit) {
+        scan.wasWeighed = true;
+        if (scan.size >= LEAST_PLOTS) {
+            fit.weigh(scan, numberOf(scan.radar), berths);
+        }
     }
 
     private boolean beginRound() {

@@ -21,6 +21,8 @@ final class Scan {
     long firstMs;
     long lastMs;
     int size;
+    long grownAwakeMs;
+    boolean wasWeighed;
 
     private float[] plots = new float[32 * STRIDE];
 

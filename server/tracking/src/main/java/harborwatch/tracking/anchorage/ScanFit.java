@@ -22,6 +22,7 @@ final class ScanFit {
     private static final double SEARCH_M2 = 20;
     private static final double PASSING_SQUARED = 6;
     private static final int PASSES = 3;
+    private static final int PULL = 5;
     /** Starting from 1, as is usual, takes ten times the passes, and until then every berth seems needed. */
     private static final double FIRST_OFFER = 0.01;
 
@@ -48,6 +49,9 @@ final class ScanFit {
     private int[] isCovered = {};
     private double[] isOccupied = {};
     private double[] supply = {};
+    /** The sums for {@link Berth#pull}, times the supply. */
+    private double[] pulls = {};
+
     private int[] covered = {};
     private int coveredCount;
 
@@ -59,8 +63,7 @@ final class ScanFit {
             firstEdge[row + 1] = edges;
         }
         for (int i = 0; i < coveredCount; i++) {
-            supply[covered[i]] = 1;
-            isOccupied[covered[i]] = berths.listed[covered[i]].isOccupiedAt(scan.firstMs) ? 1 : 0;
+            open(covered[i], berths.listed[covered[i]], scan.firstMs);
         }
         makeFirstOffers(scan);
         for (int pass = 0; pass < PASSES; pass++) {
@@ -73,8 +76,9 @@ final class ScanFit {
         }
         double missOdds = (1 - detection) / detection;
         for (int i = 0; i < coveredCount; i++) {
-            berths.listed[covered[i]].count(scan.firstMs, radar, detection, (supply[covered[i]] - 1) * missOdds);
-            isCovered[covered[i]] = 0;
+            Berth berth = berths.listed[covered[i]];
+            berth.count(scan.firstMs, radar, detection, (supply[covered[i]] - 1) * missOdds);
+            close(covered[i], berth);
         }
     }
 
@@ -85,8 +89,29 @@ final class ScanFit {
             isCovered = new int[berths.listed.length];
             isOccupied = new double[berths.listed.length];
             supply = new double[berths.listed.length];
+            pulls = new double[PULL * berths.listed.length];
             covered = new int[berths.listed.length + 1];
         }
+    }
+
+    private void open(int at, Berth berth, long timeMs) {
+        supply[at] = 1;
+        isOccupied[at] = berth.isOccupiedAt(timeMs) ? 1 : 0;
+    }
+
+    private void close(int at, Berth berth) {
+        int sum = PULL * at;
+        if (isOccupied[at] > 0 || berth.state != Berth.State.HELD) {
+            double share = 1 / supply[at];
+            berth.pull(
+                    share * pulls[sum],
+                    share * pulls[sum + 1],
+                    share * pulls[sum + 2],
+                    share * pulls[sum + 3],
+                    share * pulls[sum + 4]);
+        }
+        pulls[sum] = pulls[sum + 1] = pulls[sum + 2] = pulls[sum + 3] = pulls[sum + 4] = 0;
+        isCovered[at] = 0;
     }
 
     private void link(Measurement plot, BerthGrid berths) {
@@ -172,14 +197,23 @@ final class ScanFit {
 
     private void share(Scan scan, int row, BerthGrid berths) {
         double scale = 1 / scan.plot(row, plot).determinant();
+        double ee = plot.nn * scale;
+        double en = -plot.en * scale;
+        double nn = plot.ee * scale;
         boolean isPassing = scan.isPassing(row);
         for (int edge = firstEdge[row]; edge < firstEdge[row + 1]; edge++) {
-            Berth berth = berths.listed[column[edge]];
-            double isPulled = berth.state == Berth.State.HELD ? isOccupied[column[edge]] : 1;
-            berth.pullTowards(plot, isPulled * scale * weight[edge] * offer[edge] / supply[column[edge]]);
+            double given = weight[edge] * offer[edge];
+            double east = given * (plot.east - berths.east[column[edge]]);
+            double north = given * (plot.north - berths.north[column[edge]]);
+            int sum = PULL * column[edge];
+            pulls[sum] += given * ee;
+            pulls[sum + 1] += given * en;
+            pulls[sum + 2] += given * nn;
+            pulls[sum + 3] += ee * east + en * north;
+            pulls[sum + 4] += en * east + nn * north;
             if (isPassing && scaledDistance[edge] < PASSING_SQUARED * determinant[edge]) {
                 // The probability that it is no berth's.
-                berth.passingPlots += 1 / (1 / offer[edge] + claim[edge]);
+                berths.listed[column[edge]].passingPlots += 1 / (1 / offer[edge] + claim[edge]);
             }
         }
     }

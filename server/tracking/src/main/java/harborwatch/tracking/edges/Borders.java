@@ -5,13 +5,13 @@ import harborwatch.tracking.Tuning;
 import harborwatch.tracking.filtering.Trails;
 import harborwatch.tracking.gating.Sweep;
 import harborwatch.tracking.geometry.Box;
+import harborwatch.tracking.geometry.Earth;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.geometry.Tiling;
 import harborwatch.tracking.state.AwakeClock;
 import harborwatch.tracking.state.Track;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import harborwatch.tracking.geometry.Earth;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -113,7 +113,10 @@ public final class Borders {
     private static double reachM(Track track, long nowMs) {
         double aheadS = (Math.max(nowMs - track.timeMs, 0) + FORESIGHT_MS) * 1e-3;
         double speedMps = track.speedMps();
-        return 3 * track.errM + Math.max(PLOT_SCATTER_M + (speedMps + Sweep.spreadMps(track)) * aheadS, track.wasEverLive ? PAST_S * speedMps : 0);
+        return 3 * track.errM
+                + Math.max(
+                        PLOT_SCATTER_M + (speedMps + Sweep.spreadMps(track)) * aheadS,
+                        track.wasEverLive ? PAST_S * speedMps : 0);
     }
 
     /** How far the track is from any neighbour's cell, at least. */

@@ -154,7 +154,8 @@ final class Duplicates {
             boolean junior =
                     Identities.conflict(track, other) ? Identities.isDisplacedBy(track, other) : other.outranks(track);
             // A senior speaks up only if it has cause, or its junior would not look soon.
-            boolean weighs = junior || other.isGhost() || track.searchRestMs == 0 || (!track.isAtEase && other.isAtEase);
+            boolean weighs =
+                    junior || other.isGhost() || track.searchRestMs == 0 || (!track.isAtEase && other.isAtEase);
             pair = Pair.APART;
             boolean shares = weighs && shareOneObject(track, other, around);
             boolean doubled = shares && (junior || other.isGhost());

@@ -328,7 +328,8 @@ public final class Lifecycle {
     }
 
     private void searchForDoubles(Track track) {
-        Duplicates.Finding finding = vigilance.hasNoNews(track) ? Duplicates.Finding.DISTINCT : duplicates.review(track);
+        Duplicates.Finding finding =
+                vigilance.hasNoNews(track) ? Duplicates.Finding.DISTINCT : duplicates.review(track);
         // A merge may have ended it, or sent it away.
         if (!tracks.holds(track) || track.isGhost() || !track.isLive()) {
             return;

@@ -59,7 +59,9 @@ public final class Vigilance {
 
     /** The longest time between the reviews of a track that gets reports. */
     public static long routineMs(Track track) {
-        long longestMs = track.speedSquared() < 1 ? ROUTINE_AT_REST_MS : Math.clamp(track.inlandMs, ROUTINE_MS, ROUTINE_INLAND_MS);
+        long longestMs = track.speedSquared() < 1
+                ? ROUTINE_AT_REST_MS
+                : Math.clamp(track.inlandMs, ROUTINE_MS, ROUTINE_INLAND_MS);
         return Math.clamp(track.spanMs() / AGE_PER_REST, REVIEW_MS, longestMs);
     }
 
@@ -108,14 +110,16 @@ public final class Vigilance {
 
     /** True if no scan has passed over a track since its last search, so that none can tell it from another. */
     boolean hasNoNews(Track track) {
-        return track.searchRestMs > 0 && track.heardAwakeMs < track.searchedAwakeMs && clock.awakeMs() - track.heardAwakeMs > Sensors.SILENCE_MS && !isWatched(track);
+        return track.searchRestMs > 0
+                && track.heardAwakeMs < track.searchedAwakeMs
+                && clock.awakeMs() - track.heardAwakeMs > Sensors.SILENCE_MS
+                && !isWatched(track);
     }
 
     boolean isSearchDue(Track track) {
         track.isAtEase = isAtEase(track) && !track.isOverdue(clock.awakeMs());
         long sinceMs = clock.awakeMs() - track.searchedAwakeMs + REVIEW_MS / 2;
-        return sinceMs >= searchRestMs(track)
-                || (sinceMs >= UNEASY_SEARCH_MS && !track.isAtEase);
+        return sinceMs >= searchRestMs(track) || (sinceMs >= UNEASY_SEARCH_MS && !track.isAtEase);
     }
 
     /** A track is in question if scans have seldom seen it together with a close neighbour. */
