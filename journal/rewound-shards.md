@@ -23,6 +23,9 @@ on its way. It is not tied to the gap, since the worker that saw the gap may die
 both claimants, in about a third of the seeds. After an outage a worker now waits for the check, for 2 s at most. We also blamed the check for a slow
 200-node simulation, wrongly: that took as long without it. Its pauses grow with the number of shards all the same.
 
+A neighbour's answer first left out the tracks that were on their way to the asker, since the asker might have taken them already. In one seed of 60
+a track came home just as the rewound shard resumed, and that shard published its old copy first. The question now names the last transfer taken.
+
 **On real processes**, 400 aircraft crossed cells while shard 0 was put back on three nodes and vouched for, or wiped on three nodes of four.
 In the 20 s after recovery no request failed, each saved report was applied once, 400 tracks were live, and no version or id had been
 seen twice. The stream got one 410.

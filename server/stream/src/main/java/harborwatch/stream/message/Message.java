@@ -79,8 +79,12 @@ public sealed interface Message {
     /** Ghosts as of the sender's commit {@code sequence}. */
     record Ghosts(int shard, int fromShard, long sequence, byte[] ghosts) implements ToShard {}
 
-    /** Asks which tracks may have come from commits of {@code fromShard} after {@code sequence}, its last. */
-    record TrackQuery(int shard, int fromShard, long sequence) implements ToShard {}
+    /**
+     * Asks which tracks may have come from commits of {@code fromShard} after {@code sequence}, its last.
+     *
+     * @param received the last transfer of {@code shard} that the asker has consumed
+     */
+    record TrackQuery(int shard, int fromShard, long sequence, long received) implements ToShard {}
 
     record HeldTracks(int shard, int fromShard, long[] ids) implements ToShard {}
 

@@ -63,7 +63,11 @@ public final class MessageCodec {
                 out.putVarint(m.sequence()).putBlob(m.ghosts());
             }
             case TrackQuery m ->
-                out.putByte('t').putVarint(m.shard()).putVarint(m.fromShard()).putVarint(m.sequence());
+                out.putByte('t')
+                        .putVarint(m.shard())
+                        .putVarint(m.fromShard())
+                        .putVarint(m.sequence())
+                        .putVarint(m.received());
             case HeldTracks m -> {
                 out.putByte('T').putVarint(m.shard()).putVarint(m.fromShard());
                 out.putVarint(m.ids().length).putLongs(m.ids(), m.ids().length);
@@ -90,7 +94,7 @@ public final class MessageCodec {
             case 'M' -> new Delivery(in.getVarintAsInt(), in.getVarint(), Transfer.read(in));
             case 'R' -> new Receipt(in.getVarintAsInt(), in.getVarintAsInt(), in.getVarint());
             case 'G' -> new Ghosts(in.getVarintAsInt(), in.getVarintAsInt(), in.getVarint(), in.getBlob());
-            case 't' -> new TrackQuery(in.getVarintAsInt(), in.getVarintAsInt(), in.getVarint());
+            case 't' -> new TrackQuery(in.getVarintAsInt(), in.getVarintAsInt(), in.getVarint(), in.getVarint());
             case 'T' -> new HeldTracks(in.getVarintAsInt(), in.getVarintAsInt(), readLongs(in));
             case 'c' -> new ClaimQuery(in.getVarintAsInt(), in.getVarintAsInt(), in.getLong());
             case 'C' ->

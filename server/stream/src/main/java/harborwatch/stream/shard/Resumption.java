@@ -58,8 +58,10 @@ final class Resumption {
             addIds(snapshot.tracks(), ids);
             // A track that came in the lost stretch may have ended here since, and must not come back there.
             ids.addAll(state.recentlyFinished());
+            // One that is on its way back there is newer than the asker's copy, unless the asker has taken it already.
             snapshot.inTransit().stream()
-                    .filter(transit -> transit.toShard() != query.fromShard())
+                    .filter(transit ->
+                            transit.toShard() != query.fromShard() || transit.transferNumber() > query.received())
                     .forEach(transit -> addIds(transit.tracks(), ids));
         }
         return new HeldTracks(query.fromShard(), query.shard(), ids.toLongArray());
@@ -74,7 +76,9 @@ final class Resumption {
     boolean poll(long nowMs) {
         if (nowMs >= askAtMs) {
             askAtMs = nowMs + OwnershipCheck.pauseMs(context);
-            unanswered.stream().forEach(other -> context.send(new TrackQuery(other, shard, state.position.sequence())));
+            unanswered.stream()
+                    .forEach(other -> context.send(
+                            new TrackQuery(other, shard, state.position.sequence(), state.received.get(other))));
         }
         return unanswered.isEmpty() || nowMs - startedAtMs > LONGEST_WAIT_MS;
     }
