@@ -66,7 +66,7 @@ class PlantedBugTest {
                     "runCrowded"),
             new Bug(
                     "history forgets a track that is hidden when it changes shard",
-                    "history/OpenMinutes.java",
+                    "history/Recorder.java",
                     "updates.wasEverShown(row)",
                     "updates.isOnScreen(row)",
                     "FRESH_READS"),
