@@ -31,7 +31,7 @@ final class Commits {
 
     /** Never blocks. */
     synchronized void handOnWhatIsAtHand(FileLog log) {
-        while (!closed && handedOn.index() < log.getLastCommittedIndex() && delivery.hasRoom()) {
+        while (!closed && handedOn.index() < log.commitIndex() && delivery.hasRoom()) {
             LogEntryProto entry = log.inMemory(handedOn.index() + 1);
             if (entry == null || !entry.hasStateMachineLogEntry()) {
                 return;

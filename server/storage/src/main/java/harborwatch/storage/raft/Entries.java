@@ -21,7 +21,7 @@ public final class Entries implements LogReader {
     }
 
     public long commitIndex() {
-        return log.getLastCommittedIndex();
+        return log.commitIndex();
     }
 
     /** The last index that this run has handed on. It starts again from the checkpoint's. */

@@ -12,33 +12,21 @@ import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
-import java.util.stream.LongStream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto.LogEntryBodyCase;
-import org.apache.ratis.proto.RaftProtos.MetadataProto;
-import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.metrics.RaftLogMetrics;
-import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.raftlog.LogEntryHeader;
-import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
-import org.apache.ratis.server.storage.RaftStorageMetadata;
-import org.apache.ratis.statemachine.TransactionContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The log that Ratis runs on. Appends and truncations take effect in memory at once, and {@link #flush} brings the
+ * One replica's log. Appends and truncations take effect in memory at once, and {@link #flush} brings the
  * files into line. Two things hold at all times: the entries up to {@code durableIndex} are on disk as they are in
  * memory, and all later ones are in {@code recent}. The lock is never held while the disk works.
  */
-final class FileLog extends RaftLogBase {
+final class FileLog {
     private static final Logger log = LoggerFactory.getLogger(FileLog.class);
     private static final int RECENT_BYTES = 8 << 20;
     private static final int UNNEEDED_BYTES = 512 << 10;
@@ -63,18 +51,18 @@ final class FileLog extends RaftLogBase {
         T at(long index) throws IOException;
     }
 
+    private final int group;
     private final ReplicaFolder folder;
     private final LogFiles files;
-    private final List<LogEntryProto> members;
     private final Listener listener;
     private final Executor executor;
-    private volatile RaftStorageMetadata savedVote;
 
     private final Object lock = new Object();
     private final Tail recent = new Tail();
     private final List<Waiter> awaited = new ArrayList<>();
     private long truncateFrom = NO_TRUNCATION;
     private @Nullable IOException stopped;
+    private volatile boolean closed;
     private volatile boolean flushing;
     private volatile long writingSinceNs;
     private volatile long usualWriteNs;
@@ -82,45 +70,16 @@ final class FileLog extends RaftLogBase {
     private final AtomicLong commitIndex;
     private volatile long durableIndex;
 
-    FileLog(
-            RaftServer.Division division,
-            ReplicaFolder folder,
-            ReplicaFolder.Contents disk,
-            RaftStorageMetadata vote,
-            Executor executor,
-            Listener listener) {
-        super(
-                division.getMemberId(),
-                () -> folder.checkpointEnd().index(),
-                division.getRaftServer().getProperties());
+    FileLog(int group, ReplicaFolder folder, ReplicaFolder.Contents disk, Executor executor, Listener listener) {
+        this.group = group;
         this.folder = folder;
+        this.executor = executor;
         this.listener = listener;
-        savedVote = vote;
         files = disk.files();
-        members = disk.members();
         LogEnd end = disk.progress().end();
         last = files.startIndex() < 0 ? null : end;
-        commitIndex = new AtomicLong(getSnapshotIndex());
+        commitIndex = new AtomicLong(folder.checkpointEnd().index());
         durableIndex = end.index();
-        this.executor = executor;
-    }
-
-    @Override
-    protected void openImpl(long checkpointIndex, Consumer<LogEntryProto> onMembers) {
-        members.forEach(onMembers);
-    }
-
-    /** A membership entry of the leader's. Ratis learns that it is on disk from {@link #getFlushIndex}. */
-    @Override
-    protected CompletableFuture<Long> appendEntryImpl(LogEntryProto entry, TransactionContext context) {
-        add(entry);
-        flushSoon();
-        return CompletableFuture.completedFuture(entry.getIndex());
-    }
-
-    @Override
-    protected List<CompletableFuture<Long>> appendImpl(List<LogEntryProto> entries) {
-        return List.of(store(entries));
     }
 
     /** A follower's entries. The future waits for the disk, also if they have all come before. */
@@ -131,7 +90,7 @@ final class FileLog extends RaftLogBase {
             Header held = header(index);
             if (held == null || held.term() != entry.getTerm()) {
                 if (held != null) {
-                    var _ = truncateImpl(index);
+                    truncate(index);
                 }
                 add(entry);
             }
@@ -150,10 +109,10 @@ final class FileLog extends RaftLogBase {
 
     /** In memory. The caller sees to it that no other thread adds or truncates meanwhile. */
     void add(LogEntryProto entry) {
-        checkLogState();
+        requireOpen();
         synchronized (lock) {
             LogEnd before = last;
-            if (entry.getIndex() != getNextIndex() || (before != null && entry.getTerm() < before.term())) {
+            if (entry.getIndex() != nextIndex() || (before != null && entry.getTerm() < before.term())) {
                 throw new IllegalStateException("entry " + entry.getIndex() + " does not follow " + before);
             }
             recent.add(entry);
@@ -161,9 +120,8 @@ final class FileLog extends RaftLogBase {
         }
     }
 
-    @Override
-    protected CompletableFuture<Long> truncateImpl(long index) {
-        if (index <= getLastCommittedIndex()) {
+    void truncate(long index) {
+        if (index <= commitIndex()) {
             throw new IllegalStateException("entry " + index + " is committed, and cannot be replaced");
         }
         Header before = header(index - 1);
@@ -176,7 +134,6 @@ final class FileLog extends RaftLogBase {
             replaced = takeWaiters(index, Long.MAX_VALUE);
         }
         replaced.forEach(future -> future.completeExceptionally(new IOException("a later leader replaced the entry")));
-        return CompletableFuture.completedFuture(index);
     }
 
     /**
@@ -275,7 +232,7 @@ final class FileLog extends RaftLogBase {
                 return held.getTerm() == end.term();
             }
         }
-        return end.index() <= getLastCommittedIndex() || hasTerm(end.index(), end.term());
+        return end.index() <= commitIndex() || hasTerm(end.index(), end.term());
     }
 
     private boolean hasTerm(long index, long term) {
@@ -283,8 +240,7 @@ final class FileLog extends RaftLogBase {
         return header != null && header.term() == term;
     }
 
-    @Override
-    public long getFlushIndex() {
+    long durableIndex() {
         return durableIndex;
     }
 
@@ -294,61 +250,36 @@ final class FileLog extends RaftLogBase {
         return last;
     }
 
-    @Override
-    public @Nullable TermIndex getLastEntryTermIndex() {
+    long nextIndex() {
         LogEnd end = last;
-        return end == null ? null : TermIndex.valueOf(end.term(), end.index());
+        return (end == null ? commitIndex() : end.index()) + 1;
     }
 
-    @Override
-    public long getNextIndex() {
-        LogEnd end = last;
-        return (end == null ? getLastCommittedIndex() : end.index()) + 1;
-    }
-
-    @Override
-    public long getStartIndex() {
+    long startIndex() {
         synchronized (lock) {
             long onDisk = files.startIndex();
             return onDisk >= 0 ? onDisk : recent.firstIndex();
         }
     }
 
-    @Override
-    public long getLastCommittedIndex() {
+    long commitIndex() {
         return commitIndex.get();
     }
 
     /** As Raft demands, a leader commits by a count of copies only an entry of its own term. */
-    @Override
-    public boolean updateCommitIndex(long index, long term, boolean asLeader) {
+    boolean commitAsLeader(long index, long term) {
         long reached = Math.min(index, durableIndex);
-        boolean rises = reached > commitIndex.get()
-                && (!asLeader || hasTerm(reached, term))
-                && commitIndex.getAndAccumulate(reached, Math::max) < reached;
+        return reached > commitIndex() && hasTerm(reached, term) && commit(reached);
+    }
+
+    /** No further than this disk has come. True if the commit index has risen. */
+    boolean commit(long index) {
+        long reached = Math.min(index, durableIndex);
+        boolean rises = commitIndex.getAndAccumulate(reached, Math::max) < reached;
         if (rises) {
             listener.onCommitted();
         }
         return rises;
-    }
-
-    /**
-     * For Ratis, which reads entries only to apply them. It sees a blank in place of a machine's entry, and so does none
-     * of its bookkeeping for clients, which cost more than the entry's write.
-     */
-    @Override
-    public @Nullable LogEntryProto get(long index) throws RaftLogIOException {
-        Header header = header(index);
-        // Ratis follows behind, and would wait for ever for an entry that has since been cut.
-        boolean cut = header == null && index <= folder.checkpointEnd().index();
-        if (!cut && (header == null || header.kind() == LogEntryBodyCase.CONFIGURATIONENTRY)) {
-            return entry(index);
-        }
-        return LogEntryProto.newBuilder()
-                .setTerm(header == null ? 0 : header.term())
-                .setIndex(index)
-                .setMetadataEntry(MetadataProto.getDefaultInstance())
-                .build();
     }
 
     /** Nobody is waiting for the entries up to this one. The collector would copy all that stay in memory. */
@@ -367,7 +298,7 @@ final class FileLog extends RaftLogBase {
 
     @Nullable
     LogEntryProto entry(long index) throws RaftLogIOException {
-        checkLogState();
+        requireOpen();
         synchronized (lock) {
             LogEntryProto entry = recent.get(index);
             if (index > durableIndex || entry != null) {
@@ -406,7 +337,7 @@ final class FileLog extends RaftLogBase {
                     fail(e);
                     throw e;
                 }
-                log.warn("cutting a damaged log file log={} to={} cause=\"{}\"", getName(), fileEnd, e.getMessage());
+                log.warn("cutting a damaged log file group={} to={} cause=\"{}\"", group, fileEnd, e.getMessage());
                 files.cut(fileEnd);
                 return null;
             }
@@ -415,61 +346,7 @@ final class FileLog extends RaftLogBase {
         }
     }
 
-    @Override
-    public @Nullable TermIndex getTermIndex(long index) {
-        Header header = header(index);
-        return header == null ? null : TermIndex.valueOf(header.term(), index);
-    }
-
-    @Override
-    public LogEntryHeader[] getEntries(long from, long to) {
-        return LongStream.range(from, Math.min(to, getNextIndex()))
-                .mapToObj(index -> LogEntryHeader.valueOf(
-                        getTermIndex(index),
-                        Objects.requireNonNull(header(index)).kind()))
-                .toArray(LogEntryHeader[]::new);
-    }
-
-    @Override
-    public EntryWithData getEntryWithData(long index) throws RaftLogIOException {
-        return newEntryWithData(entry(index), null);
-    }
-
-    @Override
-    public RaftStorageMetadata loadMetadata() {
-        return savedVote;
-    }
-
-    /** Ratis has changed its term in memory already, and would go on in it after a failure here. */
-    @Override
-    public void persistMetadata(RaftStorageMetadata vote) throws IOException {
-        try {
-            if (!vote.equals(savedVote)) {
-                folder.raft().saveVote(vote);
-                savedVote = vote;
-            }
-        } catch (IOException e) {
-            fail(e);
-            throw e;
-        }
-    }
-
-    @Override
-    protected CompletableFuture<Long> purgeImpl(long index) {
-        throw new UnsupportedOperationException("the replica's keeper cuts the files");
-    }
-
-    @Override
-    public CompletableFuture<Long> onSnapshotInstalled(long index) {
-        throw new UnsupportedOperationException("a checkpoint is installed while Ratis is stopped");
-    }
-
-    @Override
-    public RaftLogMetrics getRaftLogMetrics() {
-        return _ -> {};
-    }
-
-    private void fail(Exception cause) {
+    void fail(Exception cause) {
         stop(new IOException(cause.getMessage(), cause));
         listener.onFailure(cause);
     }
@@ -483,15 +360,20 @@ final class FileLog extends RaftLogBase {
         waiting.forEach(future -> future.completeExceptionally(why));
     }
 
-    @Override
-    public void close() throws IOException {
-        super.close();
-        stop(new IOException(getName() + " has closed"));
+    private void requireOpen() {
+        if (closed) {
+            throw new IllegalStateException("log " + group + " has closed");
+        }
+    }
+
+    void close() {
+        closed = true;
+        stop(new IOException("log " + group + " has closed"));
     }
 
     /** After this, the files are left alone. */
     void awaitClosed() throws IOException {
-        stop(new IOException(getName() + " has closed"));
+        close();
         try (files) {
             synchronized (lock) {
                 while (flushing) {

@@ -66,7 +66,7 @@ final class Following {
             }
             awaitDisk(stored, link);
             confirm(request.term(), request.end());
-            log.updateCommitIndex(Math.min(request.commit(), request.end().index()), request.term(), false);
+            log.commit(Math.min(request.commit(), request.end().index()));
             return room.level().ordinal();
         } finally {
             takeover.endAppend(link, accepted);
@@ -105,7 +105,7 @@ final class Following {
             }
             AppendEntriesReplyProto reply = awaitDisk(stored, link);
             confirm(reply.getTerm(), reply.getResult() == AppendResult.SUCCESS ? lastOf(request) : LogEnd.EMPTY);
-            if (reply.getResult() != AppendResult.NOT_LEADER && log.getLastCommittedIndex() < leastIndex) {
+            if (reply.getResult() != AppendResult.NOT_LEADER && log.commitIndex() < leastIndex) {
                 owner.onTooFarBehind(leastIndex);
             }
             return Sender.withRoom(reply, room.level());

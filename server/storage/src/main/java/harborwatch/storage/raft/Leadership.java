@@ -150,14 +150,14 @@ public final class Leadership {
             if (!leads(term)) {
                 return;
             }
-            if (entries.getNextIndex() - entries.getLastCommittedIndex() > MAX_UNCOMMITTED) {
+            if (entries.nextIndex() - entries.commitIndex() > MAX_UNCOMMITTED) {
                 throw new IllegalStateException("too many entries await their commit");
             }
             for (int piece = 0; piece < pieces; piece++) {
                 int from = piece * Pieces.BYTES;
                 entries.add(Pieces.entry(
                         term,
-                        entries.getNextIndex(),
+                        entries.nextIndex(),
                         Pieces.callId(appended, piece, pieces),
                         bytes.substring(from, Math.min(from + Pieces.BYTES, bytes.size()))));
             }
@@ -172,7 +172,7 @@ public final class Leadership {
             known = Partners.of(division.getId(), members);
             partners = known;
         }
-        return members.getLogEntryIndex() <= entries.getLastCommittedIndex() ? known.nodes : Set.of();
+        return members.getLogEntryIndex() <= entries.commitIndex() ? known.nodes : Set.of();
     }
 
     /**
@@ -202,7 +202,7 @@ public final class Leadership {
             boolean mayCommit = partners().isEmpty();
             for (Sender sender : senders.values()) {
                 sender.notifyLogAppender();
-                mayCommit |= sender.getFollower().getMatchIndex() > entries.getLastCommittedIndex();
+                mayCommit |= sender.getFollower().getMatchIndex() > entries.commitIndex();
             }
             if (mayCommit) {
                 RatisInternals.updateCommit(division);
@@ -267,7 +267,7 @@ public final class Leadership {
     }
 
     public List<Integer> caughtUp() {
-        long committed = division.getRaftLog().getLastCommittedIndex();
+        long committed = entries.commitIndex();
         return answering(FOLLOWER_SILENT_MS).stream()
                 .filter(follower -> follower.getMatchIndex() >= Math.max(0, committed - CAUGHT_UP_ENTRIES))
                 .map(follower -> Ids.node(follower.getId()))
@@ -361,7 +361,7 @@ public final class Leadership {
 
     /** Timed from when a majority without this replica has an entry: if all disks are slow, no one would do better. */
     private boolean diskStalled(List<FollowerInfo> answering, int majority, long nowMs) {
-        if (division.getRaftLog().getFlushIndex() < awaitedFlush) {
+        if (entries.durableIndex() < awaitedFlush) {
             return nowMs - awaitedSinceMs >= DiskHealth.STALL.toMillis();
         }
         awaitedSinceMs = nowMs;

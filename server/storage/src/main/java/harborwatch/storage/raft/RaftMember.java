@@ -93,6 +93,7 @@ public final class RaftMember implements Closeable {
     private final Succession succession;
     private final Following following;
     private final FileLog log;
+    private final RatisLog ratisLog;
     // Ratis checks an append and makes it in two steps. A vote between them would overlook acknowledged entries.
     final Object appendOrVote = new Object();
     private volatile boolean retiring;
@@ -135,7 +136,8 @@ public final class RaftMember implements Closeable {
                 .setParameters(transport.asParameters())
                 .build();
         division = server.getDivision(Ids.group(group));
-        log = new FileLog(division, parts.folder, contents, vote, executor, new LogEvents());
+        log = new FileLog(group, parts.folder, contents, executor, new LogEvents());
+        ratisLog = new RatisLog(division, log, parts.folder, contents.members(), vote);
         leadership = new Leadership(parts, division, log, links, executor);
         entries = new Entries(group, commits, log);
         takeover = new Takeover(this, parts.self, parts.patience, succession, links, executor);
@@ -143,7 +145,7 @@ public final class RaftMember implements Closeable {
     }
 
     public void start() throws IOException {
-        RatisInternals.install(division, log);
+        RatisInternals.install(division, ratisLog);
         server.start();
         takeover.restartTimer();
     }
@@ -188,6 +190,10 @@ public final class RaftMember implements Closeable {
 
     int group() {
         return group;
+    }
+
+    FileLog log() {
+        return log;
     }
 
     public Entries entries() {
@@ -317,7 +323,7 @@ public final class RaftMember implements Closeable {
 
     /** Ratis closes itself after some failures, and when it is no longer a member. */
     public boolean isAlive() {
-        return division.getInfo().isAlive() && log.isOpened();
+        return division.getInfo().isAlive() && ratisLog.isOpened();
     }
 
     public long term() {

@@ -59,7 +59,7 @@ final class Sender extends LogAppenderBase {
         this.follower = follower;
         node = Ids.node(follower.getId());
         term = division.getInfo().getCurrentTerm();
-        entries = (FileLog) division.getRaftLog();
+        entries = member.log();
         onAlive = follower::updateLastRpcResponseTime;
     }
 
@@ -115,9 +115,9 @@ final class Sender extends LogAppenderBase {
     private boolean hasNews() {
         long next = follower.getNextIndex();
         boolean hasEntries = room != DiskRoom.Level.FULL
-                && next < entries.getNextIndex()
-                && (next <= entries.getFlushIndex() || !member.leadership().writesFirst());
-        return hasEntries || Math.min(entries.getLastCommittedIndex(), follower.getMatchIndex()) > toldCommit;
+                && next < entries.nextIndex()
+                && (next <= entries.durableIndex() || !member.leadership().writesFirst());
+        return hasEntries || Math.min(entries.commitIndex(), follower.getMatchIndex()) > toldCommit;
     }
 
     /** False if the follower can take nothing for now. */
@@ -127,7 +127,7 @@ final class Sender extends LogAppenderBase {
         if (placeKnown
                 && inStep
                 && toldCommit >= getServer().getRaftConf().getLogEntryIndex()
-                && next >= entries.getStartIndex()) {
+                && next >= entries.startIndex()) {
             List<LogEntryProto> batch = batchFrom(next);
             if (Extension.canCarry(batch, term)) {
                 extend(new Extension(term, next - 1, commitAfter(next - 1, batch), batch));
@@ -153,7 +153,7 @@ final class Sender extends LogAppenderBase {
 
     private boolean appendThroughRatis(long next) throws IOException {
         TermIndex previous = getPrevious(next);
-        boolean inReach = previous != null || (next == 0 && entries.getStartIndex() == 0);
+        boolean inReach = previous != null || (next == 0 && entries.startIndex() == 0);
         List<LogEntryProto> batch = inReach && placeKnown ? batchFrom(next) : List.of();
         // Without a previous entry to match, Ratis would have the follower commit whatever it holds at index 0.
         long commit = previous == null && batch.isEmpty() ? -1 : commitAfter(next - 1, batch);
@@ -192,7 +192,7 @@ final class Sender extends LogAppenderBase {
         boolean completesMajority = !batch.isEmpty()
                 && batch.getLast().getTerm() == term
                 && member.leadership().lacksOnly(getFollowerId(), batch.getLast());
-        return completesMajority ? lastIndex : Math.min(entries.getLastCommittedIndex(), lastIndex);
+        return completesMajority ? lastIndex : Math.min(entries.commitIndex(), lastIndex);
     }
 
     private Request.Body call(Request request, long commit) throws IOException {
@@ -214,12 +214,12 @@ final class Sender extends LogAppenderBase {
         toldCommit = commit;
         follower.setNextIndex(lastIndex + 1);
         boolean matchesMore = follower.updateMatchIndex(lastIndex);
-        if (entries.updateCommitIndex(commit, term, true)) {
+        if (entries.commitAsLeader(commit, term)) {
             member.leadership().onCommitted();
         }
         // This wakes a thread of Ratis's, which has work only for a commit that we could not make, or a handover.
         if (matchesMore
-                && (lastIndex > entries.getLastCommittedIndex()
+                && (lastIndex > entries.commitIndex()
                         || !member.leadership().leads(term))) {
             getLeaderState().onFollowerSuccessAppendEntries(follower);
         }
@@ -230,7 +230,7 @@ final class Sender extends LogAppenderBase {
 
     /** The log's first entry may be this leader's own, which cannot be committed until the follower has the copy. */
     private long leastIndexInReach() {
-        return Math.min(entries.getStartIndex(), entries.getLastCommittedIndex());
+        return Math.min(entries.startIndex(), entries.commitIndex());
     }
 
     private boolean moveTo(long next, long followerCommit) {
@@ -245,7 +245,7 @@ final class Sender extends LogAppenderBase {
 
     private List<LogEntryProto> batchFrom(long first) throws IOException {
         List<LogEntryProto> batch = new ArrayList<>();
-        long end = room == DiskRoom.Level.FULL ? first : entries.getNextIndex();
+        long end = room == DiskRoom.Level.FULL ? first : entries.nextIndex();
         for (long index = first, bytes = 0; index < end && bytes < Pieces.BYTES; index++) {
             LogEntryProto entry = member.entries().get(index);
             batch.add(entry);
