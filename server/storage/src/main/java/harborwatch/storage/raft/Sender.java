@@ -219,8 +219,7 @@ final class Sender extends LogAppenderBase {
         }
         // This wakes a thread of Ratis's, which has work only for a commit that we could not make, or a handover.
         if (matchesMore
-                && (lastIndex > entries.commitIndex()
-                        || !member.leadership().leads(term))) {
+                && (lastIndex > entries.commitIndex() || !member.leadership().leads(term))) {
             getLeaderState().onFollowerSuccessAppendEntries(follower);
         }
         if (hadEntries) {
