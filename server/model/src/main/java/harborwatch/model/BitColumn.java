@@ -19,7 +19,7 @@ final class BitColumn {
     private static final int HAS_MASK = 128;
 
     /** By row, for the caller to fill or read. A float is held as its bits. */
-    final long[] values = new long[ROWS];
+    final long[] values;
 
     /** The values that are not absent. */
     private final long[] present;
@@ -50,8 +50,9 @@ final class BitColumn {
         }
     }
 
-    /** Columns may share their {@code scratch}, of {@link #ROWS} words. */
+    /** Columns may share their {@code scratch}, of a word for each row. */
     BitColumn(Type type, long[] scratch) {
+        values = new long[scratch.length];
         present = scratch;
         this.type = type;
     }
@@ -93,7 +94,7 @@ final class BitColumn {
         if (width > WIDEST_PACKED && width != Long.SIZE) {
             throw new FormatException("a column of rows claims to be " + width + " bits wide");
         }
-        mask = head == NONE_PRESENT ? 0 : head == width ? all(rows) : in.getLong();
+        mask = head == NONE_PRESENT ? 0 : head == width ? all(rows) : in.getLong() & all(rows);
         isFull = mask == all(rows);
         least = head == NONE_PRESENT ? 0 : in.getSignedVarint();
         valueMask = width == Long.SIZE ? -1 : (1L << width) - 1;

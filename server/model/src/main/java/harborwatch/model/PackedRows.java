@@ -65,7 +65,7 @@ public final class PackedRows {
     private static void write(ByteWriter out, TrackRows rows, boolean rounded) {
         int section = out.beginSection();
         out.putVarint(rows.size());
-        var block = new RowBlock();
+        var block = new RowBlock(rows.size());
         for (int from = 0; from < rows.size(); from += RowBlock.ROWS) {
             block.write(out, rows, from, Math.min(RowBlock.ROWS, rows.size() - from), rounded);
         }
@@ -94,7 +94,7 @@ public final class PackedRows {
 
     /** Replaces a table's rows by these, and returns it. A table that is used again and again stays in the cache. */
     public TrackRows unpackInto(TrackRows rows) {
-        unpackInto(rows, new RowBlock(), everyRow(size), 0);
+        unpackInto(rows, new RowBlock(size), everyRow(size), 0);
         return rows;
     }
 
@@ -148,7 +148,7 @@ public final class PackedRows {
             throw new FormatException("the data is too short for " + size + " rows");
         }
         var rows = new TrackRows(size);
-        readBlocks(in, size, true, rows, new RowBlock(), everyRow(size), 0);
+        readBlocks(in, size, true, rows, new RowBlock(size), everyRow(size), 0);
         return rows;
     }
 

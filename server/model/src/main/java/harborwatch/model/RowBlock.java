@@ -17,28 +17,45 @@ public final class RowBlock {
     private static final int MANY_ROWS = 40;
 
     private final BitColumn[] columns = new BitColumn[14];
-    private final long[] scratch = new long[ROWS];
+    private final long[] scratch;
     private int added;
 
-    private final BitColumn highId = add(BitColumn.Type.REQUIRED);
-    private final BitColumn lowId = add(BitColumn.Type.REQUIRED);
-    private final BitColumn version = add(BitColumn.Type.REQUIRED);
-    private final BitColumn labels = add(BitColumn.Type.REQUIRED);
-    private final BitColumn time = add(BitColumn.Type.REQUIRED);
-    private final BitColumn lat = add(BitColumn.Type.REQUIRED);
-    private final BitColumn lon = add(BitColumn.Type.REQUIRED);
-    private final BitColumn east = add(BitColumn.Type.FLOAT);
-    private final BitColumn north = add(BitColumn.Type.FLOAT);
-    private final BitColumn error = add(BitColumn.Type.FLOAT);
-    private final BitColumn altitude = add(BitColumn.Type.FLOAT);
-    private final BitColumn condition = add(BitColumn.Type.OPTIONAL);
-    private final BitColumn identity = add(BitColumn.Type.OPTIONAL);
-    private final BitColumn survivor = add(BitColumn.Type.OPTIONAL);
+    private final BitColumn highId;
+    private final BitColumn lowId;
+    private final BitColumn version;
+    private final BitColumn labels;
+    private final BitColumn time;
+    private final BitColumn lat;
+    private final BitColumn lon;
+    private final BitColumn east;
+    private final BitColumn north;
+    private final BitColumn error;
+    private final BitColumn altitude;
+    private final BitColumn condition;
+    private final BitColumn identity;
+    private final BitColumn survivor;
 
     private int first;
     private int size;
 
-    RowBlock() {}
+    /** For a batch of so many rows. Many are of one or two. */
+    RowBlock(int rows) {
+        scratch = new long[Math.min(rows, ROWS)];
+        highId = add(BitColumn.Type.REQUIRED);
+        lowId = add(BitColumn.Type.REQUIRED);
+        version = add(BitColumn.Type.REQUIRED);
+        labels = add(BitColumn.Type.REQUIRED);
+        time = add(BitColumn.Type.REQUIRED);
+        lat = add(BitColumn.Type.REQUIRED);
+        lon = add(BitColumn.Type.REQUIRED);
+        east = add(BitColumn.Type.FLOAT);
+        north = add(BitColumn.Type.FLOAT);
+        error = add(BitColumn.Type.FLOAT);
+        altitude = add(BitColumn.Type.FLOAT);
+        condition = add(BitColumn.Type.OPTIONAL);
+        identity = add(BitColumn.Type.OPTIONAL);
+        survivor = add(BitColumn.Type.OPTIONAL);
+    }
 
     /** The number of the block's first row among all. */
     public int first() {

@@ -10,7 +10,7 @@ import java.util.function.Consumer;
  * Rows have places, which count through the series and start a new block with each batch.
  */
 public final class RowPicker {
-    private final RowBlock block = new RowBlock();
+    private final RowBlock block = new RowBlock(RowBlock.ROWS);
     private final LongArrayList picked = new LongArrayList();
     private final TrackRows rows = new TrackRows();
     private final IntArrayList pickedRows = new IntArrayList();

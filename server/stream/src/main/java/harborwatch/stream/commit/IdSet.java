@@ -55,7 +55,7 @@ public final class IdSet {
     }
 
     public void addAll(IdSet other) {
-        other.groups.keySet().forEach(group -> addGroup(other, group));
+        other.groups.forEach(this::addWords);
         addExpired(other);
     }
 
@@ -65,10 +65,7 @@ public final class IdSet {
         if (source == null) {
             return 0;
         }
-        Long2LongOpenHashMap words = findOrCreate(group);
-        for (Long2LongMap.Entry word : Long2LongMaps.fastIterable(source)) {
-            words.put(word.getLongKey(), words.get(word.getLongKey()) | word.getLongValue());
-        }
+        addWords(group, source);
         return source.size();
     }
 
@@ -126,6 +123,13 @@ public final class IdSet {
             ids.groups.put(group, words);
         }
         return ids;
+    }
+
+    private void addWords(Group group, Long2LongOpenHashMap source) {
+        Long2LongOpenHashMap words = findOrCreate(group);
+        for (Long2LongMap.Entry word : Long2LongMaps.fastIterable(source)) {
+            words.put(word.getLongKey(), words.get(word.getLongKey()) | word.getLongValue());
+        }
     }
 
     private @Nullable Long2LongOpenHashMap find(Group group) {

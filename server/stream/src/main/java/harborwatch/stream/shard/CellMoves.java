@@ -56,7 +56,7 @@ final class CellMoves {
             while (to < places.length && places[to] < end) {
                 to++;
             }
-            var move = new CellMove(cells.within(new Range(first, end)), receiver, to - from, state.savedIds, nowMs);
+            var move = new CellMove(cells.within(new Range(first, end)), receiver, to - from, state.savedIds(), nowMs);
             pendingIds.forEach(move::noteSaved);
             moves.add(move);
             first = end;

@@ -24,9 +24,9 @@ final class ShardState {
 
     private final CommittedTracks tracks = new CommittedTracks();
 
+    private final CommittedIds savedIds = new CommittedIds();
     private int checkpointBytes = 1 << 10;
 
-    final IdSet savedIds = new IdSet();
     final Outbox outbox = new Outbox();
     LogPosition position = LogPosition.START;
     long epoch;
@@ -51,7 +51,7 @@ final class ShardState {
         ownershipRevision = ledger.ownership() == null
                 ? ownershipRevision
                 : commit.position().sequence();
-        savedIds.expire(logTime, commit.logTime());
+        savedIds.add(ledger.savedIds(), logTime, commit.logTime());
         position = commit.position();
         epoch = commit.epoch();
         logTime = commit.logTime();
@@ -61,6 +61,11 @@ final class ShardState {
     /** The newest row of each track. The table itself, not a copy. */
     TrackRows tracks() {
         return tracks.rows();
+    }
+
+    /** The set itself, which is up to date only until the next commit. */
+    IdSet savedIds() {
+        return savedIds.all();
     }
 
     /** The latest tracks to have ended or merged here. */
@@ -98,7 +103,7 @@ final class ShardState {
                 .putLong(logTime);
         dependencies.write(out);
         tracks().write(out);
-        new Ledger(tracksBorn, savedIds, outbox.transfers(), received, outbox.delivered(), ownership, sensorModels)
+        new Ledger(tracksBorn, savedIds(), outbox.transfers(), received, outbox.delivered(), ownership, sensorModels)
                 .write(out);
         checkpointBytes = out.size();
         return out.toBytes();
@@ -113,13 +118,14 @@ final class ShardState {
         state.logTime = in.getLong();
         state.dependencies = ShardCounters.read(in);
         state.tracks.restore(TrackRows.read(in));
-        state.applyLedger(Ledger.read(in));
+        Ledger ledger = Ledger.read(in);
+        state.applyLedger(ledger);
+        state.savedIds().addAll(ledger.savedIds());
         return state;
     }
 
     private void applyLedger(Ledger ledger) {
         tracksBorn = ledger.tracksBorn();
-        savedIds.addAll(ledger.savedIds());
         outbox.trim(ledger.delivered());
         ledger.transfers().forEach(outbox::add);
         received = ledger.received();

@@ -127,7 +127,7 @@ final class Stepper {
     private Trial trial(StepInput input, Pending record, long clusterTime) {
         try {
             var scratch = new Pending(record.previous, record.sequence);
-            ByteBuffer entry = composers.get().compose(scratch, clusterTime, input, List.of(state.savedIds));
+            ByteBuffer entry = composers.get().compose(scratch, clusterTime, input, List.of(state.savedIds()));
             return entry.remaining() <= ReplicatedLog.MAX_ENTRY_BYTES ? Trial.PASSED : Trial.TOO_LARGE;
         } catch (RuntimeException | StackOverflowError failure) {
             return Trial.THREW;

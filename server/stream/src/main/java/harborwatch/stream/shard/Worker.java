@@ -225,7 +225,7 @@ final class Worker {
         lastRecordAtMs = context.monotonicMs();
         boolean restores = !stepper.composer().hasTracker();
 
-        var earlierIds = new ArrayList<IdSet>(List.of(state.savedIds));
+        var earlierIds = new ArrayList<IdSet>(List.of(state.savedIds()));
         pending.forEach(earlier -> earlierIds.add(earlier.savedIds));
         Pending record =
                 recovery.recordAfter(pending.isEmpty() ? state.position.sequence() : pending.getLast().sequence);
