@@ -7,6 +7,8 @@ import harborwatch.model.ByteWriter;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.stream.log.KeyValueStore;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -33,6 +35,8 @@ final class Archive {
     /** The generations from this one on came from a backup. */
     private static final long RESTORED = 1L << 37;
 
+    private static final int NO_ERA = -1;
+
     private final KeyValueStore store;
     private final NavigableMap<Long, Long> bytesByMinute = new ConcurrentSkipListMap<>();
     private final AtomicLong bytes = new AtomicLong();
@@ -40,12 +44,17 @@ final class Archive {
     private volatile long lastRestoredMinute;
     private volatile int firstKeptEra;
 
+    // The identities that this process has put into the index of one era, by track.
+    private int indexedEra = NO_ERA;
+    private Long2LongMap indexed = new Long2LongOpenHashMap();
+
     Archive(KeyValueStore store) {
         this.store = store;
     }
 
     /** Learns what the store holds, which after a crash can be more than the checkpoint knew of. */
     void load() {
+        indexedEra = NO_ERA;
         bytesByMinute.clear();
         bytes.set(0);
         for (int era = firstEraFrom(0); era != Integer.MAX_VALUE; era = firstEraFrom(era + 1)) {
@@ -70,7 +79,11 @@ final class Archive {
     }
 
     MinuteWriter writerFor(Minute minute, long generation) {
-        return new MinuteWriter(minute.number, minute.rows(), minute::chunk, generation, store::put);
+        if (Keys.eraOfMinute(minute.number) != indexedEra) {
+            indexedEra = Keys.eraOfMinute(minute.number);
+            indexed = new Long2LongOpenHashMap();
+        }
+        return new MinuteWriter(minute.number, minute.rows(), minute::chunks, generation, indexed, store::putAll);
     }
 
     /** A generation of a minute that no other part of a backup has, given a hash of that part's name. */
@@ -122,6 +135,7 @@ final class Archive {
             bytes.addAndGet(
                     -dropped.values().stream().mapToLong(Long::longValue).sum());
             firstKeptEra = era;
+            indexedEra = NO_ERA;
             store.put(Keys.of(era, Table.SIZE, DROPPED_MARK), new byte[0]);
             dropped.clear();
             store.deleteRange(Keys.startOf(0), Keys.startOf(era));

@@ -99,6 +99,14 @@ final class Contributors {
         }
     }
 
+    /** Brings a slot's entries into the cache. */
+    long peek(int slot) {
+        int from = slot * SENSORS_PER_SLOT;
+        return from < entries.length
+                ? entries[from] + entries[from + SENSORS_PER_SLOT / 2] + entries[from + SENSORS_PER_SLOT - 1]
+                : 0;
+    }
+
     List<Contribution> of(int slot) {
         var all = new ArrayList<Contribution>();
         long[] found = entriesOf(slot);

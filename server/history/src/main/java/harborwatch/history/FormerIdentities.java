@@ -32,17 +32,19 @@ final class FormerIdentities {
         return bySlot.containsKey(slot);
     }
 
-    /** Gives each point the identity of its time. */
-    void label(List<Point> points, TrackRows rows, int slot) {
-        String newest = Identity.text(rows.identity(slot), rows.identityText(slot));
-        List<Spell> spells = bySlot.getOrDefault(slot, List.of());
+    /** Gives the identity of its time to each point from before the newest. */
+    void label(List<Point> points, int slot) {
+        List<Spell> spells = bySlot.get(slot);
+        if (spells == null) {
+            return;
+        }
         points.replaceAll(point -> {
             for (Spell spell : spells) {
                 if (point.time() <= spell.until) {
                     return point.withIdentity(spell.identity);
                 }
             }
-            return point.withIdentity(newest);
+            return point;
         });
     }
 

@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.TreeMap;
 
 /**
  * One minute of event time on one shard, while it is still in memory: each track's newest update, and its points,
@@ -45,6 +44,8 @@ final class Minute {
 
     private static final int[] EMPTY_SLOT = {NONE, -LONGEST_GAP_MS, 0, 0, 0, UNUSUAL, NONE};
     private static final int INTS_IN_FIRST_VERSION = 6;
+    private static final int POINT_INTS = 7;
+    private static final Comparator<Point> BY_TIME = Comparator.comparingLong(Point::time);
 
     /** Minutes since 1970. */
     final long number;
@@ -164,35 +165,75 @@ final class Minute {
         append(slot * EMPTY_SLOT.length, ~offset(point.time()), point);
     }
 
+    /** A track's points are linked, and long out of the cache. Walking many tracks' side by side overlaps the misses. */
+    List<Chunk> chunks(int[] wantedSlots) {
+        int[] all = points.elements();
+        int[] next = new int[wantedSlots.length];
+        long sum = 0;
+        for (int i = 0; i < next.length; i++) {
+            int slot = wantedSlots[i];
+            next[i] = slots.getInt(slot * EMPTY_SLOT.length + NEWEST_POINT);
+            sum += rows().id(slot) + rows().memo(slot, 0) + contributors.peek(slot);
+        }
+        for (int left = next.length; left > 0; ) {
+            int going = 0;
+            for (int i = 0; i < left; i++) {
+                if (next[i] != NONE) {
+                    sum += all[next[i] + POINT_INTS - 1];
+                    next[going++] = all[next[i]];
+                }
+            }
+            left = going;
+        }
+        prefetched = sum;
+        var chunks = new ArrayList<Chunk>(wantedSlots.length);
+        for (int slot : wantedSlots) {
+            chunks.add(chunk(slot));
+        }
+        return chunks;
+    }
+
     /** A track's points end with its newest position, whether or not that was due. */
     Chunk chunk(int slot) {
         int at = slot * EMPTY_SLOT.length;
+        String identity = Identity.text(rows().identity(slot), rows().identityText(slot));
         var trail = new ArrayList<Point>();
         if (isNewestUnkept(slot)) {
-            trail.add(Point.of(rows(), slot));
+            trail.add(Point.of(rows(), slot).withIdentity(identity));
         }
-        var revised = new TreeMap<Long, Point>();
+        var revised = new ArrayList<Point>();
         int[] all = points.elements();
         for (int p = slots.getInt(at + NEWEST_POINT); p != NONE; p = all[p]) {
             boolean isRevision = all[p + 1] < 0;
             long time = number * LENGTH_MS + (isRevision ? ~all[p + 1] : all[p + 1]);
-            var point = new Point(time, all[p + 2], all[p + 3], all[p + 4], all[p + 5], all[p + 6]);
-            if (isRevision) {
-                revised.putIfAbsent(time, point);
-            } else {
-                trail.add(point);
-            }
+            (isRevision ? revised : trail)
+                    .add(new Point(time, all[p + 2], all[p + 3], all[p + 4], all[p + 5], all[p + 6], identity));
         }
         Collections.reverse(trail);
-        if (!revised.isEmpty()) {
-            trail.removeIf(
-                    point -> !revised.subMap(point.time() - Revisions.REACH_MS, point.time() + Revisions.REACH_MS)
-                            .isEmpty());
-            trail.addAll(revised.values());
-            trail.sort(Comparator.comparingLong(Point::time));
+        List<Point> whole = revised.isEmpty() ? trail : withRevisions(trail, revised);
+        formerIdentities.label(whole, slot);
+        return new Chunk(shard, slots.getInt(at + EPOCH), withoutMemo(slot), whole, contributors.of(slot));
+    }
+
+    /** The trail is in order of time, and the revisions newest first. Of two for one moment, the newer stands. */
+    private static List<Point> withRevisions(List<Point> trail, List<Point> revised) {
+        revised.sort(BY_TIME);
+        var whole = new ArrayList<Point>(trail.size() + revised.size());
+        int next = 0;
+        long lastMs = Long.MIN_VALUE;
+        for (Point revision : revised) {
+            for (; next < trail.size() && trail.get(next).time() <= revision.time() + Revisions.REACH_MS; next++) {
+                if (trail.get(next).time() <= revision.time() - Revisions.REACH_MS) {
+                    whole.add(trail.get(next));
+                }
+            }
+            if (revision.time() != lastMs) {
+                whole.add(revision);
+            }
+            lastMs = revision.time();
         }
-        formerIdentities.label(trail, rows(), slot);
-        return new Chunk(shard, slots.getInt(at + EPOCH), withoutMemo(slot), trail, contributors.of(slot));
+        whole.addAll(trail.subList(next, trail.size()));
+        return whole;
     }
 
     void write(ByteWriter out) {

@@ -6,11 +6,15 @@ import harborwatch.model.ByteWriter;
 import harborwatch.model.Cells;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.IntSummaryStatistics;
 import java.util.List;
-import java.util.function.BiConsumer;
-import java.util.function.IntFunction;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -23,29 +27,41 @@ final class MinuteWriter {
     private static final byte[] EMPTY = {};
 
     private final long minute;
-    private final IntFunction<Chunk> chunkOfSlot;
-    private final BiConsumer<byte[], byte[]> store;
+    private final Function<int[], List<Chunk>> chunksOfSlots;
+    private final Consumer<List<Map.Entry<byte[], byte[]>>> store;
+    private final Long2LongMap indexed;
+    private final List<Map.Entry<byte[], byte[]>> entries = new ArrayList<>();
+    private final ByteWriter scratch = new ByteWriter();
     private final int era;
     private final long firstBlock;
     private final int[] slotsAlongCurve;
     private int blocksWritten;
     private long bytesWritten;
 
-    /** Each {@code generation} of a minute has block numbers of its own. */
+    /**
+     * @param generation each of a minute has block numbers of its own
+     * @param indexed by track, an identity that the era's index has for it already; this adds to it
+     */
     MinuteWriter(
             long minute,
             TrackRows rows,
-            IntFunction<Chunk> chunkOfSlot,
+            Function<int[], List<Chunk>> chunksOfSlots,
             long generation,
-            BiConsumer<byte[], byte[]> store) {
-        this.chunkOfSlot = chunkOfSlot;
+            Long2LongMap indexed,
+            Consumer<List<Map.Entry<byte[], byte[]>>> store) {
+        this.chunksOfSlots = chunksOfSlots;
+        this.indexed = indexed;
         this.minute = minute;
         this.store = store;
         firstBlock = generation * MAX_BLOCKS;
         era = Keys.eraOfMinute(minute);
-        long[] leaves = IntStream.range(0, rows.size())
-                .mapToLong(slot -> Cells.leafAt(rows.latE7(slot), rows.lonE7(slot)))
-                .toArray();
+        int[] latE7 = new int[rows.size()];
+        int[] lonE7 = new int[rows.size()];
+        for (int slot = 0; slot < rows.size(); slot++) {
+            latE7[slot] = rows.latE7(slot);
+            lonE7[slot] = rows.lonE7(slot);
+        }
+        long[] leaves = Cells.leavesAt(latE7, lonE7);
         slotsAlongCurve = IntStream.range(0, rows.size()).toArray();
         LongArrays.radixSortIndirect(slotsAlongCurve, leaves, true);
     }
@@ -70,21 +86,32 @@ final class MinuteWriter {
     private void writeBlock(int index) {
         long block = firstBlock + index;
         int from = index * TRACKS_PER_BLOCK;
-        List<Chunk> chunks = IntStream.range(from, Math.min(from + TRACKS_PER_BLOCK, slotsAlongCurve.length))
-                .mapToObj(i -> chunkOfSlot.apply(slotsAlongCurve[i]))
-                .toList();
-        var out = new ByteWriter(32 << 10);
-        Chunk.write(out, chunks);
-        put(Keys.of(era, Table.BLOCK, minute, block), out.toBytes());
+        int to = Math.min(from + TRACKS_PER_BLOCK, slotsAlongCurve.length);
+        List<Chunk> chunks = chunksOfSlots.apply(Arrays.copyOfRange(slotsAlongCurve, from, to));
+        scratch.clear();
+        Chunk.write(scratch, chunks);
+        put(Keys.of(era, Table.BLOCK, minute, block), scratch.toBytes());
         writeBounds(block, chunks);
         for (Chunk chunk : chunks) {
             put(Keys.of(era, Table.TRACK, chunk.id(), minute, block), EMPTY);
             for (long identity : chunk.identities()) {
-                put(Keys.of(era, Table.IDENTITY, identity, chunk.id()), EMPTY);
+                index(identity, chunk.id());
             }
             if (chunk.last().status(0) == Status.MERGED) {
                 put(Keys.of(era, Table.MERGE, chunk.last().mergedInto(0), minute, chunk.id()), EMPTY);
             }
+        }
+        store.accept(entries);
+        entries.clear();
+    }
+
+    /** A key that is there already counts again, so that a minute has one size on every replica. */
+    private void index(long identity, long track) {
+        byte[] key = Keys.of(era, Table.IDENTITY, identity, track);
+        if (indexed.put(track, identity) == identity) {
+            bytesWritten += key.length;
+        } else {
+            put(key, EMPTY);
         }
     }
 
@@ -105,7 +132,7 @@ final class MinuteWriter {
     }
 
     private void put(byte[] key, byte[] value) {
-        store.accept(key, value);
+        entries.add(Map.entry(key, value));
         bytesWritten += key.length + value.length;
     }
 }

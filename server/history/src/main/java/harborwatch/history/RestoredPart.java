@@ -9,7 +9,9 @@ import harborwatch.model.ByteWriter;
 import harborwatch.model.FormatException;
 import harborwatch.model.TrackRows;
 import harborwatch.stream.commit.Commit;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -71,9 +73,10 @@ final class RestoredPart {
         var writer = new MinuteWriter(
                 minute,
                 rows,
-                chunks::get,
+                slots -> Arrays.stream(slots).mapToObj(chunks::get).toList(),
                 generation,
-                (key, value) -> entries.putBlob(key).putBlob(value));
+                new Long2LongOpenHashMap(),
+                block -> block.forEach(entry -> entries.putBlob(entry.getKey()).putBlob(entry.getValue())));
         writer.writeUpTo(1);
         out.putByte(TRAILS).putVarint(minute).putVarint(generation).putVarint(writer.bytesWritten());
         out.putBytes(entries.view());

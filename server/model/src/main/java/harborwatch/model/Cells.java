@@ -15,6 +15,10 @@ public final class Cells {
         return Leaves.at(batch.latE7, batch.lonE7, batch.size());
     }
 
+    public static long[] leavesAt(int[] latE7, int[] lonE7) {
+        return Leaves.at(latE7, lonE7, latE7.length);
+    }
+
     /** The cell at {@code level} that holds a smaller cell. */
     public static long parent(long cell, int level) {
         long lowestBit = S2CellId.lowestOnBitForLevel(level);

@@ -14,7 +14,7 @@ final class Senders {
     static int idOf(RoutingContext request) {
         return HashCommon.mix(Objects.hash(
                 Routes.caller(request).hash(),
-                request.request().remoteAddress().hostAddress(),
+                request.request().connection().remoteAddress().hostAddress(),
                 request.request().getHeader(HttpHeaders.USER_AGENT)));
     }
 }

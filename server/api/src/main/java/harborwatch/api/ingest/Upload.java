@@ -3,6 +3,7 @@ package harborwatch.api.ingest;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Limits;
 import harborwatch.model.ObservationFormat;
+import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
@@ -41,13 +42,19 @@ final class Upload {
         var upload = new Upload(memory, hasCredit, binary ? new BinaryBody(memory) : new JsonBody(memory));
         request.handler(upload::onPiece).endHandler(end -> upload.onEnd());
         request.exceptionHandler(failure -> upload.refuse(new ApiException(400, "the body was cut short")));
-        long timer = context.vertx()
-                .setTimer(
-                        DEADLINE_S * 1000,
-                        id -> upload.refuse(new ApiException(408, "the body took over " + DEADLINE_S + " s to come")));
         upload.onHead(request);
-        return upload.result.whenComplete(
-                (submission, failure) -> context.vertx().cancelTimer(timer));
+        // Most bodies come with their head, and are spared the timer.
+        context.vertx().runOnContext(_ -> upload.setDeadline(context.vertx()));
+        return upload.result;
+    }
+
+    private void setDeadline(Vertx vertx) {
+        if (!result.isDone()) {
+            long timer = vertx.setTimer(
+                    DEADLINE_S * 1000,
+                    _ -> refuse(new ApiException(408, "the body took over " + DEADLINE_S + " s to come")));
+            var _ = result.whenComplete((_, _) -> vertx.cancelTimer(timer));
+        }
     }
 
     private void onHead(HttpServerRequest request) {

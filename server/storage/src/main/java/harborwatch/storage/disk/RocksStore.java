@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -35,6 +36,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /** A replica's RocksDB. It has no write-ahead log: each checkpoint flushes it, and the replicated log has the rest. */
@@ -199,6 +201,19 @@ public final class RocksStore implements KeyValueStore, Closeable {
     @Override
     public void put(byte[] key, byte[] value) {
         put(GENERAL, key, value);
+    }
+
+    @Override
+    public void putAll(List<Map.Entry<byte[], byte[]>> entries) {
+        write(db -> {
+            try (var batch = new WriteBatch()) {
+                for (Map.Entry<byte[], byte[]> entry : entries) {
+                    batch.put(entry.getKey(), entry.getValue());
+                }
+                db.write(UNLOGGED, batch);
+            }
+            return db;
+        });
     }
 
     private void put(int family, byte[] key, byte[] value) {

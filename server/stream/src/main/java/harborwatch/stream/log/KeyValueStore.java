@@ -1,5 +1,7 @@
 package harborwatch.stream.log;
 
+import java.util.List;
+import java.util.Map;
 import java.util.function.BiPredicate;
 
 /**
@@ -10,6 +12,11 @@ import java.util.function.BiPredicate;
 public interface KeyValueStore {
     /** On the machine's thread. */
     void put(byte[] key, byte[] value);
+
+    /** The same for each key and value. Small ones cost far less together. */
+    default void putAll(List<Map.Entry<byte[], byte[]>> entries) {
+        entries.forEach(entry -> put(entry.getKey(), entry.getValue()));
+    }
 
     /** On the machine's thread. The end is exclusive. */
     void deleteRange(byte[] from, byte[] to);
