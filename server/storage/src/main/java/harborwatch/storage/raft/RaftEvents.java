@@ -45,7 +45,7 @@ final class RaftEvents extends BaseStateMachine {
         return end.equals(LogEnd.EMPTY) ? null : new FileListSnapshotInfo(List.of(), end.term(), end.index());
     }
 
-    /** Comes for every committed entry, since {@link FileLog#get} shows Ratis none that it would apply. */
+    /** Comes for every committed entry, since {@link RatisLog#get} shows Ratis none that it would apply. */
     @Override
     public void notifyTermIndexUpdated(long term, long index) {
         try {
