@@ -191,7 +191,7 @@ A worker is one thread. Commit 8551a2c had the controller add shards when the wo
 which the checker reported as millions of observations never published. And a cold start set it off, adding 264 moves of cells to the worst seconds.
 
 Several trackers behind one log would have neither fault, and would spare the 4 to 5 ms of CPU that each append costs. It was not built. A neighbour's parcel is
-opaque and can be for any of them, so each would need an address that all shards know. `shards_per_node` is therefore still the user's choice.
+opaque and can be for any of them, so each would need an address that all shards know. A new cluster now [takes its shards from its cores](using-all-cores.md).
 
 The highest steady rate was not found. Runs of 110 s at 1,000,000 a second, and at 1,600,000 with five shards a node, were cut off before their checkers had
 finished, about a minute after the load. A storm with 200 officers on three such machines had a p99 of 149 ms at 8551a2c and 196 ms at 87c2799. Its quietest seconds have
