@@ -17,7 +17,8 @@ final class Founding {
     /** Each costs CPU at any load, and more would outrun what a node does for all of them. */
     private static final int MOST_SHARDS = 8;
 
-    private static final int CORES_PER_SHARD = 2;
+    /** What the standbys, the links and the collector take of a node at its highest rate. */
+    private static final int CORES_FOR_THE_REST = 2;
 
     private Founding() {}
 
@@ -27,7 +28,9 @@ final class Founding {
         if (config.id() > config.founders()) {
             return Topology.empty(new CellMap(cellLevel, 1));
         }
-        int shards = Math.clamp(cores / config.nodesOnThisHost() / CORES_PER_SHARD, FEWEST_SHARDS, MOST_SHARDS);
+        // A host with several nodes has their clients too.
+        int sharers = config.nodesOnThisHost() == 1 ? 1 : config.nodesOnThisHost() + 1;
+        int shards = Math.clamp(cores / sharers - CORES_FOR_THE_REST, FEWEST_SHARDS, MOST_SHARDS);
         return Placer.found(
                 config.nodes().subList(0, config.founders()),
                 cellLevel,

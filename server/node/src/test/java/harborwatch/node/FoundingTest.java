@@ -28,10 +28,10 @@ final class FoundingTest {
         NodeConfig alone = founder(separate(3), Map.of());
         assertThat(IntStream.of(1, 2, 4, 8, 256)
                         .map(cores -> Founding.proposal(alone, cores).shardCount()))
-                .containsExactly(6, 6, 6, 12, 24);
+                .containsExactly(6, 6, 6, 18, 24);
 
         NodeConfig sharing = founder(List.of(Host.LOCAL, Host.LOCAL, Host.LOCAL), Map.of());
-        assertThat(Founding.proposal(sharing, 8).shardCount()).isEqualTo(6);
+        assertThat(Founding.proposal(sharing, 16).shardCount()).isEqualTo(6);
         assertThat(Founding.proposal(sharing, 24).shardCount()).isEqualTo(12);
     }
 
@@ -52,7 +52,7 @@ final class FoundingTest {
         assertThat(Founding.policy(config, Founding.proposal(config, 2)).shardsPerNode())
                 .isEqualTo(2);
         assertThat(Founding.policy(config, Founding.proposal(config, 8)).shardsPerNode())
-                .isEqualTo(4);
+                .isEqualTo(6);
     }
 
     @Test
