@@ -90,7 +90,8 @@ final class ClusterLifeTest {
         kill(1);
         assertThat(folder.add(Host.LOCAL, 1)).isEqualTo(4);
         start("node", folder.nodeFile(4).toString());
-        awaitStatus(status -> status.nodes().getFirst().id() == 2 && status.copiesOn(4) == status.shards().size() + 1);
+        awaitStatus(status -> status.nodes().getFirst().id() == 2
+                && status.copiesOn(4) == status.shards().size() + 1);
         command("remove", "1");
         assertThat(cluster.isAlive()).isTrue();
         assertThat(command("status")).doesNotContain("DOWN").contains("2,3,4", Release.VERSION);

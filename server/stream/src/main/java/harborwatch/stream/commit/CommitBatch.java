@@ -15,6 +15,9 @@ public final class CommitBatch {
     private static final int MAX_ROWS = 131_072;
     private static final int MAX_COMMITS = 128;
 
+    /** Shards take turns too, or a node's replicas would all want a core at once. This spreads any number evenly. */
+    private static final long NEXT_SHARD_MS = Math.round(0.618 * MAX_SPAN_MS);
+
     private static final int LIGHT_ROWS = 1_024;
 
     private final Consumer<List<Commit>> table;
@@ -35,7 +38,9 @@ public final class CommitBatch {
     public void add(Commit commit) {
         held.add(commit);
         rows += commit.rows().size();
-        if (rows >= MAX_ROWS || held.size() >= MAX_COMMITS || turnAt(commit.logTime()) != turnAt(flushedLogTime)) {
+        if (rows >= MAX_ROWS
+                || held.size() >= MAX_COMMITS
+                || turnAt(commit.logTime(), commit.shard()) != turnAt(flushedLogTime, commit.shard())) {
             flush();
         }
     }
@@ -56,7 +61,7 @@ public final class CommitBatch {
         rows = 0;
     }
 
-    private long turnAt(long logTime) {
-        return Math.floorDiv(logTime + phaseMs, MAX_SPAN_MS);
+    private long turnAt(long logTime, int shard) {
+        return Math.floorDiv(logTime + phaseMs + shard * NEXT_SHARD_MS, MAX_SPAN_MS);
     }
 }
