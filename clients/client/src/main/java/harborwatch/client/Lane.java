@@ -30,6 +30,13 @@ final class Lane {
     private static final long LONGEST_WAIT_IN_OVERLOAD_MS = 250;
     private static final long OLDEST_RESEND_IN_OVERLOAD_MS = 2_000;
 
+    // A node reads all its requests at once, and no worker can see how long that takes. So no more is under way than
+    // was lately saved in about 3 s, and a little to begin with.
+    private static final int FIRST_WINDOW_ROWS = 40_000;
+    private static final double SAVED_MEMORY_MS = 1_500;
+    private static final long LONGEST_FADING_MS = 500;
+    private static final int WINDOW_OVER_SAVED = 2;
+
     private static final long CLOSED_FOR_MS = 1_000;
 
     /** An answer came at {@code time}, when {@code added} fresh parts had joined. */
@@ -43,6 +50,9 @@ final class Lane {
     private long added;
     private long waitingRows;
     private int requests;
+    private long rowsUnderWay;
+    private double recentlySaved;
+    private long savedAt;
     private long lastRequestAt;
     private long overloadAt = Long.MIN_VALUE / 2;
 
@@ -69,9 +79,12 @@ final class Lane {
                 ? requests < MAX_REQUESTS
                 : requests < MAX_FULL_REQUESTS && waitingRows >= ObservationFormat.MAX_PER_REQUEST;
         var parts = new ArrayList<Part>();
-        int room = due ? ObservationFormat.MAX_PER_REQUEST : 0;
+        double window = WINDOW_OVER_SAVED * recentlySaved
+                + (isOverloaded(now) ? ObservationFormat.MAX_PER_REQUEST : FIRST_WINDOW_ROWS);
+        int room = due && rowsUnderWay < window ? ObservationFormat.MAX_PER_REQUEST : 0;
         while (!source.isEmpty() && source.element().rows().size() <= room) {
             room -= source.element().rows().size();
+            rowsUnderWay += source.element().rows().size();
             parts.add(take(source));
         }
         if (!parts.isEmpty()) {
@@ -81,11 +94,18 @@ final class Lane {
         return parts;
     }
 
-    synchronized void onRequestEnded(boolean answered, long now) {
+    synchronized void onRequestEnded(int rows, boolean answered, long now) {
+        rowsUnderWay -= rows;
         requests--;
         if (answered) {
             marks.add(new Mark(added, now));
         }
+    }
+
+    /** The memory fades only with answers, so an outage leaves the window as it was. */
+    synchronized void onSaved(int rows, long now) {
+        recentlySaved = recentlySaved * Math.exp(-Math.min(Math.abs(now - savedAt), LONGEST_FADING_MS) / SAVED_MEMORY_MS) + rows;
+        savedAt = now;
     }
 
     synchronized void onOverload(long now) {

@@ -156,7 +156,7 @@ public final class Sender implements AutoCloseable {
                         exchange,
                         shipment.failedAttempts() + (lane.isOverloaded(clock.millis()) ? PATIENCE_IN_OVERLOAD : 0))
                 .whenComplete((reply, failure) -> {
-                    lane.onRequestEnded(failure == null && reply.statusCode() < 500, clock.millis());
+                    lane.onRequestEnded(shipment.size(), failure == null && reply.statusCode() < 500, clock.millis());
                     if (failure == null) {
                         lane.onClosedAreas(
                                 reply.headers()
@@ -172,6 +172,9 @@ public final class Sender implements AutoCloseable {
                 .thenApply(reply -> onReply(shipment, node, reply))
                 .exceptionally(failure -> onFailure(shipment, node, String.valueOf(failure.getCause())))
                 .thenAccept(again -> {
+                    if (shipment.saved() > 0) {
+                        lane.onSaved(shipment.saved(), clock.millis());
+                    }
                     if (shipment.metOverload()) {
                         lane.onOverload(clock.millis());
                     }

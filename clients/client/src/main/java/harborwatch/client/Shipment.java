@@ -28,6 +28,7 @@ final class Shipment {
     private final List<Part> parts;
     private final int size;
     private boolean metOverload;
+    private int saved;
 
     Shipment(List<Part> parts) {
         this.parts = parts;
@@ -36,6 +37,14 @@ final class Shipment {
 
     int failedAttempts() {
         return parts.stream().mapToInt(Part::failedAttempts).max().orElse(0);
+    }
+
+    int size() {
+        return size;
+    }
+
+    int saved() {
+        return saved;
     }
 
     boolean metOverload() {
@@ -63,6 +72,7 @@ final class Shipment {
         if (json.path("saved").asInt(-1) + json.path("refused").size() != size) {
             throw new IllegalStateException("the reply does not account for all " + size + " observations");
         }
+        saved = json.path("saved").asInt();
         var verdicts = filled(new Verdict[size], Verdict.SAVED);
         var details = filled(new String[size], "");
         for (JsonNode refusal : json.path("refused")) {
