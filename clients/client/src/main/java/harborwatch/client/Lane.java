@@ -38,6 +38,8 @@ final class Lane {
     private static final int WINDOW_OVER_SAVED = 2;
 
     private static final long CLOSED_FOR_MS = 1_000;
+    /** A node that is short of CPU answers seldom. */
+    private static final long CLOSED_WHILE_WAITING_MS = 3_000;
 
     /** An answer came at {@code time}, when {@code added} fresh parts had joined. */
     private record Mark(long added, long time) {}
@@ -104,7 +106,9 @@ final class Lane {
 
     /** The memory fades only with answers, so an outage leaves the window as it was. */
     synchronized void onSaved(int rows, long now) {
-        recentlySaved = recentlySaved * Math.exp(-Math.min(Math.abs(now - savedAt), LONGEST_FADING_MS) / SAVED_MEMORY_MS) + rows;
+        recentlySaved =
+                recentlySaved * Math.exp(-Math.min(Math.abs(now - savedAt), LONGEST_FADING_MS) / SAVED_MEMORY_MS)
+                        + rows;
         savedAt = now;
     }
 
@@ -119,7 +123,10 @@ final class Lane {
 
     /** By shard, as the last answer gave them. They lapse, since a lane that is sent nothing gets no answers. */
     synchronized Map<Integer, ClosedAreas> closedAreas(long now) {
-        return requests > 0 || Math.abs(now - closedAt) < CLOSED_FOR_MS ? closedAreas : Map.of();
+        if (Math.abs(now - closedAt) >= (requests > 0 ? CLOSED_WHILE_WAITING_MS : CLOSED_FOR_MS)) {
+            closedAreas = Map.of();
+        }
+        return closedAreas;
     }
 
     synchronized boolean isOverloaded(long now) {

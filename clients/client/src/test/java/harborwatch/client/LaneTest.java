@@ -3,8 +3,10 @@ package harborwatch.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.client.Packet.Part;
+import harborwatch.model.ClosedAreas;
 import harborwatch.model.Observations;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -72,6 +74,19 @@ class LaneTest {
         lane.onOverload(200);
         IntStream.range(0, 6).forEach(i -> lane.onRequestEnded(10_000, true, 200));
         assertThat(shipAll(200)).isEqualTo(3);
+    }
+
+    @Test
+    void closedAreasLapseForGood() {
+        var closed = Map.of(0, ClosedAreas.fromBytes(new byte[] {1}));
+        lane.onClosedAreas(closed, 0);
+        lane.add(part(0));
+        assertThat(shipAll(1_500)).isOne();
+        assertThat(lane.closedAreas(1_500)).isEmpty();
+
+        lane.onClosedAreas(closed, 2_000);
+        assertThat(lane.closedAreas(4_000)).isEqualTo(closed);
+        assertThat(lane.closedAreas(5_000)).isEmpty();
     }
 
     private int shipAll(long now) {

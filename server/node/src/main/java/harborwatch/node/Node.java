@@ -226,7 +226,10 @@ public final class Node implements Closeable {
                 () -> data.shards().refresh(report -> {
                     workers.offer(report, Timers.monotonicMs());
                     ShardReport.Load load = report.load();
-                    gossip.pace().onWorkerLoad(load == null ? 0 : load.busyFraction(), CPU_WAITS.get().shareSinceAsked());
+                    gossip.pace()
+                            .onWorkerLoad(
+                                    load == null ? 0 : load.busyFraction(),
+                                    CPU_WAITS.get().shareSinceAsked());
                 }));
         timers.every(NOTICE_SILENCE_EVERY_MS, NOTICE_SILENCE_EVERY_MS, "notices", membership::noticeSilence);
         timers.every(RECONCILE_EVERY_MS, "reconcile-due", reconcileSoon);

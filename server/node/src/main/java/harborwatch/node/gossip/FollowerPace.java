@@ -1,11 +1,11 @@
 package harborwatch.node.gossip;
 
-import java.util.function.BooleanSupplier;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 
 /**
  * Finds the nodes that are slow, by how long they take to store the entries of the logs that this node leads. That covers a

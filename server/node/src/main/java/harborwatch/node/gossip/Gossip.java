@@ -112,7 +112,11 @@ public final class Gossip {
         followMembers();
         int self = peers.self();
         var heartbeat = new Heartbeat(
-                directory.ledBy(self), copy.get().version(), condition, pace.review(nowMs, this::othersHaveTime), Release.VERSION);
+                directory.ledBy(self),
+                copy.get().version(),
+                condition,
+                pace.review(nowMs, this::othersHaveTime),
+                Release.VERSION);
         var own = new Entry(self, liveness.beatOf(self) + 1, heartbeat.encode());
         liveness.hear(self, own.beat(), nowMs);
         take(own, heartbeat, nowMs);
@@ -227,8 +231,8 @@ public final class Gossip {
     private boolean othersHaveTime() {
         long withTime = nodes.stream()
                 .flatMap(node -> current(node).stream())
-                .filter(heartbeat ->
-                        heartbeat.followers().hasTime() && !heartbeat.condition().standingBy())
+                .filter(heartbeat -> heartbeat.followers().hasTime()
+                        && !heartbeat.condition().standingBy())
                 .count();
         return withTime >= 2 && 2 * withTime > nodes.size();
     }

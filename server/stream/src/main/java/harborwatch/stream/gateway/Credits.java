@@ -38,6 +38,11 @@ final class Credits {
             return nowMs - creditedAtMs <= (unanswered == 0 ? VALID_MS : VALID_WHILE_WAITING_MS);
         }
 
+        void lapse() {
+            credit = Math.max(credit, Answered.USUAL_CREDIT);
+            closed = ClosedAreas.NONE;
+        }
+
         double recentRows(long nowMs) {
             return recentRows * StrictMath.exp((double) (usedAtMs - nowMs) / VALID_MS);
         }
@@ -76,6 +81,9 @@ final class Credits {
     /** Takes a negative number for rows that are no longer with the worker. */
     synchronized void addUnanswered(Part part, int rows, long nowMs) {
         Account account = account(part, nowMs);
+        if (!account.isValid(nowMs)) {
+            account.lapse();
+        }
         account.unanswered += rows;
         account.recentRows += Math.max(rows, 0);
         if (Math.abs(nowMs - sweptAtMs) > VALID_MS) {
