@@ -49,6 +49,7 @@ final class Keeper implements RaftMember.Owner {
     private final LocalVoteGate gate;
     private final Delivery delivery;
     private final Exports exports;
+    private final int fileBytes;
 
     private final Thread thread;
     private volatile boolean running = true;
@@ -75,7 +76,7 @@ final class Keeper implements RaftMember.Owner {
         this.gate = gate;
         this.delivery = delivery;
         exports = new Exports(folder, delivery);
-
+        fileBytes = services.retention().fileBytes(services.room().totalBytes());
         checkpoints = new CheckpointSchedule(
                 services.retention().checkpointEvery(), System::nanoTime, ThreadLocalRandom.current());
         thread = Thread.ofPlatform().name("log-" + group + "-keeper").daemon().unstarted(this::keep);
@@ -124,7 +125,7 @@ final class Keeper implements RaftMember.Owner {
     }
 
     private void runOnce() throws IOException {
-        ReplicaFolder.Contents disk = folder.inspect(!services.room().level().takesLoad());
+        ReplicaFolder.Contents disk = folder.inspect(!services.room().level().takesLoad(), fileBytes);
         List<Set<Integer>> voters = disk.members().isEmpty()
                 ? List.of(Set.copyOf(membersHint))
                 : Ids.voters(disk.members().getLast());
@@ -156,7 +157,8 @@ final class Keeper implements RaftMember.Owner {
     private void runRaft(ReplicaFolder.Contents disk, long term) throws IOException {
         failure = null;
         neededIndex = -1;
-        LogCutter cutter = new LogCutter(services.retention(), disk.files().times());
+        LogCutter cutter =
+                new LogCutter(services.retention(), fileBytes, disk.files().times());
         checkpoints.onLogOpened();
         boolean yields = membersHint.getFirst() != services.self();
         RaftMember.Parts parts = new RaftMember.Parts(

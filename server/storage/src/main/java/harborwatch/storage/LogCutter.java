@@ -1,7 +1,6 @@
 package harborwatch.storage;
 
 import harborwatch.storage.disk.DiskRoom;
-import harborwatch.storage.disk.LogFiles;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -12,21 +11,24 @@ import java.util.NavigableMap;
 
 /** Works out how much of a log's start has outlived its {@link Retention}. */
 final class LogCutter {
-    /** A longer gap between two files may be an outage. */
-    private static final Duration LONGEST_GAP_COUNTED = Duration.ofSeconds(3);
+    /** A file that took longer than this for each MiB may span an outage. */
+    private static final Duration LONGEST_COUNTED_PER_MIB = Duration.ofMillis(750);
 
     private final Retention retention;
+    private final int fileBytes;
     private final Deque<Long> indexEachSecond = new ArrayDeque<>();
 
     /** Carries on an earlier run's count, from when each file was last written. The files are by first index. */
-    LogCutter(Retention retention, NavigableMap<Long, Instant> files) {
+    LogCutter(Retention retention, int fileBytes, NavigableMap<Long, Instant> files) {
         this.retention = retention;
+        this.fileBytes = fileBytes;
+        Duration longestGap = LONGEST_COUNTED_PER_MIB.multipliedBy(fileBytes >> 20);
         Duration counted = Duration.ZERO;
         Instant previous = null;
         for (Map.Entry<Long, Instant> file : files.entrySet()) {
             if (previous != null && file.getValue().isAfter(previous)) {
                 Duration gap = Duration.between(previous, file.getValue());
-                counted = counted.plus(gap.compareTo(LONGEST_GAP_COUNTED) < 0 ? gap : LONGEST_GAP_COUNTED);
+                counted = counted.plus(gap.compareTo(longestGap) < 0 ? gap : longestGap);
             }
             while (indexEachSecond.size() < counted.toSeconds()) {
                 indexEachSecond.addLast(file.getKey() - 1);
@@ -55,7 +57,7 @@ final class LogCutter {
             case SHORT -> segmentStarts.size() * 7L / 8;
             case NEARLY_FULL, FULL -> 0;
         };
-        long files = Math.min(retention.bytes() / LogFiles.SEGMENT_BYTES, roomFor);
+        long files = Math.min(retention.bytes() / fileBytes, roomFor);
         long tooMany = segmentStarts.size() - Math.max(1, files);
         return tooMany > 0 ? Math.max(byAge, segmentStarts.get((int) tooMany) - 1) : byAge;
     }

@@ -11,4 +11,9 @@ import java.time.Duration;
  */
 public record Retention(Duration age, long bytes, Duration checkpointEvery) {
     public static final Retention DEFAULT = new Retention(Duration.ofMinutes(12), 8L << 30, Duration.ofSeconds(30));
+
+    /** Beginning a file costs as much as several appends, but a log is cut only by whole files, and never to none. */
+    int fileBytes(long diskBytes) {
+        return Math.clamp(Math.min(bytes / 512, diskBytes / 2048), 4 << 20, 16 << 20);
+    }
 }

@@ -5,7 +5,6 @@ import static harborwatch.storage.disk.DiskRoom.Level.NEARLY_FULL;
 import static harborwatch.storage.disk.DiskRoom.Level.SHORT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harborwatch.storage.disk.LogFiles;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -13,11 +12,11 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class LogCutterTest {
-    private static final Retention TEN_SECONDS =
-            new Retention(Duration.ofSeconds(10), 6L * LogFiles.SEGMENT_BYTES, Duration.ZERO);
+    private static final int FILE_BYTES = 4 << 20;
+    private static final Retention TEN_SECONDS = new Retention(Duration.ofSeconds(10), 6L * FILE_BYTES, Duration.ZERO);
     private static final List<Long> ONE_FILE = List.of(0L);
 
-    private final LogCutter cutter = new LogCutter(TEN_SECONDS, new TreeMap<>());
+    private final LogCutter cutter = new LogCutter(TEN_SECONDS, FILE_BYTES, new TreeMap<>());
 
     @Test
     void onlySecondsInWhichTheLogGrewAgeIt() {
@@ -34,8 +33,15 @@ class LogCutterTest {
         for (long file = 0; file < 20; file++) {
             files.put(100 * file, Instant.ofEpochSecond(file < 18 ? file : 3600 + file));
         }
-        assertThat(new LogCutter(TEN_SECONDS, files).lastExpired(2000, ONE_FILE, AMPLE))
+        assertThat(new LogCutter(TEN_SECONDS, FILE_BYTES, files).lastExpired(2000, ONE_FILE, AMPLE))
                 .isEqualTo(1199);
+    }
+
+    @Test
+    void filesAreLargeOnlyIfTheDiskAndTheLogAre() {
+        assertThat(Retention.DEFAULT.fileBytes(100L << 30)).isEqualTo(16 << 20);
+        assertThat(Retention.DEFAULT.fileBytes(200 << 20)).isEqualTo(FILE_BYTES);
+        assertThat(TEN_SECONDS.fileBytes(100L << 30)).isEqualTo(FILE_BYTES);
     }
 
     @Test

@@ -28,13 +28,19 @@ public final class DiskRoom {
     }
 
     private final FileStore disk;
+    private final long totalBytes;
     private final long reserve;
     private volatile long spare;
     private volatile long staleFromNs = System.nanoTime();
 
     public DiskRoom(FileStore disk) throws IOException {
         this.disk = disk;
-        reserve = Math.clamp(disk.getTotalSpace() / 16, 1, LARGEST_RESERVE);
+        totalBytes = disk.getTotalSpace();
+        reserve = Math.clamp(totalBytes / 16, 1, LARGEST_RESERVE);
+    }
+
+    public long totalBytes() {
+        return totalBytes;
     }
 
     public Level level() {

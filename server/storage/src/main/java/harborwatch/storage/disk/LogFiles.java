@@ -22,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  * returns, the files' names included. After a failure it must not go on. Any thread may read and cut.
  */
 public final class LogFiles implements Closeable {
-    public static final int SEGMENT_BYTES = 4 << 20;
-
     /** The largest entry that fits the write buffer. */
     public static final int MAX_ENTRY_BYTES = (2 << 20) + 1024;
 
@@ -35,6 +33,7 @@ public final class LogFiles implements Closeable {
     }
 
     private final Path folder;
+    private final int fileBytes;
     private final NavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
     private final AtomicLong bytesWritten = new AtomicLong();
 
@@ -45,7 +44,8 @@ public final class LogFiles implements Closeable {
     private boolean unwritten;
 
     /** The last of the segments is open, and has been scanned. */
-    LogFiles(Path folder, List<Segment> run, ByteBuffer buffer) {
+    LogFiles(Path folder, List<Segment> run, int fileBytes, ByteBuffer buffer) {
+        this.fileBytes = fileBytes;
         this.folder = folder;
         this.buffer = buffer;
         run.forEach(segment -> segments.put(segment.start, segment));
@@ -81,11 +81,11 @@ public final class LogFiles implements Closeable {
 
     private boolean fitsLastFile(LogEntryProto entry, int size) {
         Segment.Slot previous = segments.isEmpty() || last().isClosed() ? null : last().slot(entry.getIndex() - 1);
-        return previous != null && previous.header().term() == entry.getTerm() && previous.to() + size <= SEGMENT_BYTES;
+        return previous != null && previous.header().term() == entry.getTerm() && previous.to() + size <= fileBytes;
     }
 
     private void beginFile(long start) throws IOException {
-        boolean busy = !segments.isEmpty() && last().soundBytes() > SEGMENT_BYTES / 2;
+        boolean busy = !segments.isEmpty() && last().soundBytes() > fileBytes / 2;
         force();
         close();
         if (!segments.isEmpty()) {
@@ -97,7 +97,7 @@ public final class LogFiles implements Closeable {
             // A file that grows by appends is scattered, and each fsync then writes its extent tree too. Mapping
             // nothing
             // at its end is Java's way to give it a length and no blocks.
-            channel.map(FileChannel.MapMode.READ_WRITE, SEGMENT_BYTES, 0);
+            channel.map(FileChannel.MapMode.READ_WRITE, fileBytes, 0);
         }
         position = 0;
         buffer.clear().put(Segment.HEADER);

@@ -58,7 +58,7 @@ public final class RaftFiles {
      *
      * @param shortOfRoom those files go too, or the log might never start and be cut
      */
-    Repaired repair(LogEnd checkpoint, boolean shortOfRoom, Losses losses) throws IOException {
+    Repaired repair(LogEnd checkpoint, boolean shortOfRoom, int fileBytes, Losses losses) throws IOException {
         DurableFiles.createFolder(folder);
         List<Segment> all = new ArrayList<>();
         Set<Segment> torn = new HashSet<>();
@@ -103,7 +103,7 @@ public final class RaftFiles {
             }
         }
         DurableFiles.sync(folder);
-        LogFiles files = new LogFiles(folder, run, writeBuffer);
+        LogFiles files = new LogFiles(folder, run, fileBytes, writeBuffer);
         return new Repaired(files, end, membersIn(files, checkpoint.index() + 1, end.index()));
     }
 

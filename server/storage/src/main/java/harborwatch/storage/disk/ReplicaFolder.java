@@ -89,8 +89,8 @@ public final class ReplicaFolder implements Closeable {
     }
 
     /** Repairs the log, and says what is left. Ratis must not be running on it. */
-    public Contents inspect(boolean shortOfRoom) throws IOException {
-        RaftFiles.Repaired entries = raft.repair(checkpointEnd, shortOfRoom, new RaftFiles.Losses() {
+    public Contents inspect(boolean shortOfRoom, int fileBytes) throws IOException {
+        RaftFiles.Repaired entries = raft.repair(checkpointEnd, shortOfRoom, fileBytes, new RaftFiles.Losses() {
             @Override
             public void note(String what) throws IOException {
                 markIncomplete(what);
