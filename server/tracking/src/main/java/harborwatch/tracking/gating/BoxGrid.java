@@ -14,7 +14,7 @@ final class BoxGrid {
     /** Boxes of one layer are found only by searches of that layer. */
     static final int LAYERS = 2;
     /** Bounds the work when thousands of tracks lie on one spot. The rest are found by their identities alone. */
-    static final int MOST_PER_BUCKET = 1_000;
+    static final int MOST_PER_BUCKET = 2_400;
 
     private static final Tiling[] TILINGS = {new Tiling(16), new Tiling(19), new Tiling(21)};
     private static final double[] LARGEST_HALF_M = {1_200, 5_000, Double.MAX_VALUE};

@@ -99,7 +99,7 @@ public final class Search {
         slots.size(ends[aimed]);
         aimed = 0;
         probes.clear();
-        return read / 4 + 2 * boxes;
+        return read / 2 + 2 * boxes;
     }
 
     private int findBoxes() {
@@ -143,7 +143,7 @@ public final class Search {
         float northScale = (float) Earth.metresPerLatE7(latE7);
         int[] words = listings.words;
         int end = first;
-        for (int i = from; i < ellipse.numbersEnd && end - first < MOST_FOUND; i++) {
+        for (int i = from; i < ellipse.numbersEnd; i++) {
             int at = numbers[i] * STRIDE;
             float east = (lonE7 - words[at + LON]) * eastScale;
             float north = (latE7 - words[at + LAT]) * northScale;
@@ -163,17 +163,26 @@ public final class Search {
             float high = ellipse.nn + reach * reach;
             float en = ellipse.en;
             float outside = east * (east * high - 2 * north * en) + north * north * wide - (wide * high - en * en);
-            long meets = (long) Float.floatToRawIntBits(outside) >>> 63;
-            int slot = Listings.slotOf(numbers[i]);
-            long before = isFound[slot >> 6];
-            isFound[slot >> 6] = before | meets << slot;
-            slots[end] = slot;
-            end += (int) (meets & ~(before >>> slot));
+            slots[end] = Listings.slotOf(numbers[i]);
+            end += Float.floatToRawIntBits(outside) >>> 31;
         }
-        for (int i = first; i < end; i++) {
+        return end - first < 2 ? end : dropRepeats(slots, first, end);
+    }
+
+    /** A track can be found by both its courses, or twice in a bucket that two tiles share. */
+    private int dropRepeats(int[] slots, int first, int end) {
+        int kept = first;
+        for (int i = first; i < end && kept - first < MOST_FOUND; i++) {
+            int slot = slots[i];
+            long before = isFound[slot >> 6];
+            isFound[slot >> 6] = before | 1L << slot;
+            slots[kept] = slot;
+            kept += (int) (~before >>> slot) & 1;
+        }
+        for (int i = first; i < kept; i++) {
             isFound[slots[i] >> 6] = 0;
         }
-        return end;
+        return kept;
     }
 
     private static double halfSizeM(float squared) {

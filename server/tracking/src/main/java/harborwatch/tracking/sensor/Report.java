@@ -88,7 +88,10 @@ public final class Report {
 
     void read(Observations batch, int batchRow, Sensor source, Patch sourcePatch, AwakeClock clock) {
         row = batchRow;
-        sensor = source;
+        // Storing a reference in an old object costs G1 a memory fence.
+        if (sensor != source) {
+            sensor = source;
+        }
         patch = sourcePatch;
         sensorTimeMs = batch.time[row];
         timeMs = sensorTimeMs - (long) (sensor.clockS.value() * 1000);
@@ -98,7 +101,9 @@ public final class Report {
         dueAwakeMs = clock.awakeMs() - latenessMs;
         scan = batch.scan[row];
         altM = batch.altM[row];
-        kind = Kind.of(batch.kind[row]);
+        if (kind.code() != batch.kind[row]) {
+            kind = Kind.of(batch.kind[row]);
+        }
         identity = batch.identity[row];
         identityText = batch.identityText[row];
         fingerprint = fingerprint(batch.latE7[row], batch.lonE7[row]);
