@@ -121,6 +121,8 @@ public final class Associator {
             }
         }
         fetchUpdates();
+        // Most fixes are far enough apart in time to leave a waypoint each.
+        tracks.prefetch.forTrails(updated, true);
         for (int i = from; i < to; i++) {
             Report report = scan.get(i);
             if (report.hasIdentity()) {

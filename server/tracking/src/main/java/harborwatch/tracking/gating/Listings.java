@@ -97,15 +97,16 @@ final class Listings {
 
     /**
      * Makes sure that a course is found between two moments, in seconds from its own time, with the reach that it has
-     * at a third. Returns for how many more seconds its box will do.
+     * at a third. A new box is made to last for {@code lastS} more. Returns for how many more seconds its box will do.
      */
-    double cover(int number, double fromS, double toS, double reachedS) {
+    double cover(int number, double fromS, double toS, double reachedS, double lastS) {
         int at = number * STRIDE;
         double eastMps = real(at + EAST_MPS);
         double northMps = real(at + NORTH_MPS);
         double mostM = real(at + MOST_REACH_M);
         double reachM = Numbers.clamp(real(at + REACH_M) + real(at + SPREAD_MPS) * reachedS, 0, mostM);
         double spreadMps = reachM < mostM ? real(at + SPREAD_MPS) : 0;
+        double growthM = Numbers.least(spreadMps * lastS, mostM - reachM);
         double halfS = (toS - fromS) / 2;
         double halfWidthM = Math.abs(eastMps) * halfS + reachM;
         double halfHeightM = Math.abs(northMps) * halfS + reachM;
@@ -115,15 +116,16 @@ final class Listings {
         double north = offset.north + northMps * (fromS + halfS);
         double spareWidthM = words[at + HALF_WIDTH_M] - halfWidthM;
         double spareHeightM = words[at + HALF_HEIGHT_M] - halfHeightM;
+        double runM = (Math.abs(eastMps) + Math.abs(northMps)) * lastS;
         boolean fits = Math.abs(east) < spareWidthM && Math.abs(north) < spareHeightM;
-        if (fits && spareWidthM + spareHeightM < 2 * reachM + COURSE_AHEAD_M) {
+        if (fits && spareWidthM + spareHeightM < 2 * (reachM + growthM) + COURSE_AHEAD_M + runM) {
             return Numbers.least(
                     (spareWidthM - east * Math.copySign(1, eastMps)) / (Math.abs(eastMps) + 2 * spreadMps),
                     (spareHeightM - north * Math.copySign(1, northMps)) / (Math.abs(northMps) + 2 * spreadMps));
         }
         double speedMps = Math.sqrt(eastMps * eastMps + northMps * northMps);
-        double aheadS = Numbers.clamp(COURSE_AHEAD_M / speedMps, LEAST_AHEAD_S, MOST_AHEAD_S);
-        double slackM = SLACK_M + SLACK_SHARE * reachM;
+        double aheadS = Numbers.clamp(COURSE_AHEAD_M / speedMps, LEAST_AHEAD_S, MOST_AHEAD_S) + lastS;
+        double slackM = SLACK_M + SLACK_SHARE * reachM + growthM;
         double middleS = fromS + halfS + aheadS / 2;
         remove(number);
         centre.set(words[at + LAT], words[at + LON]).move(eastMps * middleS, northMps * middleS);
@@ -137,7 +139,7 @@ final class Listings {
         if (grid.isCrowded()) {
             listAllAgain();
         }
-        return Numbers.least(aheadS, slackM / spreadMps);
+        return reachM + slackM < mostM ? Numbers.least(aheadS, slackM / spreadMps) : aheadS;
     }
 
     void remove(int number) {

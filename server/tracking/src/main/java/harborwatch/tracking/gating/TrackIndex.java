@@ -31,6 +31,7 @@ public final class TrackIndex {
     /** Every box is checked this often for having run out. */
     private static final int ROUND_MS = 250;
 
+    private static final double SHORT_SILENCE_S = 6;
     private static final double LONGEST_HOLD_S = 60;
     /** Late reports find the newest part of a trail by the present course, so it is listed only this often. */
     private static final int TRAIL_MS = 4_500;
@@ -94,7 +95,7 @@ public final class TrackIndex {
         double silentS = Math.max(LateReports.horizonMs(track, nowMs) - track.timeMs, 0) * 1e-3;
         double fromS = Math.max(-Sweep.RECENT_MS, nowMs - Sweep.OLDEST_REPORT_MS - track.timeMs) * 1e-3;
         double toS = silentS + Sweep.AHEAD_MS * 1e-3;
-        double holdS = listings.cover(number, Numbers.least(fromS, toS), toS, silentS);
+        double holdS = listings.cover(number, Numbers.least(fromS, toS), toS, silentS, expectedSilenceS(track, silentS));
         expiryMs[track.slot] = nowMs + (long) (1000 * Numbers.clamp(holdS, 0.5, LONGEST_HOLD_S));
         if (isTrailDue(track)) {
             movedOn.add(track.slot);
@@ -110,7 +111,7 @@ public final class TrackIndex {
             listings.setCourse(number, track, chord.eastMps, chord.northMps);
             listings.setReach(number, reachM, 0, reachM);
             double fromS = Math.min(clock.nowMs() - Sweep.OLDEST_REPORT_MS - track.timeMs, 0) * 1e-3;
-            var _ = listings.cover(number, fromS, (TRAIL_MS - Sweep.RECENT_MS) * 1e-3, 0);
+            var _ = listings.cover(number, fromS, (TRAIL_MS - Sweep.RECENT_MS) * 1e-3, 0, expectedSilenceS(track, 0));
         }
     }
 
@@ -179,6 +180,12 @@ public final class TrackIndex {
     /** What searches have cost so far, with what their callers do with the tracks, in units of about 3 ns. */
     public long work() {
         return work;
+    }
+
+    /** A ship that reports seldom, or has fallen silent, would otherwise be listed again several times between reports. */
+    private static double expectedSilenceS(Track track, double silentS) {
+        double seconds = 2e-3 * track.usualGapMs + silentS - SHORT_SILENCE_S;
+        return track.isFlying() ? 0 : Numbers.clamp(seconds, 0, LONGEST_HOLD_S);
     }
 
     private static boolean hasPast(Track track) {

@@ -1,5 +1,6 @@
 package harborwatch.tracking.sensor;
 
+import harborwatch.model.Identity;
 import harborwatch.model.Observations;
 import harborwatch.tracking.state.AwakeClock;
 import harborwatch.tracking.state.Track;
@@ -145,7 +146,9 @@ public final class ScanQueue {
         sensor.settle();
         for (int i = 0; i < to - from; i++) {
             int row = base + index(rowKeys.getLong(from + i));
-            Patch patch = sensors.patchAt(sensor, observations.latE7[row], observations.lonE7[row]);
+            Patch patch = observations.identity[row] == Identity.NONE
+                    ? sensors.patchAt(sensor, observations.latE7[row], observations.lonE7[row])
+                    : sensor.blankPatch;
             if (i == spareReports.size()) {
                 spareReports.add(new Report(sensor, patch));
             }

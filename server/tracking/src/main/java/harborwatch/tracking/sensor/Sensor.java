@@ -45,6 +45,9 @@ public final class Sensor {
     public final Bias clockS = new Bias(CLOCK_PRIOR_S2, CLOCK_DRIFT_S2, LARGEST_CLOCK_S);
 
     final Long2ObjectOpenHashMap<Patch> patches = new Long2ObjectOpenHashMap<>(4);
+    /** For its fixes, which teach a patch nothing. */
+    final Patch blankPatch = new Patch(this, 0);
+
     public final ClutterMap clutterMap = new ClutterMap();
     public final Scatter fixScatter = new Scatter(5, 20, 60);
     /** Over all its cover, for tiles in which too few plots have fallen to tell. */
