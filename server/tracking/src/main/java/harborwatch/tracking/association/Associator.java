@@ -71,8 +71,6 @@ public final class Associator {
     private final Columns columns;
     private final Contest contest = new Contest();
     private final Assignment assignment = new Assignment();
-    private final double[] newTrackCosts = new double[REPORTS_AT_ONCE];
-    private final double[] searchSigmas = new double[REPORTS_AT_ONCE];
     private final IntArrayList updated = new IntArrayList();
     private final IntArrayList trailed = new IntArrayList();
     private final double[] nearestCosts = new double[MOST_EDGES];
@@ -231,13 +229,7 @@ public final class Associator {
 
     /** Each stage fetches for many plots at once, so that their waits for memory overlap. */
     private void addRows(int from, int to) {
-        for (int row = from; row < to; row++) {
-            Report plot = plots.get(row);
-            double cost = Math.min(newTrackCost(plot), coarsePlots.explain(plot, Tuning.GATE_SQUARED) + COARSE_MARGIN);
-            newTrackCosts[row - from] = cost;
-            searchSigmas[row - from] = Gate.sigmasWithin(plot, cost);
-        }
-        tracks.index.nearEach(plots, from, to, searchSigmas, candidates, firstCandidate);
+        tracks.index.nearEach(plots, from, to, Gate.SEARCH_SIGMAS, candidates, firstCandidate);
         tracks.prefetch.forGating(candidates);
         if (plots.get(from).isLate()) {
             tracks.prefetch.forTrails(candidates, false);
@@ -245,15 +237,16 @@ public final class Associator {
         for (int row = from; row < to; row++) {
             addRow(
                     plots.get(row),
-                    newTrackCosts[row - from],
                     firstCandidate[row - from],
                     firstCandidate[row - from + 1]);
         }
     }
 
-    private void addRow(Report plot, double newTrackCost, int from, int to) {
+    private void addRow(Report plot, int from, int to) {
         int count = 0;
         int fitting = 0;
+        double newTrackCost =
+                Math.min(newTrackCost(plot), coarsePlots.explain(plot, Tuning.GATE_SQUARED) + COARSE_MARGIN);
         for (int i = from; i < to; i++) {
             Track track = tracks.at(candidates.getInt(i));
             if (track == null || plot.addsNothingTo(track)) {

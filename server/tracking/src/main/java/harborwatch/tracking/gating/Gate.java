@@ -56,12 +56,6 @@ public final class Gate {
         return tracks.index.near(report.position, report.timeMs, report.error, SEARCH_SIGMAS);
     }
 
-    /** How far to search for the tracks that fit a report at less than a cost. */
-    public static double sigmasWithin(Report report, double cost) {
-        double squared = 2 * (cost - report.costAt(0));
-        return squared < TAIL_START ? Math.sqrt(Numbers.clamp(squared, 1, TAIL_START)) : SEARCH_SIGMAS;
-    }
-
     /** Sets {@link #residual}, and returns the report's place as measured from the track's position. */
     public Offset compare(Track track, Report report) {
         offset.between(track.latE7, track.lonE7, report.position.latE7, report.position.lonE7);

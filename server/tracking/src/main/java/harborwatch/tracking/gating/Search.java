@@ -31,7 +31,7 @@ public final class Search {
     public static final double WIDEST_M = 2_500;
     static final int MOST_AT_ONCE = 64;
 
-    private static final int MOST_READ = 4_000;
+    private static final int MOST_READ = 3_000;
     private static final int MOST_BOXES = 600;
 
     /** See {@code Prefetch}. */

@@ -29,10 +29,10 @@ public final class TrackIndex {
     private static final long UNPROVEN_FLIGHT_MS = 13_000;
 
     /** Every box is checked this often for having run out. */
-    private static final int ROUND_MS = 250;
+    private static final int ROUND_MS = 500;
 
     private static final double SHORT_SILENCE_S = 6;
-    private static final double LONGEST_HOLD_S = 60;
+    private static final int LONGEST_HOLD_MS = 60_000;
     /** Late reports find the newest part of a trail by the present course, so it is listed only this often. */
     private static final int TRAIL_MS = 4_500;
 
@@ -49,8 +49,8 @@ public final class TrackIndex {
     private final int[] foundEnds = new int[2];
     private final IntArrayList expired = new IntArrayList();
     private final IntArrayList movedOn = new IntArrayList();
-    /** By slot, the time at which its present course leaves its box. */
-    private long[] expiryMs = {};
+    /** By slot, the low bits of the time at which its present course leaves its box. */
+    private int[] expiryMs = {};
 
     private int nextChecked;
     private long checkedMs;
@@ -68,9 +68,7 @@ public final class TrackIndex {
 
     /** Makes room for more slots. */
     public void reserve(int slots) {
-        int before = expiryMs.length;
         expiryMs = Arrays.copyOf(expiryMs, slots);
-        Arrays.fill(expiryMs, before, slots, Long.MAX_VALUE);
         listings.reserve(slots);
         search.reserve(slots);
     }
@@ -81,7 +79,6 @@ public final class TrackIndex {
         int number = Listings.number(track.slot, PRESENT);
         if (isLost(track, nowMs)) {
             listings.remove(number);
-            expiryMs[track.slot] = Long.MAX_VALUE;
             return;
         }
         double spreadMps = REACH_SHARE * Sweep.spreadMps(track);
@@ -96,7 +93,7 @@ public final class TrackIndex {
         double fromS = Math.max(-Sweep.RECENT_MS, nowMs - Sweep.OLDEST_REPORT_MS - track.timeMs) * 1e-3;
         double toS = silentS + Sweep.AHEAD_MS * 1e-3;
         double holdS = listings.cover(number, Numbers.least(fromS, toS), toS, silentS, expectedSilenceS(track, silentS));
-        expiryMs[track.slot] = nowMs + (long) (1000 * Numbers.clamp(holdS, 0.5, LONGEST_HOLD_S));
+        expiryMs[track.slot] = (int) nowMs + (int) Numbers.clamp(1000 * holdS, 0, LONGEST_HOLD_MS);
         if (isTrailDue(track)) {
             movedOn.add(track.slot);
         }
@@ -122,14 +119,10 @@ public final class TrackIndex {
         long share = Math.ceilDiv(Math.clamp(nowMs - checkedMs, 0, ROUND_MS) * slots, ROUND_MS);
         checkedMs = nowMs;
         expired.clear();
-        for (; share > 0; share--) {
-            nextChecked = nextChecked + 1 < slots ? nextChecked + 1 : 0;
-            // An expiry far ahead was set before the clock was put back.
-            long leftMs = expiryMs[nextChecked] - nowMs;
-            if (leftMs <= ROUND_MS || (leftMs > 1000 * LONGEST_HOLD_S && expiryMs[nextChecked] != Long.MAX_VALUE)) {
-                expired.add(nextChecked);
-            }
-        }
+        int end = nextChecked + (int) share;
+        findExpired(nextChecked, Math.min(end, slots), (int) nowMs);
+        findExpired(0, end - slots, (int) nowMs);
+        nextChecked = end < slots ? end : end - slots;
         tracks.prefetch.forListing(expired);
         for (int i = 0; i < expired.size(); i++) {
             Track track = tracks.at(expired.getInt(i));
@@ -154,11 +147,10 @@ public final class TrackIndex {
     public void remove(Track track) {
         listings.remove(Listings.number(track.slot, PRESENT));
         listings.remove(Listings.number(track.slot, PAST));
-        expiryMs[track.slot] = Long.MAX_VALUE;
     }
 
     public int fetchListings(int slot) {
-        return listings.fetch(slot) + (int) expiryMs[slot];
+        return listings.fetch(slot) + expiryMs[slot];
     }
 
     /** The slots of the tracks whose uncertainty reaches an error ellipse; valid until the next search. */
@@ -169,10 +161,10 @@ public final class TrackIndex {
     }
 
     /** As {@link #near} for each of some reports, whose slots are listed one after another and end at {@code ends}. */
-    public void nearEach(List<Report> reports, int from, int to, double[] sigmas, IntArrayList slots, int[] ends) {
+    public void nearEach(List<Report> reports, int from, int to, double sigmas, IntArrayList slots, int[] ends) {
         for (int i = from; i < to; i++) {
             Report report = reports.get(i);
-            aim(report.position, report.timeMs, report.error, sigmas[i - from]);
+            aim(report.position, report.timeMs, report.error, sigmas);
         }
         run(to - from, slots, ends);
     }
@@ -185,7 +177,17 @@ public final class TrackIndex {
     /** A ship that reports seldom, or has fallen silent, would otherwise be listed again several times between reports. */
     private static double expectedSilenceS(Track track, double silentS) {
         double seconds = 2e-3 * track.usualGapMs + silentS - SHORT_SILENCE_S;
-        return track.isFlying() ? 0 : Numbers.clamp(seconds, 0, LONGEST_HOLD_S);
+        return track.isFlying() ? 0 : Numbers.clamp(seconds, 0, LONGEST_HOLD_MS * 1e-3);
+    }
+
+    private void findExpired(int from, int to, int nowMs) {
+        for (int slot = from; slot < to; slot++) {
+            // Unsigned, since an expiry that is too far ahead was set before the clock was put back.
+            if (Integer.compareUnsigned(expiryMs[slot] - nowMs - ROUND_MS, LONGEST_HOLD_MS) > 0) {
+                expiryMs[slot] = nowMs + LONGEST_HOLD_MS;
+                expired.add(slot);
+            }
+        }
     }
 
     private static boolean hasPast(Track track) {
