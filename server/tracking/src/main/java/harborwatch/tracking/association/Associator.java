@@ -235,10 +235,7 @@ public final class Associator {
             tracks.prefetch.forTrails(candidates, false);
         }
         for (int row = from; row < to; row++) {
-            addRow(
-                    plots.get(row),
-                    firstCandidate[row - from],
-                    firstCandidate[row - from + 1]);
+            addRow(plots.get(row), firstCandidate[row - from], firstCandidate[row - from + 1]);
         }
     }
 

@@ -32,7 +32,7 @@ public final class Search {
     static final int MOST_AT_ONCE = 64;
 
     private static final int MOST_READ = 3_000;
-    private static final int MOST_BOXES = 600;
+    private static final int MOST_BOXES = 400;
 
     /** See {@code Prefetch}. */
     int checksum;

@@ -92,7 +92,8 @@ public final class TrackIndex {
         double silentS = Math.max(LateReports.horizonMs(track, nowMs) - track.timeMs, 0) * 1e-3;
         double fromS = Math.max(-Sweep.RECENT_MS, nowMs - Sweep.OLDEST_REPORT_MS - track.timeMs) * 1e-3;
         double toS = silentS + Sweep.AHEAD_MS * 1e-3;
-        double holdS = listings.cover(number, Numbers.least(fromS, toS), toS, silentS, expectedSilenceS(track, silentS));
+        double holdS =
+                listings.cover(number, Numbers.least(fromS, toS), toS, silentS, expectedSilenceS(track, silentS));
         expiryMs[track.slot] = (int) nowMs + (int) Numbers.clamp(1000 * holdS, 0, LONGEST_HOLD_MS);
         if (isTrailDue(track)) {
             movedOn.add(track.slot);

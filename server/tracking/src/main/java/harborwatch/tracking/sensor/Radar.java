@@ -31,7 +31,6 @@ public final class Radar implements ErrorModel {
 
     final Position site = new Position();
     private final BiasJump jump = new BiasJump();
-    private final Offset toSite = new Offset();
     private double rangeScatterM2 = square(15);
     private double bearingScatterRad2 = square(0.003);
     private double rangeExcess;
@@ -40,6 +39,7 @@ public final class Radar implements ErrorModel {
 
     @Override
     public void correct(Report plot) {
+        Offset toSite = plot.toSite;
         double range = aim(plot);
         double outEast = -toSite.east / range;
         double outNorth = -toSite.north / range;
@@ -59,6 +59,7 @@ public final class Radar implements ErrorModel {
 
     @Override
     public void learn(Report plot, Measurement residual, boolean fedByOthers) {
+        Offset toSite = plot.toSite;
         double range = aim(plot);
         double outEast = -toSite.east / range;
         double outNorth = -toSite.north / range;
@@ -75,6 +76,7 @@ public final class Radar implements ErrorModel {
 
     @Override
     public Axes axesAt(Report plot) {
+        Offset toSite = plot.toSite;
         double range = aim(plot);
         return new Axes(
                 new Axis(-toSite.east / range, -toSite.north / range, RANGE_JUMP_M),
@@ -107,10 +109,13 @@ public final class Radar implements ErrorModel {
         bearingRad.age(seconds);
     }
 
+    /** Sets {@link Report#toSite}, once for each plot, and returns its length. */
     private double aim(Report plot) {
-        return toSite.between(plot.position.latE7, plot.position.lonE7, site.latE7, site.lonE7)
-                        .length()
-                + 1;
+        if (plot.rangeM == 0) {
+            plot.toSite.between(plot.position.latE7, plot.position.lonE7, site.latE7, site.lonE7);
+            plot.rangeM = plot.toSite.length() + 1;
+        }
+        return plot.rangeM;
     }
 
     /** By what share a variance along a vector was too small for one residual: expectation-maximisation. */

@@ -8,6 +8,7 @@ import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Numbers;
+import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.identity.Identities;
 import harborwatch.tracking.state.AwakeClock;
@@ -78,6 +79,10 @@ public final class Report {
     /** Of its position as it was sent. */
     public int fingerprint;
 
+    /** The way to its radar, whose length is zero until that has been measured. */
+    final Offset toSite = new Offset();
+
+    double rangeM;
     private double leastCost;
     private double patchClutterPerM2;
 
@@ -88,6 +93,7 @@ public final class Report {
 
     void read(Observations batch, int batchRow, Sensor source, Patch sourcePatch, AwakeClock clock) {
         row = batchRow;
+        rangeM = 0;
         // Storing a reference in an old object costs G1 a memory fence.
         if (sensor != source) {
             sensor = source;

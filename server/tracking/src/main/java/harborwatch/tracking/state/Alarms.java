@@ -55,6 +55,10 @@ public final class Alarms {
         }
     }
 
+    int fetch(int slot) {
+        return dueMs[slot];
+    }
+
     public int leftMs(Track track) {
         return dueMs[track.slot] - (int) clock.awakeMs();
     }

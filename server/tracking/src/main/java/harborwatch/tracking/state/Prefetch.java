@@ -59,7 +59,12 @@ public final class Prefetch {
             sum += track == null ? 0 : track.fetch();
         }
         for (int i = 0; i < slots.size(); i++) {
-            sum += tracks.filters.fetchModels(slots.getInt(i)) + tracks.index.fetchListings(slots.getInt(i));
+            int slot = slots.getInt(i);
+            sum += tracks.filters.fetchModels(slot) + tracks.index.fetchListings(slot) + tracks.alarms.fetch(slot);
+        }
+        for (int i = 0; i < slots.size(); i++) {
+            Track track = tracks.at(slots.getInt(i));
+            sum += track != null && track.isMoored() ? 1 : 0;
         }
         checksum += sum;
     }

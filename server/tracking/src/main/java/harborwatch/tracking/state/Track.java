@@ -200,10 +200,10 @@ public final class Track extends Estimate {
     /** Reads fields from all over the object. The JVM lays them out by size, and in this order within a size. */
     int fetch() {
         return fetchEstimate()
-                + (int) (id + hiddenAwakeMs + namedMs + row)
-                + Float.floatToRawIntBits(pullEast)
+                + (int) (id + searchedAwakeMs + doubtedAwakeMs + identityTimeMs + row)
+                + Float.floatToRawIntBits(trailGain + evidence)
                 + missesInARow
-                + fixBefore;
+                + (isUnwritten ? 1 : 0);
     }
 
     /** Starts its clocks. */
