@@ -21,7 +21,6 @@ final class ReviewOrder {
     private final Tracks tracks;
     private final IntArrayList slots = new IntArrayList();
     private final IntArrayList due = new IntArrayList();
-    private int taken;
     private int next;
     private int rounds;
     private int sorted;
@@ -31,28 +30,19 @@ final class ReviewOrder {
         this.tracks = tracks;
     }
 
-    /** The action may remove tracks. Once it returns false, the rest of the share is left for the next call. */
-    void forNextShare(double share, Predicate<Track> action) {
+    /** The action gets the slots in batches. Once it returns false, the rest of the share is left for the next call. */
+    void forNextShare(double share, Predicate<IntArrayList> action) {
         while (slots.size() < tracks.slots()) {
             slots.add(slots.size());
         }
         visitsDue = Math.min(visitsDue + share * slots.size(), slots.size());
-        while (visitsDue >= 1 || taken < due.size()) {
-            if (taken == due.size()) {
-                findDue();
-            }
-            while (taken < due.size()) {
-                Track track = tracks.at(due.getInt(taken++));
-                if (track != null && !action.test(track)) {
-                    return;
-                }
-            }
+        for (boolean goOn = true; goOn && visitsDue >= 1; goOn = action.test(due)) {
+            findDue();
         }
     }
 
     private void findDue() {
         due.clear();
-        taken = 0;
         // A batch ends with its round, or it could hold a slot twice.
         if (next == slots.size()) {
             beginRound();
@@ -63,7 +53,6 @@ final class ReviewOrder {
                 due.add(slot);
             }
         }
-        tracks.prefetch.forReview(due);
     }
 
     private void beginRound() {

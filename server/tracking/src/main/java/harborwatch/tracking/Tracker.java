@@ -26,6 +26,7 @@ import harborwatch.tracking.state.Changes;
 import harborwatch.tracking.state.RowCodec;
 import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -180,10 +181,22 @@ public final class Tracker implements Tracking {
         }
         reviewedUntilMs = clock.awakeMs();
         budget.open(dueMs);
-        reviewOrder.forNextShare((double) dueMs / REVIEW_MS, track -> {
-            review(track);
-            return budget.spend(Budget.REVIEW + Budget.GHOST * track.neighbours.length);
-        });
+        reviewOrder.forNextShare((double) dueMs / REVIEW_MS, this::review);
+    }
+
+    /** Returns false once the budget is used up. */
+    private boolean review(IntArrayList slots) {
+        tracks.prefetch.forReview(slots);
+        lifecycle.prepareReviews(slots);
+        int work = 0;
+        for (int i = 0; i < slots.size(); i++) {
+            Track track = tracks.at(slots.getInt(i));
+            if (track != null) {
+                review(track);
+                work += Budget.REVIEW + Budget.GHOST * track.neighbours.length;
+            }
+        }
+        return budget.spend(work);
     }
 
     private void review(Track track) {

@@ -76,6 +76,11 @@ final class Berth {
         beginRound();
     }
 
+    /** See {@code Prefetch}. */
+    double fetch() {
+        return pull.ee + hitsAndScans[0] + running;
+    }
+
     boolean isOccupiedAt(long timeMs) {
         return state == State.HELD && timeMs >= arrivedMs && timeMs <= leftMs;
     }

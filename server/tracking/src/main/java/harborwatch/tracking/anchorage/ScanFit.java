@@ -28,6 +28,8 @@ final class ScanFit {
 
     private final Measurement plot = new Measurement();
     private double detection;
+    /** See {@code Prefetch}. */
+    double checksum;
 
     // By edge, which joins a plot to a berth.
     private int edges;
@@ -95,6 +97,7 @@ final class ScanFit {
     }
 
     private void open(int at, Berth berth, long timeMs) {
+        checksum += berth.fetch();
         supply[at] = 1;
         isOccupied[at] = berth.isOccupiedAt(timeMs) ? 1 : 0;
     }

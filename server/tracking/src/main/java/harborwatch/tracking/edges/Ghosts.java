@@ -182,7 +182,7 @@ public final class Ghosts {
                 knownSlots.add(known.slot);
             }
         }
-        tracks.prefetch.forReview(knownSlots);
+        tracks.prefetch.forNeighbours(knownSlots);
     }
 
     private void learnFrom(Track ghost, boolean wasLive) {

@@ -7,6 +7,7 @@ import harborwatch.tracking.Tuning;
 import harborwatch.tracking.edges.Edges;
 import harborwatch.tracking.filtering.Gaussian;
 import harborwatch.tracking.filtering.Motion;
+import harborwatch.tracking.gating.Sweep;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
@@ -76,6 +77,7 @@ final class Duplicates {
     private final Measurement gap = new Measurement();
     private final Position centre = new Position();
     private final Offset offset = new Offset();
+    private final IntArrayList inReach = new IntArrayList();
 
     /** Of the last two tracks that were tested for sharing an object. */
     private Pair pair = Pair.APART;
@@ -134,14 +136,13 @@ final class Duplicates {
     }
 
     /** Merges a live track with a live neighbour that is the same object. */
-    Finding review(Track track) {
+    Finding review(Track track, IntArrayList aroundNow) {
         boolean overdue =
                 track.isOverdue(clock.awakeMs()) || clock.nowMs() - track.timeMs > track.overdueMs() + BACKLOG_MS;
         boolean untested = false;
         boolean inQuestion = false;
         boolean waiting = false;
-        IntArrayList around = neighbours(track, overdue ? LOST_SEARCH_M / 2 : 0);
-        tracks.prefetch.forGating(around);
+        IntArrayList around = overdue ? neighbours(track, LOST_SEARCH_M / 2) : within(track, aroundNow, reachM(track));
         for (int i = 0; i < around.size(); i++) {
             Track other = tracks.at(around.getInt(i));
             if (other == null || !isLiveRival(track, other)) {
@@ -252,13 +253,37 @@ final class Duplicates {
                 && gap.length() < WAY_LENGTH_M;
     }
 
-    private IntArrayList neighbours(Track track, double extraM) {
+    /** How far from a track its double can lie. */
+    double reachM(Track track) {
         double variance = square(MARGIN_M) + square(track.errM) + square(MARGIN_S) * track.speedSquared();
         boolean mayBeSplit = track.hasIdentity()
                 && (!tracks.detections.hasSeenSince(track, track.timeMs - WINDOW_MS)
                         || tracks.holders.namesake(track) != null);
         double leastM = mayBeSplit ? NAMESAKE_NEAR_M : nearM(track);
-        double radius = Math.max(Math.sqrt(variance * NEAR_SQUARED), leastM) + extraM;
+        return Math.max(Math.sqrt(variance * NEAR_SQUARED), leastM);
+    }
+
+    /** Keeps those of some tracks whose uncertainty now reaches a circle around one. */
+    private IntArrayList within(Track track, IntArrayList slots, double radiusM) {
+        inReach.clear();
+        track.positionAt(clock.nowMs(), centre);
+        for (int i = 0; i < slots.size(); i++) {
+            Track other = tracks.at(slots.getInt(i));
+            if (other != null && other != track) {
+                double seconds = (clock.nowMs() - other.timeMs) * 1e-3;
+                offset.between(centre.latE7, centre.lonE7, other.latE7, other.lonE7);
+                double gapSquared = square(offset.east + other.eastMps * seconds) + square(offset.north + other.northMps * seconds);
+                double vagueM = MARGIN_M + ERRORS_OF_REACH * other.errM + Sweep.spreadMps(other) * (Math.abs(seconds) + 2);
+                if (gapSquared < square(radiusM) + square(vagueM)) {
+                    inReach.add(other.slot);
+                }
+            }
+        }
+        return inReach;
+    }
+
+    private IntArrayList neighbours(Track track, double extraM) {
+        double radius = reachM(track) + extraM;
         gap.spread(radius * radius, 0, radius * radius);
         return tracks.index.near(centre.set(track.latE7, track.lonE7), track.timeMs, gap, 1);
     }

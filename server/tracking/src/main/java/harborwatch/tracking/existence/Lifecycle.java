@@ -20,6 +20,7 @@ import harborwatch.tracking.state.AwakeClock;
 import harborwatch.tracking.state.Changes;
 import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +79,7 @@ public final class Lifecycle {
     private final Suspicion suspicion;
     private final WildFixes wildFixes;
     private final Swaps swaps;
+    private final Surroundings surroundings;
     private final AwakeClock clock;
     private final Gaussian belief = new Gaussian();
     private final Queue<Track> ready = new ArrayDeque<>();
@@ -96,6 +98,7 @@ public final class Lifecycle {
         this.edges = edges;
         this.vigilance = vigilance;
         this.clock = clock;
+        surroundings = new Surroundings(tracks, clock);
         swaps = new Swaps(tracks, changes);
         wildFixes = new WildFixes(tracks);
         suspicion = new Suspicion(tracks, sensors, doubleOdds, clock);
@@ -151,6 +154,18 @@ public final class Lifecycle {
                 setStatus(track, Status.LIVE);
             }
         }
+    }
+
+    /** Call it before a batch of reviews, of no more slots than the index searches for at once. */
+    public void prepareReviews(IntArrayList slots) {
+        surroundings.clear();
+        for (int i = 0; i < slots.size(); i++) {
+            Track track = tracks.at(slots.getInt(i));
+            if (track != null && track.isLive() && !track.isGhost() && (track.isInDistress() || vigilance.isSearchDue(track))) {
+                surroundings.add(track, Math.max(suspicion.reachM(track), duplicates.reachM(track)));
+            }
+        }
+        surroundings.find();
     }
 
     /** The upkeep of one of our own tracks, when {@link Vigilance} has it due. */
@@ -221,7 +236,9 @@ public final class Lifecycle {
         }
         if (!duplicates.yieldsToNamesake(track)) {
             flag(track, quietMs);
-            var _ = duplicates.review(track);
+            if (surroundings.has(track)) {
+                var _ = duplicates.review(track, surroundings.of(track));
+            }
         }
     }
 
@@ -322,19 +339,20 @@ public final class Lifecycle {
                 || (track.isLoneFix() && !isProven(track))) {
             track.score = (float) Math.min(track.score, Score.TO_SHOW / 2);
             setStatus(track, Status.TENTATIVE);
-        } else if (vigilance.isSearchDue(track) && !vigilance.isBeyondRivals(track)) {
+        } else if (surroundings.has(track)) {
             searchForDoubles(track);
         }
     }
 
     private void searchForDoubles(Track track) {
+        IntArrayList around = surroundings.of(track);
         Duplicates.Finding finding =
-                vigilance.hasNoNews(track) ? Duplicates.Finding.DISTINCT : duplicates.review(track);
+                vigilance.hasNoNews(track) ? Duplicates.Finding.DISTINCT : duplicates.review(track, around);
         // A merge may have ended it, or sent it away.
         if (!tracks.holds(track) || track.isGhost() || !track.isLive()) {
             return;
         }
-        if (finding == Duplicates.Finding.UNTESTED || suspicion.hides(track)) {
+        if (finding == Duplicates.Finding.UNTESTED || suspicion.hides(track, around)) {
             setStatus(track, Status.TENTATIVE);
         } else {
             vigilance.noteSearch(track, finding == Duplicates.Finding.IN_QUESTION);

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * only the comparison says anything about one of them. Reused, to save garbage.
  */
 final class Neighbourhood {
-    private static final double RADIUS_M = 130;
+    static final double RADIUS_M = 130;
     private static final double CROWD_M = 80;
     private static final double CONTENDER_M = 60;
     private static final double FLIGHT_LEVEL_M = 250;
@@ -48,13 +48,15 @@ final class Neighbourhood {
         this.clock = clock;
     }
 
-    /** Sets the fields, and returns the rival if there is one within a distance. */
+    IntArrayList find(Track track, double radiusM) {
+        reach.spread(square(radiusM), 0, square(radiusM));
+        return tracks.index.near(track.positionAt(clock.nowMs(), centre), clock.nowMs(), reach, 1);
+    }
+
+    /** Sets the fields from the tracks around one, and returns the rival if there is one within a distance. */
     @Nullable
-    Track survey(Track track, double withinM) {
-        long nowMs = clock.nowMs();
-        double variance = square(Math.max(withinM, RADIUS_M));
-        IntArrayList slots =
-                tracks.index.near(track.positionAt(nowMs, centre), nowMs, reach.spread(variance, 0, variance), 1);
+    Track survey(Track track, IntArrayList slots, double withinM) {
+        track.positionAt(clock.nowMs(), centre);
         Track rival = null;
         gapM = withinM;
         secondGapM = Double.MAX_VALUE;

@@ -7,6 +7,7 @@ import harborwatch.tracking.sensor.Sensors;
 import harborwatch.tracking.state.AwakeClock;
 import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**
  * Doubts a track that has for some seconds looked like a second track on a neighbour's object, while too little is
@@ -54,8 +55,8 @@ public final class Suspicion {
     }
 
     /** Weighs a live track. */
-    boolean hides(Track track) {
-        track.odds = (float) Math.min(odds(track), MOST_ODDS);
+    boolean hides(Track track, IntArrayList around) {
+        track.odds = (float) Math.min(odds(track, around), MOST_ODDS);
         // It falls as if a second without a search had had these odds too. It rises only on what was seen.
         boolean skipped = clock.awakeMs() - track.searchedAwakeMs > 3 * Tuning.REVIEW_MS / 2;
         double gain = skipped && track.odds < track.suspicion ? GAIN * (2 - GAIN) : GAIN;
@@ -72,7 +73,7 @@ public final class Suspicion {
         if (clock.awakeMs() < track.hiddenAwakeMs + SHORTEST_HIDE_MS) {
             return false;
         }
-        double odds = odds(track);
+        double odds = odds(track, neighbourhood.find(track, reachM(track)));
         track.suspicion = (float) (GAIN * odds);
         noteDoubt(track);
         // It may start unconfirmed, but not on the brink of being hidden again.
@@ -98,13 +99,25 @@ public final class Suspicion {
         }
     }
 
-    private double odds(Track track) {
+    /** How far around a track its neighbours are needed. */
+    double reachM(Track track) {
+        return Math.max(rivalsReachM(track, vagueM(track)), Neighbourhood.RADIUS_M);
+    }
+
+    private static double rivalsReachM(Track track, double vagueM) {
+        return track.isFlying() ? FORMATION_M : SEARCH_M + 2 * vagueM;
+    }
+
+    private double vagueM(Track track) {
+        return Math.min(tracks.filters.predict(track, clock.nowMs(), belief).spreadM(), VAGUEST_M);
+    }
+
+    private double odds(Track track, IntArrayList around) {
         if (isPinnedByItsFix(track)) {
             return 0;
         }
-        double vagueM =
-                Math.min(tracks.filters.predict(track, clock.nowMs(), belief).spreadM(), VAGUEST_M);
-        Track rival = neighbourhood.survey(track, track.isFlying() ? FORMATION_M : SEARCH_M + 2 * vagueM);
+        double vagueM = vagueM(track);
+        Track rival = neighbourhood.survey(track, around, rivalsReachM(track, vagueM));
         track.nearestM = (float) Math.min(neighbourhood.gapM, track.nearestM + PARTING_M);
         if (rival == null) {
             return 0;

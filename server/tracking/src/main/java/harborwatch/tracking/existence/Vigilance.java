@@ -119,7 +119,7 @@ public final class Vigilance {
     boolean isSearchDue(Track track) {
         track.isAtEase = isAtEase(track) && !track.isOverdue(clock.awakeMs());
         long sinceMs = clock.awakeMs() - track.searchedAwakeMs + REVIEW_MS / 2;
-        return sinceMs >= searchRestMs(track) || (sinceMs >= UNEASY_SEARCH_MS && !track.isAtEase);
+        return (sinceMs >= searchRestMs(track) || (sinceMs >= UNEASY_SEARCH_MS && !track.isAtEase)) && !isBeyondRivals(track);
     }
 
     /** A track is in question if scans have seldom seen it together with a close neighbour. */
@@ -136,7 +136,7 @@ public final class Vigilance {
     }
 
     /** Where only transponders report, a ship with an identity of its own can have no second track. */
-    boolean isBeyondRivals(Track track) {
+    private boolean isBeyondRivals(Track track) {
         return track.kind == Kind.VESSEL
                 && track.isLive()
                 && !track.isUnconfirmed

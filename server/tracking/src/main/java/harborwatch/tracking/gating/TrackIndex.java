@@ -201,11 +201,12 @@ public final class TrackIndex {
                 && (!listings.isListed(number) || Math.abs((int) track.timeMs - listings.timeMs(number)) >= TRAIL_MS);
     }
 
-    private void aim(Position position, long timeMs, Measurement error, double sigmas) {
+    /** Adds a search to the next {@link #run}, up to {@link #SEARCHES_AT_ONCE}. No track may change meanwhile. */
+    public void aim(Position position, long timeMs, Measurement error, double sigmas) {
         search.aim(position, timeMs, error, sigmas, clock.nowMs() - timeMs > Tuning.LATE_MS);
     }
 
-    private void run(int searches, IntArrayList slots, int[] ends) {
+    public void run(int searches, IntArrayList slots, int[] ends) {
         work += search.run(slots, ends);
         for (int i = 0; i < searches; i++) {
             long count = (long) ends[i + 1] - ends[i];

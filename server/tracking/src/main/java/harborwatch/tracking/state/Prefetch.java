@@ -83,7 +83,7 @@ public final class Prefetch {
         return track == null ? null : track.trail;
     }
 
-    public void forReview(IntArrayList slots) {
+    public void forNeighbours(IntArrayList slots) {
         int sum = 0;
         for (int i = 0; i < slots.size(); i++) {
             int slot = slots.getInt(i);
@@ -91,6 +91,20 @@ public final class Prefetch {
             sum += track == null
                     ? 0
                     : track.fetch() + tracks.detections.fetch(slot) + tracks.filters.fetchMixture(slot);
+        }
+        checksum += sum;
+    }
+
+    public void forReview(IntArrayList slots) {
+        forNeighbours(slots);
+        int sum = 0;
+        for (int i = 0; i < slots.size(); i++) {
+            Track track = tracks.at(slots.getInt(i));
+            if (track != null) {
+                sum += track.fixCourse == null ? 0 : Float.floatToRawIntBits(track.fixCourse.eastMps());
+                sum += track.patch == null ? 0 : (int) track.patch.plotAwakeMs;
+                sum += track.isMoored() ? 1 : 0;
+            }
         }
         checksum += sum;
     }

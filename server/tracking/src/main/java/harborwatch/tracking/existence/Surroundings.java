@@ -1,0 +1,55 @@
+package harborwatch.tracking.existence;
+
+import harborwatch.tracking.gating.TrackIndex;
+import harborwatch.tracking.geometry.Measurement;
+import harborwatch.tracking.geometry.Position;
+import harborwatch.tracking.state.AwakeClock;
+import harborwatch.tracking.state.Track;
+import harborwatch.tracking.state.Tracks;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+
+/** The tracks that are now around each of a batch of tracks. Found together, their waits for memory overlap. */
+final class Surroundings {
+    private final Tracks tracks;
+    private final AwakeClock clock;
+    private final Position centre = new Position();
+    private final Measurement reach = new Measurement();
+    private final IntArrayList centres = new IntArrayList();
+    private final IntArrayList slots = new IntArrayList();
+    private final int[] ends = new int[TrackIndex.SEARCHES_AT_ONCE + 1];
+    private final IntArrayList around = new IntArrayList();
+
+    Surroundings(Tracks tracks, AwakeClock clock) {
+        this.tracks = tracks;
+        this.clock = clock;
+    }
+
+    void clear() {
+        centres.clear();
+    }
+
+    void add(Track track, double radiusM) {
+        centres.add(track.slot);
+        reach.spread(radiusM * radiusM, 0, radiusM * radiusM);
+        tracks.index.aim(track.positionAt(clock.nowMs(), centre), clock.nowMs(), reach, 1);
+    }
+
+    void find() {
+        if (!centres.isEmpty()) {
+            tracks.index.run(centres.size(), slots, ends);
+            tracks.prefetch.forNeighbours(slots);
+        }
+    }
+
+    boolean has(Track track) {
+        return centres.contains(track.slot);
+    }
+
+    /** Valid until the next call. A slot may have been emptied since it was found. */
+    IntArrayList of(Track track) {
+        int number = centres.indexOf(track.slot);
+        around.clear();
+        around.addElements(0, slots.elements(), ends[number], ends[number + 1] - ends[number]);
+        return around;
+    }
+}
