@@ -119,7 +119,14 @@ public final class Vigilance {
     boolean isSearchDue(Track track) {
         track.isAtEase = isAtEase(track) && !track.isOverdue(clock.awakeMs());
         long sinceMs = clock.awakeMs() - track.searchedAwakeMs + REVIEW_MS / 2;
-        return (sinceMs >= searchRestMs(track) || (sinceMs >= UNEASY_SEARCH_MS && !track.isAtEase)) && !isBeyondRivals(track);
+        return (sinceMs >= searchRestMs(track) || (sinceMs >= UNEASY_SEARCH_MS && !track.isAtEase)) && !isBeyondRivals(track) && !isPastChanging(track);
+    }
+
+    /** With no news, a ship at rest comes no nearer to another, and a doubt is not lifted. */
+    private boolean isPastChanging(Track track) {
+        return clock.awakeMs() - track.heardAwakeMs > QUIET_AT_ANCHOR_MS
+                && (track.speedSquared() < 1 || (track.isUnconfirmed && track.odds > Suspicion.TO_DOUBT))
+                && hasNoNews(track);
     }
 
     /** A track is in question if scans have seldom seen it together with a close neighbour. */
