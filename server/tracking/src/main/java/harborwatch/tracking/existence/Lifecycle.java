@@ -152,6 +152,7 @@ public final class Lifecycle {
                 track.wasEverLive = true;
                 track.score = (float) Math.max(track.score, Score.TO_SHOW);
                 setStatus(track, Status.LIVE);
+                vigilance.noteSearch(track, false);
             }
         }
     }

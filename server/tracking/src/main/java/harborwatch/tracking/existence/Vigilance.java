@@ -18,9 +18,10 @@ import it.unimi.dsi.fastutil.longs.LongSet;
  * is reviewed ever less often. Any other is reviewed every second. See journal/tracker-upkeep.md.
  */
 public final class Vigilance {
-    private static final long ROUTINE_MS = 4_000;
-    private static final long ROUTINE_INLAND_MS = 16_000;
-    private static final long ROUTINE_AT_REST_MS = 16_000;
+    /** For a track that is nearing an edge, and for any other. */
+    private static final long SHORT_ROUTINE_MS = 4_000;
+
+    private static final long ROUTINE_MS = 16_000;
     /** A track rests for no more than this part of its age, since young ones are the likeliest to be false. */
     private static final int AGE_PER_REST = 3;
 
@@ -60,12 +61,11 @@ public final class Vigilance {
     /** The longest time between the reviews of a track that gets reports. */
     public static long routineMs(Track track) {
         long longestMs = track.speedSquared() < 1
-                ? ROUTINE_AT_REST_MS
-                : Math.clamp(track.inlandMs, ROUTINE_MS, ROUTINE_INLAND_MS);
+                ? ROUTINE_MS : Math.clamp(track.inlandMs, SHORT_ROUTINE_MS, ROUTINE_MS);
         return Math.clamp(track.spanMs() / AGE_PER_REST, REVIEW_MS, longestMs);
     }
 
-    /** No scan can miss a new plot's track any sooner. */
+    /** Most such tracks are clutter, and it takes a radar's turn to show that. */
     void noteNewPlot(Track track) {
         tracks.alarms.set(track, clock.awakeMs() + FIRST_REVIEW_MS);
     }
