@@ -51,6 +51,7 @@ final class Desk {
     private long nextSeq;
     private long lastId;
     boolean ghostsArrive = true;
+    long revision;
     final Map<Long, NavigableMap<Long, Position>> revisedTrails = new HashMap<>();
     Consumer<Step> onlooker = _ -> {};
 
@@ -272,7 +273,7 @@ final class Desk {
 
                     @Override
                     public long revision() {
-                        return 0;
+                        return revision;
                     }
                 },
                 () -> ++lastId);
