@@ -6,9 +6,9 @@ import harborwatch.tracking.geometry.Earth;
 import java.util.Random;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.Test;
 
 /** Tracks that are seldom reviewed must still answer at once to what happens. */
 class VigilanceTest {
@@ -19,6 +19,7 @@ class VigilanceTest {
     private int edgeE7 = EDGE_E7;
     private final Desk desk = new Desk(391_000_000, EDGE_E7, 2, (_, lonE7) -> lonE7 < edgeE7 ? 0 : 1);
     private int ghostMessages;
+    private int ghostBytes;
 
     @ParameterizedTest
     @ValueSource(ints = {100, 103, 106, 109, 112})
@@ -52,8 +53,12 @@ class VigilanceTest {
         edgeE7 += (int) (4_900 / Earth.metresPerLonE7(391_000_000));
         desk.revision++;
         desk.play(101, 103, fleet(5_000, 0));
+        int atFirst = ghostBytes;
 
-        assertThat(ghostMessages).isGreaterThanOrEqualTo(4);
+        desk.play(103, 130, fleet(5_000, 0));
+        ghostBytes = 0;
+        desk.play(130, 131, fleet(5_000, 0));
+        assertThat(ghostBytes).isPositive().isLessThan(atFirst);
     }
 
     @Test
@@ -88,7 +93,10 @@ class VigilanceTest {
     }
 
     private void countGhostMessages() {
-        desk.onlooker = step -> ghostMessages += step.ghosts().size();
+        desk.onlooker = step -> step.ghosts().values().forEach(message -> {
+            ghostMessages++;
+            ghostBytes += message.length;
+        });
     }
 
     /** Ships in line astern, sailing north under one radar. */

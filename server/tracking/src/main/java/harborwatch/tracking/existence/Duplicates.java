@@ -272,8 +272,10 @@ final class Duplicates {
             if (other != null && other != track) {
                 double seconds = (clock.nowMs() - other.timeMs) * 1e-3;
                 offset.between(centre.latE7, centre.lonE7, other.latE7, other.lonE7);
-                double gapSquared = square(offset.east + other.eastMps * seconds) + square(offset.north + other.northMps * seconds);
-                double vagueM = MARGIN_M + ERRORS_OF_REACH * other.errM + Sweep.spreadMps(other) * (Math.abs(seconds) + 2);
+                double gapSquared =
+                        square(offset.east + other.eastMps * seconds) + square(offset.north + other.northMps * seconds);
+                double vagueM =
+                        MARGIN_M + ERRORS_OF_REACH * other.errM + Sweep.spreadMps(other) * (Math.abs(seconds) + 2);
                 if (gapSquared < square(radiusM) + square(vagueM)) {
                     inReach.add(other.slot);
                 }

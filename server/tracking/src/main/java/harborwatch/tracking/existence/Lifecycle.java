@@ -162,7 +162,10 @@ public final class Lifecycle {
         surroundings.clear();
         for (int i = 0; i < slots.size(); i++) {
             Track track = tracks.at(slots.getInt(i));
-            if (track != null && track.isLive() && !track.isGhost() && (track.isInDistress() || vigilance.isSearchDue(track))) {
+            if (track != null
+                    && track.isLive()
+                    && !track.isGhost()
+                    && (track.isInDistress() || vigilance.isSearchDue(track))) {
                 surroundings.add(track, Math.max(suspicion.reachM(track), duplicates.reachM(track)));
             }
         }

@@ -60,8 +60,8 @@ public final class Vigilance {
 
     /** The longest time between the reviews of a track that gets reports. */
     public static long routineMs(Track track) {
-        long longestMs = track.speedSquared() < 1
-                ? ROUTINE_MS : Math.clamp(track.inlandMs, SHORT_ROUTINE_MS, ROUTINE_MS);
+        long longestMs =
+                track.speedSquared() < 1 ? ROUTINE_MS : Math.clamp(track.inlandMs, SHORT_ROUTINE_MS, ROUTINE_MS);
         return Math.clamp(track.spanMs() / AGE_PER_REST, REVIEW_MS, longestMs);
     }
 
@@ -119,7 +119,9 @@ public final class Vigilance {
     boolean isSearchDue(Track track) {
         track.isAtEase = isAtEase(track) && !track.isOverdue(clock.awakeMs());
         long sinceMs = clock.awakeMs() - track.searchedAwakeMs + REVIEW_MS / 2;
-        return (sinceMs >= searchRestMs(track) || (sinceMs >= UNEASY_SEARCH_MS && !track.isAtEase)) && !isBeyondRivals(track) && !isPastChanging(track);
+        return (sinceMs >= searchRestMs(track) || (sinceMs >= UNEASY_SEARCH_MS && !track.isAtEase))
+                && !isBeyondRivals(track)
+                && !isPastChanging(track);
     }
 
     /** With no news, a ship at rest comes no nearer to another, and a doubt is not lifted. */

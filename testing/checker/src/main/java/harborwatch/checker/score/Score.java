@@ -102,6 +102,13 @@ public record Score(
     public List<Figure> figures() {
         return List.of(
                 new Figure("objects shown twice for over 10 s", (double) spellsOverPromise(), false, 0),
+                new Figure(
+                        "  for over 5 s",
+                        (double) spells.stream()
+                                .filter(spell -> spell.seconds() > PROMISED_S / 2)
+                                .count(),
+                        false,
+                        Double.NaN),
                 new Figure("longest spell shown twice, s", longestSpellS(), false, 7),
                 new Figure("spells of any length", (double) allSpells, false, Double.NaN),
                 new Figure("objects on the screen, %", 100 * screen.completeness, true, 99.7),
