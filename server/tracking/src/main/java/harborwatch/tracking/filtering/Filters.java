@@ -27,16 +27,7 @@ public final class Filters {
     private static final int AGILE = STILLNESS + 1;
     private static final int STEADY = AGILE + Gaussian.FLOATS;
     private static final int STILL = STEADY + Gaussian.FLOATS;
-    /** How far the models lag behind the mixture, in seconds, and the information that they have yet to take in. */
-    private static final int OWED_S = STILL + Spot.FLOATS;
-
-    private static final int OWED_EE = OWED_S + 1;
-    private static final int OWED_EN = OWED_S + 2;
-    private static final int OWED_NN = OWED_S + 3;
-    private static final int OWED_EAST = OWED_S + 4;
-    private static final int OWED_NORTH = OWED_S + 5;
-    private static final int STRIDE = OWED_S + 6;
-    private static final double LONGEST_OWED_S = 1.5;
+    private static final int STRIDE = STILL + Spot.FLOATS;
 
     private static final double MEAN_STEADY_S = 30;
     private static final double MEAN_AGILE_S = 50;
@@ -79,7 +70,6 @@ public final class Filters {
             states = Arrays.copyOf(states, 2 * at);
         }
         belief.store(states, at + MIXTURE);
-        Arrays.fill(states, at + OWED_S, at + STRIDE, 0);
         // A mixture that mostly lies still says little of how fast the object is, should it be moving.
         second.load(states, at + MIXTURE);
         double doubt = Math.min((belief.uu + belief.vv) / 2 * stillShare / (1.02 - stillShare), square(UNKNOWN_MPS));
@@ -173,64 +163,7 @@ public final class Filters {
     /** As {@link #predict}, if the object is manoeuvring. */
     public Gaussian predictManoeuvre(Track track, long timeMs, Gaussian into) {
         return into.load(states, track.slot * STRIDE + AGILE)
-                .predict(
-                        secondsTo(track, timeMs) + states[track.slot * STRIDE + OWED_S],
-                        Motion.agileNoise(track.kind, track.speedSquared()));
-    }
-
-    /** Updates the mixture alone, and keeps the plot for the models' next update. Returns false if that is due. */
-    boolean updateMixture(Track track, long timeMs, Measurement place) {
-        int at = track.slot * STRIDE;
-        double seconds = secondsTo(track, timeMs);
-        double ahead = seconds > 0 ? seconds : 0;
-        double lag = ahead - seconds;
-        if (states[at + OWED_S] + ahead > LONGEST_OWED_S || lag > LONGEST_OWED_S) {
-            return false;
-        }
-        Gaussian mixture = predict(track, Math.max(timeMs, track.timeMs), first);
-        mixture.distanceSquared = 0;
-        mixture.determinant = 1;
-        mixture.update(1, -lag, place, 0);
-        if (!isSound(mixture)) {
-            return false;
-        }
-        float east = (float) mixture.x;
-        float north = (float) mixture.y;
-        owe(
-                at,
-                track.eastMps * ahead - east,
-                track.northMps * ahead - north,
-                place,
-                track.eastMps * lag - east,
-                track.northMps * lag - north);
-        states[at + OWED_S] += (float) ahead;
-        states[at + AGILE] -= east;
-        states[at + AGILE + 1] -= north;
-        states[at + STEADY] -= east;
-        states[at + STEADY + 1] -= north;
-        states[at + STILL] -= east;
-        states[at + STILL + 1] -= north;
-        moveTrack(track, east, north);
-        mixture.rebase(east, north, 1, 0).store(states, at + MIXTURE);
-        track.timeMs = Math.max(track.timeMs, timeMs);
-        summarise(track, mixture, agility(track), stillness(track));
-        return true;
-    }
-
-    /** Moves what is owed, and adds a place that is moved too. */
-    private void owe(int at, double owedEast, double owedNorth, Measurement place, double byEast, double byNorth) {
-        double scale = 1 / place.determinant();
-        double east = place.east + byEast;
-        double north = place.north + byNorth;
-        states[at + OWED_EAST] += (float) (states[at + OWED_EE] * owedEast
-                + states[at + OWED_EN] * owedNorth
-                + (place.nn * east - place.en * north) * scale);
-        states[at + OWED_NORTH] += (float) (states[at + OWED_EN] * owedEast
-                + states[at + OWED_NN] * owedNorth
-                + (place.ee * north - place.en * east) * scale);
-        states[at + OWED_EE] += (float) (place.nn * scale);
-        states[at + OWED_EN] -= (float) (place.en * scale);
-        states[at + OWED_NN] += (float) (place.ee * scale);
+                .predict(secondsTo(track, timeMs), Motion.agileNoise(track.kind, track.speedSquared()));
     }
 
     /**
@@ -242,18 +175,6 @@ public final class Filters {
         double seconds = secondsTo(track, timeMs);
         double ahead = seconds > 0 ? seconds : 0;
         double lag = ahead - seconds;
-        int at = track.slot * STRIDE;
-        if (states[at + OWED_EE] > 0) {
-            owe(at, track.eastMps * seconds, track.northMps * seconds, place, 0, 0);
-            double scale = 1 / ((double) states[at + OWED_EE] * states[at + OWED_NN] - square(states[at + OWED_EN]));
-            place.spread(states[at + OWED_NN] * scale, -states[at + OWED_EN] * scale, states[at + OWED_EE] * scale);
-            place.at(
-                    place.ee * states[at + OWED_EAST] + place.en * states[at + OWED_NORTH],
-                    place.en * states[at + OWED_EAST] + place.nn * states[at + OWED_NORTH]);
-            ahead += states[at + OWED_S];
-            states[at + OWED_S] = states[at + OWED_EE] =
-                    states[at + OWED_EN] = states[at + OWED_NN] = states[at + OWED_EAST] = states[at + OWED_NORTH] = 0;
-        }
         interact(track, ahead);
 
         double speedSquared = track.speedSquared();

@@ -179,17 +179,7 @@ public final class Updater {
         if (isOutrun(track, report)) {
             restartAtItsPace(track, report, offset);
         }
-        if (track.hits > 20
-                && track.isLive()
-                && !inClutter
-                && track.leap == null
-                && track.speedSquared() < 225
-                && !report.hasVelocity()
-                && !report.hasIdentity()
-                && gate.distanceSquared < 6
-                && tracks.filters.updateMixture(track, report.timeMs, place)) {
-            // The models take it in later.
-        } else if (track.wasEverLive && !report.hasIdentity() && gate.residual.length() > Leap.LEAST_M) {
+        if (track.wasEverLive && !report.hasIdentity() && gate.residual.length() > Leap.LEAST_M) {
             updateWithFarPlot(track, report);
         } else {
             tracks.filters.update(track, report.timeMs, place, report.velocity, 0);
