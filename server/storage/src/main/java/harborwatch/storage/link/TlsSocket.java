@@ -39,7 +39,11 @@ final class TlsSocket {
     X509Certificate shakeHands() throws IOException {
         engine.beginHandshake();
         while (serveEngine() == HandshakeStatus.NEED_UNWRAP) {
-            open();
+            // After a task the engine may hold the rest of the handshake already, so it is asked before the socket.
+            SSLEngineResult result = unwrap();
+            if (result.bytesConsumed() == 0 && result.getHandshakeStatus() == HandshakeStatus.NEED_UNWRAP) {
+                fill();
+            }
         }
         synchronized (this) {
             plainOut = ByteBuffer.allocateDirect(RECORD_BYTES);
@@ -132,15 +136,21 @@ final class TlsSocket {
         if (!wireIn.hasRemaining()) {
             fill();
         }
-        SSLEngineResult result = engine.unwrap(wireIn, plainIn.compact());
-        plainIn.flip();
-        switch (result.getStatus()) {
-            case OK -> {}
-            case BUFFER_UNDERFLOW -> fill();
-            case CLOSED -> throw new EOFException("the link has closed");
-            case BUFFER_OVERFLOW -> throw new SSLException("a record is too long");
+        SSLEngineResult result = unwrap();
+        if (result.getStatus() == SSLEngineResult.Status.BUFFER_UNDERFLOW) {
+            fill();
         }
         return result.getHandshakeStatus();
+    }
+
+    private SSLEngineResult unwrap() throws IOException {
+        SSLEngineResult result = engine.unwrap(wireIn, plainIn.compact());
+        plainIn.flip();
+        return switch (result.getStatus()) {
+            case OK, BUFFER_UNDERFLOW -> result;
+            case CLOSED -> throw new EOFException("the link has closed");
+            case BUFFER_OVERFLOW -> throw new SSLException("a record is too long");
+        };
     }
 
     private void fill() throws IOException {
