@@ -28,8 +28,8 @@ final class Founding {
         if (config.id() > config.founders()) {
             return Topology.empty(new CellMap(cellLevel, 1));
         }
-        // A host with several nodes has their clients too.
-        int sharers = config.nodesOnThisHost() == 1 ? 1 : config.nodesOnThisHost() + 1;
+        // A host with several nodes has their clients too, which take about two thirds as much.
+        int sharers = 2 * config.nodesOnThisHost() - 1;
         int shards = Math.clamp(cores / sharers - CORES_FOR_THE_REST, FEWEST_SHARDS, MOST_SHARDS);
         return Placer.found(
                 config.nodes().subList(0, config.founders()),

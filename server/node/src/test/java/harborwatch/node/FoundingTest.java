@@ -32,7 +32,7 @@ final class FoundingTest {
 
         NodeConfig sharing = founder(List.of(Host.LOCAL, Host.LOCAL, Host.LOCAL), Map.of());
         assertThat(Founding.proposal(sharing, 16).shardCount()).isEqualTo(6);
-        assertThat(Founding.proposal(sharing, 24).shardCount()).isEqualTo(12);
+        assertThat(Founding.proposal(sharing, 32).shardCount()).isEqualTo(12);
     }
 
     @Test
