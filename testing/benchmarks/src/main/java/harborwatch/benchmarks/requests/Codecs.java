@@ -3,19 +3,26 @@ package harborwatch.benchmarks.requests;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Cells;
+import harborwatch.model.JsonBytes;
+import harborwatch.model.Kind;
+import harborwatch.model.Names;
 import harborwatch.model.ObservationCodec;
 import harborwatch.model.ObservationJson;
 import harborwatch.model.ObservationLines;
 import harborwatch.model.ObservationRules;
 import harborwatch.model.Observations;
+import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
+import harborwatch.model.UpdateJson;
 import harborwatch.simulator.Simulation;
 import harborwatch.simulator.scenario.Scenarios;
 import java.io.ByteArrayOutputStream;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
+import java.util.SplittableRandom;
 import java.util.function.IntSupplier;
 
-/** The CPU that it takes to read and check a simulated observation, in each form, on one thread. */
+/** The CPU that it takes one thread to read and check a simulated observation in each form, and to write an update. */
 public final class Codecs {
     private static final int ROWS = 10_000;
     private static final int ROUNDS = 600;
@@ -38,6 +45,9 @@ public final class Codecs {
         byte[] binary = out.toBytes();
         time("JSON Lines", json.length, () -> readJson(json));
         time("binary", binary.length, () -> readBinary(binary));
+        TrackRows updates = updatesLike(sample);
+        var lines = new JsonBytes();
+        time("writing updates in JSON", writeJson(updates, lines), () -> Math.min(ROWS, writeJson(updates, lines)));
         time("finding cells", 0, () -> findCells(sample));
     }
 
@@ -63,6 +73,26 @@ public final class Codecs {
             rules.enforceNext(batch, row);
         }
         return batch.size();
+    }
+
+    private static TrackRows updatesLike(Observations batch) {
+        var random = new SplittableRandom(1);
+        var rows = new TrackRows();
+        for (int row = 0; row < batch.size(); row++) {
+            rows.add(random.nextLong(1L << 55));
+            rows.setHead(row, random.nextInt(5_000), Status.LIVE, Kind.of(batch.kind[row]), 0);
+            rows.setPosition(
+                    row, batch.time[row], batch.latE7[row], batch.lonE7[row], batch.errM[row], batch.altM[row]);
+            rows.setVelocity(row, random.nextFloat(-9, 9), random.nextFloat(-9, 9));
+            rows.setIdentity(row, batch.identity[row], batch.identityText[row]);
+        }
+        return rows;
+    }
+
+    /** Returns the bytes. */
+    private static int writeJson(TrackRows updates, JsonBytes out) {
+        UpdateJson.writeLines(out, updates, null, 0, 1, Names.NONE);
+        return out.take().length;
     }
 
     private static int findCells(Observations batch) {
