@@ -297,7 +297,8 @@ final class Minute {
         int gap = offset(time) - state[at + KEPT_OFFSET];
         // A degree of longitude counts as on the equator, which only keeps more points toward the poles.
         int moved = Math.max(Math.abs(latE7 / 10 - state[at + KEPT_LAT]), Math.abs(lonE7 / 10 - state[at + KEPT_LON]));
-        return gap >= LONGEST_GAP_MS || (gap >= SHORTEST_GAP_MS && moved >= MOVED_E6);
+        // One branch for three, of which the processor could predict only this outcome.
+        return ((gap - LONGEST_GAP_MS) & ((gap - SHORTEST_GAP_MS) | (moved - MOVED_E6))) >= 0;
     }
 
     private void keep(int at, Point point) {

@@ -90,12 +90,50 @@ final class Leaves {
         int face = (int) (square >>> (2 * S2CellId.MAX_LEVEL));
         int i = (int) (square >>> S2CellId.MAX_LEVEL) & (S2CellId.MAX_SIZE - 1);
         int j = (int) square & (S2CellId.MAX_SIZE - 1);
-        return S2CellId.fromFaceIJ(face, i, j).id();
+        return (long) face << S2CellId.POS_BITS | alongCurve(face & 1, i, j) << 1 | 1;
     }
 
     /** S2's quadratic projection. */
     private static int coordinate(double u) {
         double half = 0.5 * Math.sqrt(1 + 3 * Math.abs(u));
         return Math.min((int) ((u >= 0 ? half : 1 - half) * S2CellId.MAX_SIZE), S2CellId.MAX_SIZE - 1);
+    }
+
+    /**
+     * The place on a face's Hilbert curve. Each level's bits of i and j change the curve's orientation, two bits, by an
+     * affine map. The maps of all levels are composed at once, a level a bit, in five rounds of doubling. The
+     * library looks them up in a table, which has left the cache by each request.
+     */
+    private static long alongCurve(int firstSwap, int i, int j) {
+        int differ = i ^ j;
+        // swap' = a swap + b invert + e, and invert' = c swap + d invert + f
+        int a = ~differ;
+        int b = -1;
+        int c = differ;
+        int d = ~differ;
+        int e = (~j & (S2CellId.MAX_SIZE - 1)) | firstSwap << S2CellId.MAX_LEVEL;
+        int f = i & differ;
+        for (int span = 1; span < Integer.SIZE; span *= 2) {
+            int nextE = e ^ (a & (e >>> span)) ^ (b & (f >>> span));
+            f ^= (c & (e >>> span)) ^ (d & (f >>> span));
+            e = nextE;
+            int nextA = (a & (a >>> span)) ^ (b & (c >>> span));
+            int nextB = (a & (b >>> span)) ^ (b & (d >>> span));
+            int nextC = (c & (a >>> span)) ^ (d & (c >>> span));
+            d = (c & (b >>> span)) ^ (d & (d >>> span));
+            a = nextA;
+            b = nextB;
+            c = nextC;
+        }
+        return spread(i ^ ((e >>> 1) & differ) ^ (f >>> 1)) << 1 | spread(differ);
+    }
+
+    /** Puts a zero before each bit. */
+    private static long spread(long bits) {
+        bits = (bits | bits << 16) & 0x0000ffff0000ffffL;
+        bits = (bits | bits << 8) & 0x00ff00ff00ff00ffL;
+        bits = (bits | bits << 4) & 0x0f0f0f0f0f0f0f0fL;
+        bits = (bits | bits << 2) & 0x3333333333333333L;
+        return (bits | bits << 1) & 0x5555555555555555L;
     }
 }

@@ -2,6 +2,7 @@ package harborwatch.stream.commit;
 
 import harborwatch.model.RowBlock;
 import harborwatch.model.RowPicker;
+import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -16,12 +17,14 @@ import java.util.List;
  */
 public final class CommittedTracks {
     private static final int MAX_RECENTLY_FINISHED = 1 << 16;
+    private static final int NOT_COUNTED = -1;
 
     private final TrackTable table = new TrackTable();
     private final CommitBatch unapplied = new CommitBatch(this::apply, 0);
     private final RowPicker picker = new RowPicker();
     private final LongOpenHashSet seen = new LongOpenHashSet(16, 0.5f);
     private final LongArrayList recentlyFinished = new LongArrayList();
+    private int liveCount = NOT_COUNTED;
 
     /** Only before the first commit. */
     public void restore(TrackRows rows) {
@@ -39,9 +42,15 @@ public final class CommittedTracks {
     }
 
     /** On a busy shard, as of up to two seconds ago. */
-    public TrackRows recentRows() {
+    public int liveCount() {
         unapplied.flushIfLight();
-        return table.rows();
+        if (liveCount == NOT_COUNTED) {
+            liveCount = 0;
+            for (int row = 0; row < table.rows().size(); row++) {
+                liveCount += table.rows().status(row) == Status.LIVE ? 1 : 0;
+            }
+        }
+        return liveCount;
     }
 
     /** The latest tracks to have ended or merged. They are in no checkpoint, so each replica knows only those that it has seen. */
@@ -52,6 +61,7 @@ public final class CommittedTracks {
 
     private void apply(List<Commit> commits) {
         int[] firstPlaces = new int[commits.size()];
+        liveCount = NOT_COUNTED;
         picker.clear();
         for (int i = commits.size() - 1; i >= 0; i--) {
             int first = picker.add(commits.get(i).rows());

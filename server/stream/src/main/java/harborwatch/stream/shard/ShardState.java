@@ -3,7 +3,6 @@ package harborwatch.stream.shard;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.CellMap;
-import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.stream.commit.Cargo;
 import harborwatch.stream.commit.Commit;
@@ -75,12 +74,7 @@ final class ShardState {
 
     /** On a busy shard, as of up to two seconds ago. */
     int liveTracks() {
-        TrackRows rows = tracks.recentRows();
-        int live = 0;
-        for (int row = 0; row < rows.size(); row++) {
-            live += rows.status(row) == Status.LIVE ? 1 : 0;
-        }
-        return live;
+        return tracks.liveCount();
     }
 
     ShardSnapshot snapshot(int shard) {
