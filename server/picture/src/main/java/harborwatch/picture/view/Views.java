@@ -35,20 +35,19 @@ public final class Views {
         starting.add(new Viewer(query, subscriber, query.binary() ? binary : json, table, mirror));
     }
 
-    /** A read keeps its shards in the mirror. A frame waits for its commits. */
+    /** A read keeps its shards in the mirror. A frame waits for its commits, and has only the last of them still to apply. */
     public Loop.Need need() {
-        if (!started.isEmpty() || isAnyWaiting()) {
+        if (!started.isEmpty() || !starting.isEmpty() || reads.isWaiting()) {
             return Loop.Need.EACH_COMMIT;
         }
         return mirror.isIdle() ? Loop.Need.NOTHING : Loop.Need.POLLS;
     }
 
-    /** Between frames, commits are applied only for those who wait for them. */
     public void poll() {
         long now = feeds.loop().nowMs();
         long clusterTime = feeds.loop().context().wallTimeMs().getAsLong();
         boolean isFrameDue = pace.isDue(clusterTime, mirror.newestLogTimes());
-        if (isFrameDue || isAnyWaiting()) {
+        if (isFrameDue || need() == Loop.Need.EACH_COMMIT) {
             mirror.poll(now);
             reads.poll(now);
             starting.removeIf(viewer -> !viewer.poll(now));
@@ -57,10 +56,6 @@ public final class Views {
             }
             startViewers(now);
         }
-    }
-
-    private boolean isAnyWaiting() {
-        return !starting.isEmpty() || reads.isWaiting();
     }
 
     private void sendFrame(long nowMs, long clusterTimeMs) {
