@@ -32,6 +32,7 @@ final class NodeCommand implements Callable<Integer> {
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> halt(failure));
         NodeConfig config = NodeFile.read(file);
         HeapPages.fetchInBackground(config.nodesOnThisHost());
+        CompilerPriority.lower(Runtime.getRuntime().availableProcessors() / config.nodesOnThisHost());
         var node = new Node(config, NodeCommand::halt);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "stop"));
         node.serve(Rehearsal::run);
