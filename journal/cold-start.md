@@ -129,3 +129,51 @@ The target of 100,000 allows 185 CPU seconds in all. The start takes 65, and the
 
 We did not time a restarted cluster at that rate. An idle cluster was not made cheaper: its CPU is heartbeats, a third of it the logs' own, and those are the
 margin against needless elections.
+
+## Fresh pages
+
+On our virtual machines, touching 2 GiB takes 0.4 CPU seconds if the host still backs those pages, and 5 s if it does not. A young collection that promoted into new regions therefore took
+110 to 310 ms, in place of 30.
+
+| option | result |
+| --- | --- |
+| `-Xms2g -XX:+AlwaysPreTouch` | No pause was over 65 ms. But it holds up the start, ignores a small machine, and touches each later growth inside a pause. |
+| A thread fills the heap with large arrays, and drops them | It set off 16 marking cycles in 3 s, and the heap grew to 2.2 GiB. |
+| **A thread asks Linux for the first heap's pages, with `MADV_POPULATE_WRITE`** | Chosen. The collector knows nothing of it. |
+
+The first heap is now 1.75 GiB, which holds a storm. The price is that a small or idle node holds 2 GiB as well, and spends 2 to 6 CPU seconds on it under such a host. A storm would have paid that anyway.
+
+## A longer rehearsal
+
+On two cores the rehearsal's 5 s ran out after 1,100 optimised methods. In the first 11 s of load the compiler then worked for 7 s, and two fifths of that was the tracker. A longer limit would delay `ready`.
+So a node that is prompt at the limit now says that it is ready, and rehearses on until load comes. That left 4.6 s for those 11 s, in one run each. The rehearsal also has a storm, and no longer any cipher, since all TLS is now BoringSSL's.
+The optimising compiler is told to give up on the JDK's class generator and on the simulator, which had taken 1 s of it during the start.
+
+Compilers that run at a lower priority helped even with cores to spare, perhaps because a first load sets a dozen of them going at once. Nodes with under three cores keep the usual priority, as a lasting load could starve their compiler.
+In the whole brief, on two cores, the lower priority gave 483, 503 and 269 ms against 839, 413 and 255, which settles nothing.
+
+These are new clusters that share 12 cores of a quiet machine with `check --rate 400000`. None refused anything, and the warm p99 was 92 to 111 ms.
+
+| worst second's p99 in the first ten, ms | usual priority | **compilers at nice 7** |
+| --- | --- | --- |
+| the old rehearsal | 419, 234, 237 | 199, 250, 138 |
+| **the new one** | 253, 216, 242 | 166, 158, 215 |
+
+So the rehearsal's gain is within the noise there, and it costs 5 to 10 CPU seconds over three nodes. Most of the way from 1.1 to 2.6 s was the cheaper tracker and log, and the fetched pages.
+
+## JVM options, once more
+
+Two runs each, of 55 s at 200,000 a second in JSON on nodes of two cores. The machine was fully busy and the checkers were starved, so only the CPU seconds say anything.
+
+| options | all | optimising compiler |
+| --- | --- | --- |
+| the defaults | 319, 314 | 57, 60 |
+| after `precompile` | 287, 296 | 55, 57 |
+| profiling even while the compiler has a queue | 314, 315 | 59, 61 |
+| thresholds three to five times as high | 319, 318 | 44, 43 |
+| no speculation on untaken branches | 329, 311 | 56, 54 |
+| early tenuring, and no profile of arguments' types | 322, 310 | 60, 59 |
+
+Only the cache pays. A node's optimising compiler handles 4,400 methods, and 30% of its time goes to compiling 1,000 of them again. No method takes over 1%.
+
+An idle cluster used 0.27 cores from second 30 to 60, on a busy machine: a quarter compilers, and most of the rest heartbeats. It was not made cheaper.

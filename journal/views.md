@@ -88,3 +88,8 @@ take observations, and a playback of 20 MB was copied and encrypted there in one
 With eight such clients at 150,000 a second on six cores, the p99 was 683, 263 and 305 ms in 0.4.0, and 114, 175 and 248 ms at af52981. They
 got 33 to 41 playbacks in place of 70 to 172. The new runs refused 1.7, 0.06 and 0.45% and the old 3.3, 0 and 0%; we did not separate the cold
 start from the reads. The copy for a snapshot and the joining of a playback's answers do not rest yet.
+
+**The update stream must not give way.** For a while, a stream that was catching up rested in the same manner. But a reader that is held back on a busy node never gets within 3 s again,
+and audits found promise 3 broken by it. Under a pause and rolling kills at a full storm, the p99 was 15.2 s with the throttle and 2.0 s without it (29cc4aa), in one run each.
+
+[The whole brief](whole-brief.md) has later work on the frames' timing and their CPU.
