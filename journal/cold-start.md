@@ -138,7 +138,7 @@ On our virtual machines, touching 2 GiB takes 0.4 CPU seconds if the host still 
 | option | result |
 | --- | --- |
 | `-Xms2g -XX:+AlwaysPreTouch` | No pause was over 65 ms. But it holds up the start, ignores a small machine, and touches each later growth inside a pause. |
-| A thread fills the heap with large arrays, and drops them | It set off 16 marking cycles in 3 s, and the heap grew to 2.2 GiB. |
+| A thread fills the heap with large arrays, and drops them | It set off 14 marking cycles in 3 s, and the heap grew to 2.2 GiB. |
 | **A thread asks Linux for the first heap's pages, with `MADV_POPULATE_WRITE`** | Chosen. The collector knows nothing of it. |
 
 The first heap is now 1.75 GiB, which holds a storm. The price is that a small or idle node holds 2 GiB as well, and spends 2 to 6 CPU seconds on it under such a host. A storm would have paid that anyway.

@@ -61,7 +61,7 @@ stalled just after its first step. And the case of a rewound shard could run int
 
 ## The views' CPU
 
-At 400,000 a second, 200 officers cost 0.9 cores in the views' threads, against 0.15 for writing to their sockets. Half of it is applying commits, which is four cache misses a row:
+At 400,000 a second, 200 officers cost 0.9 cores in the views' threads, against about 0.2 for writing to their sockets. Half of it is applying commits, which is four cache misses a row:
 the bucket, the entry, the row and its stamp.
 
 | change | gain |
