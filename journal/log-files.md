@@ -79,4 +79,4 @@ flat over the last three minutes.
 | One transport for logs and other messages | A call of 40 kB costs 280 to 330 µs on the logs' blocking sockets. On the Netty links it costs 500 to 720 µs, and 670 to 870 with the hand-off that a disk write needs (three rounds, paced). The links stay for what must never block a thread. |
 
 **The wrong guess** was that TLS and copying were the cost of the senders. What remains is flat: system calls, wake-ups, and code that
-runs too seldom to be compiled in its first minute. Fewer appends is the only large saving left.
+runs too seldom to be compiled in its first minute. Fewer appends seemed the only large saving left. [A third more](append-cost.md) was in fact Ratis's.
