@@ -78,7 +78,20 @@ and restarts a follower's election timer, which would not hear extensions.
 | RocksDB's writes | No put took over 1 ms of CPU. | None. |
 | Deleting files | With `discard`, deleting 40 MB held an fsync for 8 ms. | None. |
 
-STALLS
+Three more pairs ran on a79110e, with and without these remedies and the larger files (seed 6641, seconds 29 to 59). A node was then killed and restarted.
+
+| | without | with |
+| --- | --- | --- |
+| Checkpoints and RocksDB's flushes, ms of CPU a second | 112, 39, 27 | 15, 19, 15 |
+| The logs' threads | 284, 274, 291 | 261, 259, 255 |
+| The HTTP thread, which no change touches | 232, 225, 240 | 215, 213, 215 |
+| Longest stall, ms | 172, 107, 104 | 96, 91, 86 |
+| p99.9, ms | 124, 129, 120 | 112, 110, 116 |
+| The restart, s until ready | 7.2, 7.6, 8.1 | 7.2, 7.3, 7.3 |
+| The restart, CPU s | 27, 26, 28 | 29, 31, 30 |
+
+The logs' threads fell no more than the HTTP thread, so the larger files' gain is not shown in a node. The collector's time hardly changed either, since the picture holds the same
+entries for 1.5 s. Rarer checkpoints cost a restart 3 s of CPU.
 
 **The wrong guess** was the disk. The benchmark's p99 of 100 to 300 ms looked like a shared disk's, and for half an hour we took it for that. The collector's log showed otherwise.
 On a busy host all writes did sometimes stop for 300 ms together, and we do not know why.

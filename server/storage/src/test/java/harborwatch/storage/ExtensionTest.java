@@ -33,7 +33,7 @@ class ExtensionTest extends LogFixture {
             assertThat(leader.extend(term, index + 2, List.of(), index + 2))
                     .as("of the old leader")
                     .isFalse();
-            assertThat(leader.extend(term + 1, index + 2, List.of(), index + 2))
+            assertThat(leader.extend(term + 1, index + 2, List.of(entry(term + 1, index + 3, 5)), index + 3))
                     .as("onto an old tail")
                     .isFalse();
 
