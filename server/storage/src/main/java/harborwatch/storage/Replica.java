@@ -114,7 +114,7 @@ public final class Replica<M extends LogMachine> implements LogReader {
         return asLeader(leadership -> leadership.setMembers(nodes));
     }
 
-    /** On the leader. Fails at once, and changes nothing, unless that node is caught up. */
+    /** On the leader. Fails at once, and changes nothing, unless that node is caught up and the members are settled. */
     public CompletableFuture<Void> transferLeader(int node) {
         return asLeader(leadership -> leadership.transferTo(node));
     }

@@ -84,6 +84,25 @@ class ReplicationTest extends LogFixture {
     }
 
     @Test
+    void aTransferWhileTheMembersChangeIsRefusedAndCostsNoTerm() throws Exception {
+        start(1, 2, 3);
+        write(3, 100);
+        awaitComplete(1, 2, 3);
+        int leader = leader();
+        int successor = leader % 3 + 1;
+        long term = replica(leader).status().term();
+        await("a caught-up follower", () -> replica(leader).status().caughtUp().contains(successor));
+        // The change lasts until its newcomer runs.
+        var change = replica(leader).setMembers(List.of(1, 2, 3, 4));
+
+        assertThatThrownBy(replica(leader).transferLeader(successor)::join).hasMessageContaining("are changing");
+
+        start(4, THREE);
+        change.join();
+        assertThat(replica(leader).status().term()).isEqualTo(term);
+    }
+
+    @Test
     void aNewcomerReplacesADeadMember() throws Exception {
         start(1, 2, 3);
         write(1, 100);

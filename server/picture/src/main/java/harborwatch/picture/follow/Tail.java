@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The newest commits of one shard that this node knows, without gaps. */
 public final class Tail {
-    // Older commits are read back from the log's page cache, which costs less than a collector copying them.
+    // Older commits are read back from the log, which costs less than a collector copying them.
     private static final long KEPT_MS = 1_500;
     private static final int MAX_COMMITS = 256;
 

@@ -3,6 +3,7 @@ package harborwatch.storage.raft;
 import harborwatch.stream.log.LogReader;
 import harborwatch.stream.log.VoteGate.LogEnd;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -10,9 +11,12 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 
 /** A running replica's entries, in memory and on disk. */
 public final class Entries implements LogReader {
+    private static final Duration READERS_RETURN_WITHIN = Duration.ofSeconds(30);
+
     private final int group;
     private final Commits commits;
     private final FileLog log;
+    private volatile long readersUntilNs = System.nanoTime();
 
     Entries(int group, Commits commits, FileLog log) {
         this.group = group;
@@ -33,8 +37,14 @@ public final class Entries implements LogReader {
         return Objects.requireNonNullElse(log.last(), commits.handedOn());
     }
 
+    /** Whether a reader has lately been behind. It catches up sooner if the last entries stay in memory. */
+    boolean hasReaders() {
+        return readersUntilNs - System.nanoTime() > 0;
+    }
+
     @Override
     public List<Entry> read(long fromIndex, int maxBytes) throws IOException {
+        readersUntilNs = System.nanoTime() + READERS_RETURN_WITHIN.toNanos();
         List<Entry> entries = new ArrayList<>();
         long last = commitIndex();
         long index = Math.max(0, fromIndex);

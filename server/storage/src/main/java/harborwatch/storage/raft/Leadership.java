@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -76,6 +77,7 @@ public final class Leadership {
     private final ClientId client = ClientId.randomId();
     private final Map<RaftPeerId, Sender> senders = new ConcurrentHashMap<>();
     private final AtomicLong resignedTerm = new AtomicLong();
+    private final AtomicInteger changesUnderWay = new AtomicInteger();
     private volatile boolean hasRoom = true;
     private volatile @Nullable Partners partners;
     private long appended;
@@ -224,9 +226,20 @@ public final class Leadership {
     public CompletableFuture<Void> transferTo(int node) {
         long term = division.getInfo().getCurrentTerm();
         return onWorker(() -> caughtUp().contains(node) && isFit(Ids.peer(node))
-                ? handOver(term, () -> Optional.of(Ids.peer(node)), "it was asked to")
+                ? handOverUnlessChanging(term, Ids.peer(node))
                 : CompletableFuture.failedFuture(
                         new IOException("node " + node + " is not a caught-up follower with a good disk")));
+    }
+
+    /** Ratis refuses a handover while the members change. The log would be left with no leader, and the change undone. */
+    private synchronized CompletableFuture<Void> handOverUnlessChanging(long term, RaftPeerId successor) {
+        RaftConfiguration members = division.getRaftConf();
+        boolean changing = changesUnderWay.get() > 0
+                || !members.getPreviousPeers().isEmpty()
+                || members.getLogEntryIndex() > entries.commitIndex();
+        return changing
+                ? CompletableFuture.failedFuture(new IOException("the members of log " + group + " are changing"))
+                : handOver(term, () -> Optional.of(successor), "it was asked to");
     }
 
     private CompletableFuture<Void> handOver(long term, Supplier<Optional<RaftPeerId>> choice, String why) {
@@ -254,11 +267,16 @@ public final class Leadership {
                         : CompletableFuture.completedFuture(null));
     }
 
-    public CompletableFuture<Void> setMembers(List<Integer> nodes) {
+    public synchronized CompletableFuture<Void> setMembers(List<Integer> nodes) {
+        if (!leads(division.getInfo().getCurrentTerm())) {
+            return CompletableFuture.failedFuture(new IOException("log " + group + " is not led from here"));
+        }
         SetConfigurationRequest request =
                 new SetConfigurationRequest(client, division.getId(), Ids.group(group), 0, Ids.peers(nodes));
-        return onWorker(() -> call(
-                () -> CompletableFuture.completedFuture(division.getRaftServer().setConfiguration(request))));
+        changesUnderWay.incrementAndGet();
+        return onWorker(() -> call(() -> CompletableFuture.completedFuture(
+                        division.getRaftServer().setConfiguration(request))))
+                .whenComplete((_, _) -> changesUnderWay.decrementAndGet());
     }
 
     /** Ratis's own asynchronous forms use a pool that it waits for, holding its lock, when it closes itself. */

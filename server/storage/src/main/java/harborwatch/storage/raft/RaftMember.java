@@ -375,7 +375,9 @@ public final class RaftMember implements Closeable {
         @Override
         public void onCommitted() {
             commits.handOnWhatIsAtHand(log);
-            log.release(Math.min(commits.handedOn().index(), leadership.storedByAll()));
+            if (!entries.hasReaders()) {
+                log.release(Math.min(commits.handedOn().index(), leadership.storedByAll()));
+            }
         }
 
         @Override
