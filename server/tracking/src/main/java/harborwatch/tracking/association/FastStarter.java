@@ -45,6 +45,8 @@ public final class FastStarter {
     private final double[] ageS = new double[MOST_COMPARED];
     private final double[] variance = new double[MOST_COMPARED];
     private int count;
+    /** The one that a newer stray replaces, once there is no room. */
+    private int toReplace;
 
     /** A velocity for the newest plot, with the log odds that the line is one object's. */
     record Line(double eastMps, double northMps, double variance, double score) {}
@@ -93,11 +95,14 @@ public final class FastStarter {
     }
 
     private void consider(Strays strays, int stray, Report plot) {
+        double age = strays.ageMs(stray, plot) * 1e-3;
+        if (count == MOST_COMPARED && age >= ageS[toReplace]) {
+            return;
+        }
         if (strays.isExplained(stray)) {
             strays.remove(stray, stray + 1);
             return;
         }
-        double age = strays.ageMs(stray, plot) * 1e-3;
         offset.between(plot.position.latE7, plot.position.lonE7, strays.latE7(stray), strays.lonE7(stray));
         double distanceSquared = square(offset.east) + square(offset.north);
         if (age < SHORTEST_LEG_S
@@ -105,19 +110,14 @@ public final class FastStarter {
                 || distanceSquared < square(SLOWEST_MPS * age)) {
             return;
         }
-        int place = count;
-        if (count == MOST_COMPARED) {
-            place = Numbers.indexOfLargest(ageS);
-            if (age >= ageS[place]) {
-                return;
-            }
-        } else {
-            count++;
-        }
+        int place = count == MOST_COMPARED ? toReplace : count++;
         east[place] = offset.east;
         north[place] = offset.north;
         ageS[place] = age;
         variance[place] = strays.variance(stray);
+        if (count == MOST_COMPARED) {
+            toReplace = Numbers.indexOfLargest(ageS);
+        }
     }
 
     private @Nullable Line bestLine(Report plot, double ownVariance, double clutterCost) {
