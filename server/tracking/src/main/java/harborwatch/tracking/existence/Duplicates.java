@@ -151,6 +151,7 @@ final class Duplicates {
             if (liesInTheWayOf(track, other)) {
                 track.mayLieInConvoy = false;
                 tracks.filters.suggest(track, other.eastMps, other.northMps);
+                tracks.index.follow(track);
             }
             boolean junior =
                     Identities.conflict(track, other) ? Identities.isDisplacedBy(track, other) : other.outranks(track);
