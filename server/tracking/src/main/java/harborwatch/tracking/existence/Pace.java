@@ -12,6 +12,7 @@ import harborwatch.tracking.state.Track;
  */
 public final class Pace {
     private static final double MEMORY_MS = 6_000;
+    private static final long PATCH_MS = 3_000;
     private static final double RISE = 0.05;
     private static final double FALL = 0.15;
     private static final double USUAL_SHARE = 0.85;
@@ -29,7 +30,11 @@ public final class Pace {
     public static void count(Track track, Report plot, long awakeMs) {
         track.plots = (float) (recentPlots(track, awakeMs) + 1);
         track.plotAwakeMs = awakeMs;
-        track.patch = plot.patch;
+        // Storing a reference makes the collector work, and any patch that is being fed will do.
+        if (!track.isAtEase || awakeMs - track.patchAwakeMs > PATCH_MS) {
+            track.patch = plot.patch;
+            track.patchAwakeMs = awakeMs;
+        }
         track.isLean = track.plots < LEAN_SHARE * plot.patch.plots;
         if (track.isLive() && track.hits >= Tuning.CONVERGED_HITS && !track.isFlying()) {
             Patch patch = plot.patch;

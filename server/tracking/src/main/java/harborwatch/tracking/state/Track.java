@@ -69,8 +69,10 @@ public final class Track extends Estimate {
     /** What late reports say for its object having been there, as log odds. */
     public float lateEvidence;
 
-    /** Where its last plot fell. */
+    /** Where one of its last plots fell, and when. */
     public @Nullable Patch patch;
+
+    public long patchAwakeMs;
 
     /** Set while it is in a crowded anchorage. */
     public @Nullable Mooring mooring;
