@@ -177,8 +177,7 @@ public final class Lifecycle {
         if (edges.hearsReportsOf(track)) {
             Score.charge(track, tracks.detections.chargeMisses(track, sensors, clock.nowMs()));
         }
-        ClutterAlarm alarm = clutterAlarmAround(track);
-        if (alarm != null && alarm.isBelieved() && alarm.doubts(track, clock.nowMs())) {
+        if (track.patch != null && track.patch.revokes(track, clock.nowMs())) {
             Score.discredit(track);
         }
         long quietMs = clock.awakeMs() - track.heardAwakeMs;

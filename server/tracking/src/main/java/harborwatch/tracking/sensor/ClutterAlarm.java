@@ -69,7 +69,11 @@ public final class ClutterAlarm {
     public boolean doubts(Track track, long nowMs) {
         return track.birthMs >= (scansInARow > 0 ? onsetMs : scanStartMs)
                 && !track.hasIdentity()
-                && (!isBelieved() || nowMs - believedMs < REVOKING_MS);
+                && (!isBelieved() || nowMs < revokesUntilMs());
+    }
+
+    long revokesUntilMs() {
+        return believedMs + REVOKING_MS;
     }
 
     private void closeScan(long timeMs) {

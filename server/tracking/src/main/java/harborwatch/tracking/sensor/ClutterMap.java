@@ -23,6 +23,7 @@ public final class ClutterMap {
     private final LongArrayList near = new LongArrayList(0);
     private long suspectedMs = Long.MIN_VALUE;
     private long believedMs = Long.MIN_VALUE;
+    private long revokesUntilMs;
     private boolean isInherited;
 
     /** The unexplained plots in one cell. */
@@ -54,6 +55,7 @@ public final class ClutterMap {
         alarm.count(plot.timeMs, scanMs, isOfLiveTrack, levelAt(plot.timeMs));
         suspectedMs = alarm.isSuspected() ? plot.timeMs : suspectedMs;
         believedMs = alarm.isBelieved() ? plot.timeMs : believedMs;
+        revokesUntilMs = Math.max(revokesUntilMs, alarm.revokesUntilMs());
         if (isOfLiveTrack || !alarm.isAlert() || cells.size() >= MOST_CELLS) {
             return;
         }
@@ -66,6 +68,10 @@ public final class ClutterMap {
             cell.scanStartMs = plot.timeMs;
         }
         cell.inThisScan += Math.min(1, periodMs / SHORTEST_SCAN_MS);
+    }
+
+    boolean isRevoking(long nowMs) {
+        return nowMs < revokesUntilMs;
     }
 
     boolean isBelievedAt(long timeMs) {

@@ -156,6 +156,12 @@ public final class Patch implements ErrorModel {
         return sensor.clutterMap.at(track.latE7, track.lonE7, track.timeMs);
     }
 
+    /** True for a track that heavy clutter may have confirmed, just after that clutter has come to be believed. */
+    public boolean revokes(Track track, long nowMs) {
+        ClutterMap.Cell cell = sensor.clutterMap.isRevoking(nowMs) ? clutterAround(track) : null;
+        return cell != null && cell.alarm.isBelieved() && cell.alarm.doubts(track, nowMs);
+    }
+
     public boolean wasUsedSince(long awakeMs) {
         return usedAwakeMs >= awakeMs;
     }
