@@ -39,7 +39,7 @@ public final class Lifecycle {
     /** A lone fix that is surer than this has stated its velocity. */
     private static final double STATED_SPEED_ERROR_MPS = 2;
 
-    private static final long OUTAGE_MS = 5_000;
+    static final long OUTAGE_MS = 5_000;
     /** Time enough for a ship at rest to get under way, which its filter does not foresee. */
     private static final long LONG_OUTAGE_MS = 30_000;
 
@@ -152,7 +152,6 @@ public final class Lifecycle {
                 track.wasEverLive = true;
                 track.score = (float) Math.max(track.score, Score.TO_SHOW);
                 setStatus(track, Status.LIVE);
-                vigilance.noteSearch(track, false);
             }
         }
     }

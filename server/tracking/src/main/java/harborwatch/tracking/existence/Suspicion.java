@@ -74,7 +74,6 @@ public final class Suspicion {
             return false;
         }
         double odds = odds(track, neighbourhood.find(track, reachM(track)));
-        track.odds = (float) Math.min(odds, MOST_ODDS);
         track.suspicion = (float) (GAIN * odds);
         noteDoubt(track);
         // It may start unconfirmed, but not on the brink of being hidden again.

@@ -43,6 +43,7 @@ public final class Vigilance {
     private static final double ALARMING_ODDS = 0.007;
     private static final double NOTABLE_ODDS = 0.0007;
     private static final int UNEASY_SEARCH_MS = 2_000;
+    private static final long AFTER_OUTAGE_MS = 30_000;
     private static final int NOTABLE_SEARCH_MS = 4_000;
     private static final int ROUTINE_SEARCH_MS = 16_000;
     /** The chance that a neighbour comes within a track's error grows with the area of that. */
@@ -119,9 +120,15 @@ public final class Vigilance {
     boolean isSearchDue(Track track) {
         track.isAtEase = isAtEase(track) && !track.isOverdue(clock.awakeMs());
         long sinceMs = clock.awakeMs() - track.searchedAwakeMs + REVIEW_MS / 2;
-        return (sinceMs >= searchRestMs(track) || (sinceMs >= UNEASY_SEARCH_MS && !track.isAtEase))
+        return (sinceMs >= searchRestMs(track)
+                        || (!track.isAtEase && (sinceMs >= UNEASY_SEARCH_MS || isAfterAnOutage())))
                 && !isBeyondRivals(track)
                 && !isPastChanging(track);
+    }
+
+    /** Ships are then found again, both by their old tracks and by new ones. */
+    private boolean isAfterAnOutage() {
+        return clock.downtimeSince(clock.awakeMs() - AFTER_OUTAGE_MS) > Lifecycle.OUTAGE_MS;
     }
 
     /** With no news, a ship at rest comes no nearer to another, and a doubt is not lifted. */
