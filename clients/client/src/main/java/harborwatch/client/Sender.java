@@ -37,7 +37,7 @@ public final class Sender implements AutoCloseable {
     private static final long FIRST_RESEND_DELAY_MS = 10;
     private static final long LAST_RESEND_DELAY_MS = 250;
     /** In failed attempts. A node that is refusing rows is slow, and sending them twice would make it slower. */
-    private static final int PATIENCE_IN_OVERLOAD = 3;
+    private static final int PATIENCE_IN_OVERLOAD = 2;
 
     private static final int MAX_UNSETTLED_ROWS = 4_000_000;
 

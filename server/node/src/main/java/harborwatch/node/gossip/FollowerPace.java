@@ -57,6 +57,7 @@ public final class FollowerPace {
     private final Follower self = new Follower();
     private double busiest;
     private double longestWait;
+    private long starvedUntilMs = Long.MIN_VALUE;
     private long busyUntilMs = Long.MIN_VALUE;
     private long windowEndMs = Long.MIN_VALUE;
 
@@ -78,7 +79,10 @@ public final class FollowerPace {
         }
         windowEndMs = nowMs + WINDOW_MS;
         busyUntilMs = busiest >= BUSY_FRACTION ? nowMs + BUSY_FOR_MS : busyUntilMs;
-        boolean hasTime = nowMs >= busyUntilMs;
+        starvedUntilMs = longestWait > STARVED_FRACTION ? nowMs + BUSY_FOR_MS : starvedUntilMs;
+        // A starved node's timings say little of others.
+        boolean canJudge = nowMs >= starvedUntilMs;
+        boolean hasTime = canJudge && nowMs >= busyUntilMs;
         judge(self, longestWait > STARVED_FRACTION && othersHaveTime.getAsBoolean());
         List<Follower> timed = followers.values().stream()
                 .filter(follower -> follower.appends > 0)
@@ -88,7 +92,7 @@ public final class FollowerPace {
         for (Follower follower : timed) {
             if (usualMs <= PROMPT_MS) {
                 boolean lags = follower.meanMs() > Math.max(SLOWER_BY_FACTOR * usualMs, usualMs + SLOWER_BY_MS);
-                judge(follower, lags && (follower.slow || hasTime || follower.meanMs() > STALLING_MS));
+                judge(follower, lags && (follower.slow || hasTime || (canJudge && follower.meanMs() > STALLING_MS)));
                 follower.judgedAtMs = nowMs;
             }
             follower.totalMs = 0;

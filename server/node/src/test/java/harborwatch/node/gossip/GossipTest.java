@@ -111,6 +111,17 @@ final class GossipTest {
     }
 
     @Test
+    void nodesThatAreAllShortOfCpuAccuseNobody() {
+        NODES.forEach(this::start);
+        NODES.forEach(node -> node(node).describe(new Condition(false, "", List.of())));
+        for (int second = 0; second < 10; second++) {
+            NODES.forEach(node -> node(node).pace().onWorkerLoad(0.1, 0.6));
+            replicate(1, 2, 2, 400);
+            assertThat(NODES).noneMatch(node -> node(node).isSlow());
+        }
+    }
+
+    @Test
     void aLullAtABusyNodeAccusesNobody() {
         NODES.forEach(this::start);
         for (int round = 0; round < 5; round++) {
