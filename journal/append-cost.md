@@ -65,7 +65,7 @@ hot path, so it would have added risk and no speed.
 - Ratis's applying thread follows behind, and is shown a blank for each entry. It takes over when handing on would block: on a replay, or behind a slow machine.
   A review found that it would spin for ever on an entry that had been cut before it got there. That gets a blank too.
 
-`ExtensionTest` and `DurabilityTest` hold these. Of the reflection into Ratis, the reply pool's has gone. What remains installs our log, reports the leader's own fsync,
+`ExtensionTest` and `DurabilityTest` hold the follower's side of this; no test forces the sender's race. Of the reflection into Ratis, the reply pool's has gone. What remains installs our log, reports the leader's own fsync,
 and restarts a follower's election timer, which would not hear extensions.
 
 ## Stalls
@@ -109,6 +109,7 @@ So logs on Netty would add about 0.4 ms to each append. Peers on blocking socket
 
 Where BoringSSL's library does not load, Netty takes the JDK's engine. That ran 4,000 calls with its keys renewed every 2 MB. BoringSSL never renews the keys of a connection.
 The quicker handshake also showed an old race: Netty's threads, stopped with no quiet period, could end without closing the port.
+Our first handshake loop waited on the socket when BoringSSL already held the rest, so it ended only with the first request. `ClusterLifeTest` found that.
 
 ## Tried, or thought through, and not kept
 
@@ -123,4 +124,4 @@ The quicker handshake also showed an old race: Netty's threads, stopped with no 
 | The appending thread writes to both sockets | two wake-ups, 6 to 10% by the profile | A frozen peer could block it, and with it every commit. |
 | The third replica fsyncs only now and then | 12% by the profile | Each commit would wait for one chosen follower, and not for the quicker of two. |
 | One fsync for several logs | not measured | Records are cut on one beat, but are ready milliseconds apart. The first would wait for the last. |
-| RocksDB reserving its files' room | not measured | It takes a write buffer's worth for each flush, which would look like a filling disk. |
+| RocksDB reserving its files' room | not measured | Files would take more than they hold, which would look like a filling disk. |

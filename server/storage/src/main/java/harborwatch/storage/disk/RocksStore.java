@@ -52,8 +52,9 @@ public final class RocksStore implements KeyValueStore, Closeable {
     private static final DBOptions OPTIONS = new DBOptions()
             .setCreateMissingColumnFamilies(true)
             .setBytesPerSync(1 << 20)
-            // Reserving a file's room ahead saves some extents, but takes 35 MB for each flush however small, which
-            // DiskRoom would count as a filling disk. Turn it on only if room is measured some other way. See
+            // Reserving room ahead would scatter files less (not measured), but they would take more than they hold,
+            // which
+            // DiskRoom counts as a filling disk. Turn it on if scans suffer from scattered files:
             // journal/append-cost.md.
             .setAllowFAllocate(false)
             .setAvoidFlushDuringShutdown(true)
