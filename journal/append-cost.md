@@ -72,7 +72,7 @@ and restarts a follower's election timer, which would not hear extensions.
 
 | suspect | what we found | remedy |
 | --- | --- | --- |
-| The collector | Each replica kept its last 8 MiB of entries, which were copied and then promoted. In the benchmark the heap held 590 MB, and pauses took up to 286 ms. | They go once nobody waits for them (1e8a345): 27 MB, and 10 to 17 ms. They stay while a reader is behind, which would otherwise read each from the disk. |
+| The collector | Each replica kept its last 8 MiB of entries, which were copied and then promoted. In the benchmark the heap held 590 MB, and pauses took up to 286 ms. | They go once nobody waits for them (1e8a345): 27 MB, and 10 to 17 ms. They stay while a reader is behind, which would otherwise read each from the disk; that gain was not measured. |
 | Fsyncs behind large writes | Beside a write of 40 MB through the file cache, a small fsync took 15 to 19 ms. Beside direct writes of 1 MB it took 2 to 3, and the write cost 7 ms of CPU for 20. | Checkpoints and RocksDB's files are written directly (603b5f6). |
 | Checkpoints | One of 10 MB took 7 to 41 ms to capture on the machine's thread, and 15 to 23 ms of CPU to copy and save. Each replica made one every 10 s. | It is no longer copied to be saved, and comes early only for eight times its size of log. **The capture still stops the worker.** |
 | RocksDB's writes | No put took over 1 ms of CPU. | None. |
