@@ -1,5 +1,7 @@
 # The tracker's index, and late reports
 
+The index has since been replaced; see [tracker-report-path.md](tracker-report-path.md#the-index).
+
 **The problem.** On the cluster the first tracker took 10 µs an observation against a goal of 1.5. A profile put three
 quarters of that in finding and gating candidates.
 
