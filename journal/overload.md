@@ -196,3 +196,61 @@ opaque and can be for any of them, so each would need an address that all shards
 The highest steady rate was not found. Runs of 110 s at 1,000,000 a second, and at 1,600,000 with five shards a node, were cut off before their checkers had
 finished, about a minute after the load. A storm with 200 officers on three such machines had a p99 of 149 ms at 8551a2c and 196 ms at 87c2799. Its quietest seconds have
 70 to 100 ms, so the tail seems to come from stalls and not from the tick, which was left as it was. In binary, HTTP and routing are 7% of a busy node's CPU.
+
+## Refusing whole areas
+
+**The problem.** Past capacity a cluster saved less the more it was offered, because it thinned every object's reports. The limit is plain: a cluster
+that is offered ten times its capacity should save its capacity. That needs two things. What is admitted must cost what steady traffic costs, and the nine
+rows refused for each one saved must cost together under a sixth of it, about 0.1 µs each. Reading, routing and answering a row costs ten times that, so the client has to do the refusing.
+
+**Which rows to refuse.** One tracker ran `tessaly` with 20,000 objects for 20 s, and then on a part of the reports. It was timed from second 30 to 60, once each, at 29cc4aa.
+
+| kept | share of reports | µs a report | ms a second | live tracks at the end |
+| --- | --- | --- | --- | --- |
+| everything | 1 | 2.7 to 3.5 | 125 to 159 | 19,882 |
+| random packets | 0.60, 0.31, 0.09 | 3.8, 5.1, 11.9 | 104, 74, 50 | 19,720, 18,681, 5,728 |
+| whole sensors | 0.72, 0.36, 0.04 | 3.2, 5.7, 32 | 107, 92, 59 | 19,858, 18,914, 12,611 |
+| whole cells | 0.78, 0.53, 0.11 | 2.7, 3.0, 3.7 | 97, 73, 19 | 15,106, 10,986, 2,787 |
+| all fixes, and the plots of whole cells | 0.79, 0.33, 0.05 | 3.1, 3.4, 24 | 112, 52, 52 | 17,014, 11,633, 12,851 |
+
+Only areas keep a report's cost level. Radars overlap, so refusing one leaves its objects to be followed on fewer plots. Fixes are a twentieth of the reports, and keep the
+named ships on the screen, but by themselves are dear. So fixes are taken from four times as many areas as plots, which keeps all of them up to about four times capacity.
+
+**This has a price.** With half the time that it needs, thinning keeps 94% of the ships on the screen, and closing areas about two thirds. Thinning also doubles some ships, and
+with a third of the time it keeps fewer than areas do. A closed area stays closed for as long as the overload lasts. Taking areas in turn would leave tracks everywhere, which is the collapse again.
+
+| choice | other option | why |
+| --- | --- | --- |
+| One queue in order of arrival, from which the highest ranks are pushed out | serve by rank | If live reports overtook a flush, its wait would be the backlog over the *spare* capacity: 2.5 times as long at 60% load. The flush is the storm's p99. This was reasoned, not measured. |
+| Areas rank by when the sender first reported them | by a hash, as in DAGOR | Ships that are on the screen stay when a new flood comes. |
+| Only a sensor with over a quarter of the rows is singled out | equal shares among sensors | Equal shares cut every radar a little, which is thinning. |
+| The answer names the closed areas in 256 bytes | the client remembers refusals | It would have to keep probing, and a radar visits a cell only once a scan. |
+
+**What went wrong on the way.**
+
+- *Reopening as CUBIC does*, ever faster since the last long queue, swung one worker between 2 and 13 of its 15 areas. Each swing left tracks behind. Areas now reopen by the square of the share of
+  time that the sender leaves unused.
+- *A step with no rows counted as spare time*, though the worker was 80% busy with the tracks of an earlier coast. Everything reopened. Upkeep now counts as used.
+- *A flush or a stuck sensor kept the queue long*, and so closed areas whose live reports had room. The seeded tests caught it.
+- *Following the lowest cut* ratcheted down on noise. What is open now shrinks by what was really trimmed.
+- *The balancer moved cells at the start of a flood*, to workers that had not yet been strained for three rounds, or that idled while they sought their limit. A worker that is refusing now reports itself busy.
+- *A log that stalled for 2 s* counted as waiting, and the simulation refused a light load in one seed of 200. A gap between steps now counts for 0.4 s at most, as a pause does.
+- *Closed areas that had lapsed came back* while any later request was under way. The audit found it.
+
+**Where accepted reports waited over 3 s.** Three nodes shared one core, with 1,500 objects, and another sender added 270,000 a second. Each row adds to the last. These are single runs on a busy machine, and
+the tracker was changing too, so only the first and the last two steps are clear of the noise.
+
+| version | the flood's p99, s: whole run | from its second 10 | saved a second |
+| --- | --- | --- | --- |
+| Whole areas alone (852b154, with an early trim) | 13.2 | 5.9 | 2,500 |
+| The worker's thread reads its inbox for as long as its last step took, not for 5 ms. Credit is checked again after the body, and lasts while answers are awaited | 6.5, 12.1 | 1.7, 2.5 | 9,700, 5,300 |
+| Old rows are refused while areas are closed | 7.7 | 2.0 | 7,200 |
+| The client has only 3 s of saved rows under way, and 40,000 at first | 5.0, 6.4 | 1.3, 5.0 | 13,500, 8,500 |
+
+The waits were in queues that no worker could see: its own inbox, and up to 19 MB in each node's sockets, which the event loop reads all at once. **The promise is still broken in a flood's first 5 s.** The
+event loop then gets about a fortieth of the core, beside three compilers that take a third, so one turn of 70 ms lasts 3 s, and the update stream waits too. Lowering the priority of the compilers
+and workers is the next thing to try. It changes every figure, so it was left.
+
+**A node that is short of CPU** stores appends promptly, as a thread that mostly sleeps is woken at once. Its workers do not sleep, and Linux counts how long they wait for a core. A node now calls itself slow
+by that, if most others have time. With four busy loops on one node's core, it did so after 1.8 s, and p99 was back at 50 ms after 5 s, having reached 3.8 s. Comparing a worker's busy time with its CPU time
+would need no Linux file, but the two are measured over different windows. Against flapping, a node that was busy or starved in the last 4 s accuses nobody; before, one quiet second was enough.
