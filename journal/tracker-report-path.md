@@ -97,7 +97,7 @@ This is the whole tracker at `8c7dfa7`, with the reviews' gains, against `29cc4a
 | A steady 6.7 reports an object a second, 10,000 objects, seed 6: three rounds | 4.85, 3.79, 3.32 | 3.62, 2.73, 2.32 | 0.75, 0.72, 0.70 |
 | 3,000 ships that report every 120 s: three runs | 52, 62, 50 | 25, 24, 24 | 0.38 to 0.49 |
 
-A ratio of 0.65 would be 2.1 µs on the quiet host. That is inferred, and **2 µs was not measured** at full size.
+A ratio of 0.65 would be 2.1 µs on the quiet host. That is inferred, and **2 µs was not reached in any run** at full size. The best, on seed 1 with a load of 12 to 20, took 2.9.
 
 The picture is unchanged. These are the means of `quality --objects 15000 --seed 770001 --seeds 8`, and of `quality --trails --objects 8000 --seed 770101 --seeds 4`, at `fc30113`:
 
