@@ -13,56 +13,37 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
-/** Reads observations back from a cluster, through all its nodes at once. */
+/** Reads observations back from a cluster, through each of its nodes in turn. */
 final class StoredObservations {
     private static final String TRACK = ",\"track\":\"";
     private static final int METHOD_NOT_ALLOWED = 405;
 
     private StoredObservations() {}
 
-    /** Empty for a release that keeps none. {@code pages} is called on several threads. */
+    /** Empty for a release that keeps none. */
     static OptionalLong read(Access access, List<ReadBack.Span> spans, Consumer<TrackedObservations> pages)
             throws IOException, InterruptedException {
-        int nodes = access.nodes().size();
-        List<Callable<Long>> shares = IntStream.range(0, nodes)
-                .<Callable<Long>>mapToObj(node -> () -> readShare(access, node, spans, pages))
-                .toList();
-        try (var readers = Executors.newVirtualThreadPerTaskExecutor()) {
-            long oldest = 0;
-            for (Future<Long> share : readers.invokeAll(shares)) {
-                oldest = Math.max(oldest, share.get());
-            }
-            return OptionalLong.of(oldest);
-        } catch (ExecutionException e) {
-            if (e.getCause() instanceof RefusedException refused && refused.status() == METHOD_NOT_ALLOWED) {
+        long oldest = 0;
+        for (int node = 0; node < access.nodes().size(); node++) {
+            try (HarborClient client = access.clientFrom(node)) {
+                for (int i = node; i < spans.size(); i += access.nodes().size()) {
+                    var query = Map.of(
+                            "from",
+                            "" + spans.get(i).from(),
+                            "to",
+                            "" + spans.get(i).to());
+                    oldest = ObservationPages.read(client, query, (lines, end) -> pages.accept(parse(lines, end)));
+                }
+            } catch (RefusedException e) {
+                if (e.status() != METHOD_NOT_ALLOWED) {
+                    throw e;
+                }
                 return OptionalLong.empty();
             }
-            throw new IOException(String.valueOf(e.getCause()), e);
         }
-    }
-
-    private static long readShare(
-            Access access, int node, List<ReadBack.Span> spans, Consumer<TrackedObservations> pages)
-            throws IOException, InterruptedException {
-        long oldest = 0;
-        try (HarborClient client = access.clientFrom(node)) {
-            for (int i = node; i < spans.size(); i += access.nodes().size()) {
-                var query = Map.of(
-                        "from",
-                        "" + spans.get(i).from(),
-                        "to",
-                        "" + spans.get(i).to());
-                oldest = ObservationPages.read(client, query, (lines, end) -> pages.accept(parse(lines, end)));
-            }
-        }
-        return oldest;
+        return OptionalLong.of(oldest);
     }
 
     private static TrackedObservations parse(byte[] lines, int length) {
