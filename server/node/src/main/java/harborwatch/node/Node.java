@@ -130,7 +130,8 @@ public final class Node implements Closeable {
                         data.picture(),
                         data.history(),
                         new PromiseWatch(metrics),
-                        config.tuning().tickMs()));
+                        config.tuning().tickMs(),
+                        () -> Founding.isForSmallNodes(config, copy.get().topology())));
         hosting = new Hosting(config.id(), logs, machines, shards);
         ControllerClient.serve(peers, machines::decide);
         ClusterView.serveVouching(peers, logs::vouch);

@@ -23,6 +23,7 @@ import harborwatch.tracking.Tracker;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the machine behind each replica: the controller, or a shard with the picture and history listening. */
@@ -35,7 +36,8 @@ public final class NodeMachines implements Hosting.Machines {
             CommitListener picture,
             History history,
             PromiseWatch promises,
-            int tickMs) {}
+            int tickMs,
+            BooleanSupplier savesCpu) {}
 
     private final LogServer logs;
     private final Controller.Context controllerContext;
@@ -92,7 +94,12 @@ public final class NodeMachines implements Hosting.Machines {
                 new CellMap(directory.cells().baseLevel(), directory.cells().foundingShards());
         var context =
                 new ShardContext(System::nanoTime, parts.gossip().clock(), parts.network(), directory, Tracker::new);
-        return new ShardReplica(new ShardConfig(shard, founding, parts.tickMs()), log, context, listener);
+        return new ShardReplica(
+                new ShardConfig(
+                        shard, founding, parts.tickMs(), parts.savesCpu().getAsBoolean()),
+                log,
+                context,
+                listener);
     }
 
     private record Listeners(List<CommitListener> inOrder) implements CommitListener {

@@ -246,7 +246,8 @@ final class Worker {
         double tookMs = (context.nanoTime().getAsLong() - startNanos) / 1e6;
         queue.onStepDone(restores ? 0 : tookMs, context.monotonicMs());
         meter.noteStep(tookMs, queue.isClosing(), context.monotonicMs());
-        tickMs = Tick.msToNext(clusterTime, config.tickMs(), meter.load(false).observationsPerSecond());
+        double load = meter.load(false).observationsPerSecond();
+        tickMs = Tick.msToNext(clusterTime, config.tickMs(), config.savesCpu() ? load : 0);
     }
 
     private List<Slice> takeStep() {
