@@ -178,6 +178,22 @@ class PlainTrafficTest {
     }
 
     @Test
+    void oneFixDoesNotKeepATrackLiveThatScansKeepMissing() {
+        IntConsumer bystander = _ -> desk.report("radar", 0, 5_000);
+        desk.play(0, 20, bystander.andThen(second -> desk.report("radar", 8.0 * second, 0)));
+        desk.fix("ais", "mmsi:240000123", 160, 0, 8, 90);
+
+        desk.play(20, 29, bystander);
+        assertThat(desk.liveRows()).hasSize(1);
+        assertThat(desk.unconfirmedRows()).hasSize(1);
+
+        desk.play(29, 30, bystander);
+        desk.fix("ais", "mmsi:240000123", 240, 0, 8, 90);
+        desk.play(30, 32, bystander);
+        assertThat(desk.liveRows()).hasSize(2);
+    }
+
+    @Test
     void oneFixDoesNotBringALostTrackBack() {
         desk.play(0, 6, second -> desk.report("radar", 8.0 * second, 0));
         desk.play(6, 30, _ -> {});

@@ -264,6 +264,7 @@ public final class Lifecycle {
             unconfirmed = suspicion.doubts(track)
                     || Pace.isDoubtfulFlight(track, clock.awakeMs())
                     || wildFixes.mayHaveLedClutter(track)
+                    || WildFixes.isBeliedByScans(track)
                     || wasLostInAnOutage(track)
                     || isTooCoarseToTell(track);
         } else {

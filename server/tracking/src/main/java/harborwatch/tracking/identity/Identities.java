@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Identities {
     /** Receivers' clocks differ, so one transmission can come with times this far apart. */
-    private static final long ECHO_MS = 2_200;
+    static final long ECHO_MS = 2_200;
     /** Within this distance, a track that has stopped hearing its identity has lost it to a neighbour. */
     private static final double SWAP_M = 600;
 

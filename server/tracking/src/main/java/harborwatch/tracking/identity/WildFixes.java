@@ -14,6 +14,8 @@ public final class WildFixes {
     /** More false plots than this do not line up behind a wild fix. */
     private static final int HITS_BEYOND_CLUTTER = 12;
 
+    private static final int MISSES_TO_BELIE = 6;
+
     private final Tracks tracks;
 
     public WildFixes(Tracks tracks) {
@@ -42,6 +44,14 @@ public final class WildFixes {
         }
         Track namesake = tracks.holders.namesake(track);
         return namesake != null && namesake.isLive() && (namesake.identityIntervalS > 0 || namesake.outranks(track));
+    }
+
+    /** True for a moving track that one fix has named, and that scan after scan has missed since. */
+    public static boolean isBeliedByScans(Track track) {
+        return track.missesInARow >= MISSES_TO_BELIE
+                && track.hasIdentity()
+                && track.identityTimeMs - track.namedMs < Identities.ECHO_MS
+                && track.speedMps() > Motion.ANCHORED_MPS;
     }
 
     /** Two can lie as if one object had made them. */
