@@ -109,3 +109,21 @@ objects, over TLS, each from 8 s on a virtual machine with 8 AMD EPYC cores. Suc
 
 A snapshot of all 60,000 tracks shrinks from 18.4 to 3.1 MB. A reader that is catching up, and most of a view, are compressed for that
 client alone, at 130 to 250 MB of JSON a CPU second.
+
+## Readers that fall behind together
+
+An audit on separate machines broke the third promise. Five compressed JSON readers met at one busy node during a flush, and stayed 12 s behind.
+Encodings were kept for 8 MB, a sixth of a second of JSON. So readers that were further apart than that each encoded and deflated for themselves, and
+the node had five times the work just when it was short of CPU.
+
+While two or more streams are behind, the cache now holds 96 MB. The first reader does the work; the others go faster, reach it, and stay with it.
+Below, readers resume from one old cursor 150 ms apart, on a node of two cores, and each reads 60 MB of gzip. Each build ran in turn.
+
+| build | one reader, s | five readers, s | the node's CPU for five, s |
+| --- | --- | --- | --- |
+| 8 MB (nine runs) | 3.5 to 4.3 | 9.2 to 11.3 | 14.6 to 19.3 |
+| **96 MB while streams are behind** (six runs) | 3.4 to 3.9 | 3.4 to 3.7 | 4.5 to 5.4 |
+| And eight turns at once, for four (nine runs; not kept) | 3.6 to 4.0 | 3.3 to 4.0 | 4.2 to 6.4 |
+
+Holding the leading reader until the others arrive would need no memory. It was not built: a reader on a slow link would then hold back a healthy one.
+Readers that are over about 2 s apart still work alone.

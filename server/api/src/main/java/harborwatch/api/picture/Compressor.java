@@ -32,7 +32,7 @@ final class Compressor {
     /** Weak keys are compared by identity. */
     private final Cache<byte[], CompletableFuture<byte[]>> shared = CacheBuilder.newBuilder()
             .weakKeys()
-            .expireAfterWrite(Duration.ofSeconds(1))
+            .expireAfterWrite(Duration.ofSeconds(3))
             .build();
 
     /** The blocks, in order. A reader can inflate each to its end without the next. */

@@ -6,7 +6,7 @@ import java.util.Map;
 
 /**
  * Lets a few streams at a time catch up. A stream that keeps up shares all its work and memory with the others, but one
- * that is behind reads and encodes for itself.
+ * that is behind reads the log for itself.
  */
 final class CatchUpTurns {
     private static final int AT_ONCE = 4;
@@ -31,6 +31,11 @@ final class CatchUpTurns {
             return true;
         }
         return false;
+    }
+
+    /** How many streams have a turn or wait for one. */
+    int behind() {
+        return heldSinceMs.size() + waiting.size();
     }
 
     void leave(UpdateStream stream) {

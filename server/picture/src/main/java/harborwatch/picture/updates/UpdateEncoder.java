@@ -10,9 +10,15 @@ import harborwatch.stream.commit.Commit;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 
-/** Encodes each commit once for all the subscribers that keep up. */
+/**
+ * Encodes each commit once for all the subscribers that keep up, and once for those that fell behind together. Of those, the
+ * first does the work, so the others gain on it and stay with it.
+ */
 final class UpdateEncoder {
     private static final long CACHE_BYTES = 8 << 20;
+    /** About 2 s of a coast in JSON. Kept always, it would lengthen every collection. */
+    private static final long CACHE_BYTES_FOR_STRAGGLERS = 96 << 20;
+
     private static final byte[] CURSOR = JsonBytes.literal("{\"cursor\":");
     private static final byte[] LOG_TIME = JsonBytes.literal(",\"log_time\":");
     private static final byte[] BEHIND = JsonBytes.literal(",\"behind_ms\":");
@@ -22,12 +28,14 @@ final class UpdateEncoder {
     private record Key(int shard, long sequence, boolean binary, int version, boolean lineage) {}
 
     private final Names names;
+    private final CatchUpTurns turns;
     private final JsonBytes json = new JsonBytes();
     private final TrackRows unpacked = new TrackRows();
     private final LinkedHashMap<Key, byte[]> recent = new LinkedHashMap<>();
     private long recentBytes;
 
-    UpdateEncoder(Names names) {
+    UpdateEncoder(Names names, CatchUpTurns turns) {
+        this.turns = turns;
         this.names = names;
     }
 
@@ -36,7 +44,8 @@ final class UpdateEncoder {
                 new Key(commit.shard(), commit.position().sequence(), query.binary(), query.version(), query.lineage());
         byte[] bytes = recent.get(key);
         if (bytes == null) {
-            while (recentBytes > CACHE_BYTES) {
+            long most = turns.behind() > 1 ? CACHE_BYTES_FOR_STRAGGLERS : CACHE_BYTES;
+            while (recentBytes > most) {
                 recentBytes -= recent.pollFirstEntry().getValue().length;
             }
             bytes = encode(commit, query);

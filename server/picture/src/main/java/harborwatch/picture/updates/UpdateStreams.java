@@ -14,7 +14,7 @@ public final class UpdateStreams {
 
     public UpdateStreams(Feeds feeds) {
         this.feeds = feeds;
-        encoder = new UpdateEncoder(feeds.loop().context().names());
+        encoder = new UpdateEncoder(feeds.loop().context().names(), turns);
     }
 
     public void open(UpdateQuery query, Subscriber subscriber) {
