@@ -26,7 +26,7 @@ checkpoint does not record how far the writing got: a restart writes it again.
 **Cost.** In a profile at 400,000/s, history was 8% of the nodes' Java samples. A quarter of that was adding each update's
 track to the set of those that had ever been live. A mark in the track's slot removed that, and looking all of a commit's
 tracks up before touching any lets the cache misses overlap. It then measured 4 to 6.6% in three runs on a busy machine,
-of which contributing sensors, counted on the worker's replica alone, are 1 to 2%. Sampling the shard's own table every 2 s
+of which contributing sensors, counted on the worker's replica alone, are 1 to 2%. (Replicas now [skim](bytes-path.md#replicas-skim), in longer batches.) Sampling the shard's own table every 2 s
 would be cheaper still, but loses the exact newest row, and was not built.
 
 **Batches.** A shard's tables leave the processor's cache between two commits, and a track is updated several times a second.

@@ -91,7 +91,7 @@ differed by more than the variants do, so the CPU figures cannot rank them.
 
 On the slowest machine both of its variants, the second and the fourth, missed the 3 s promise over the whole run and refused 1.6%; 0.4.0 refused as much on another.
 Keeping observations brought stalls of about 200 ms. We suspect the 4 MB that every replica stored in one call, all at the same moment, and
-now spread that over 20 commits. That change has not been timed. The larger checkpoints, which hold the open segment, are the other suspect.
+now spread that over 20 commits. That change was [timed later](bytes-path.md#the-stalls-of-200-ms), and the rows have since become columns. The larger checkpoints, which hold the open segment, are the other suspect.
 
 **What remains on every replica**, as shares of the nodes' CPU in a profile of that storm: recording trails 2.8%, writing a final minute 3.5% in
 a half-minute that had one, the table of tracks 1.3%, appending observations 0.7%, saved ids 0.5%. Reading ahead in the open minute took the first from 3.5%,
