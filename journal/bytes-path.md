@@ -42,7 +42,8 @@ and one under `tessaly-storm` in JSON, at about 150,000. Old (29cc4aa) and new (
 
 Other work landed between the two commits, and a quicker tracker also leaves more in the cache. The same run gives each part, not each commit. What remains is flat: the largest are open minutes,
 the encoder and the shard's table, and each mostly waits for memory. The log grew from 36 to 40 bytes an observation at the steady rate, and from 42 to 47 in the storm. About three of those
-bytes are memos, which the tracker now gives with 16% of rows, where it gave them with 7%. We did not find the rest.
+bytes were memos: the tracker had begun to write a row twice if its track changed twice in a step, and gave it a memo the second time, so 16% of rows had one.
+It is 6.6% again, as before, but that was mended after these runs and its gain is not timed. We did not find the last byte.
 
 ## Rows stay packed
 

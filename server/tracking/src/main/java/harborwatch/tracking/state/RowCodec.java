@@ -70,8 +70,10 @@ public final class RowCodec {
                 | (track.wasEverLive ? 1 : 0);
         long stamp = HashCommon.murmurHash3(
                 HashCommon.murmurHash3(track.id + track.identity * 31) + (period << 32 | standing));
-        // A version that was published by another tracker meanwhile breaks the count, as does writing a row again.
-        boolean isAsBefore = track.memoStamp + 1 == stamp + track.version;
+        // A version that was published by another tracker meanwhile breaks the count. A row that is written again
+        // in one step needs a memo if it did the first time.
+        long versionsSince = stamp + track.version - track.memoStamp;
+        boolean isAsBefore = versionsSince == 1 || (versionsSince == 0 && !rows.hasMemo(row));
         track.memoStamp = stamp + track.version;
         if (track.status.isFinal()) {
             for (int word = 0; word < TrackRows.MEMO_WORDS; word++) {
