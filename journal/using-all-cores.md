@@ -55,6 +55,7 @@ A storm of twice Tessaly's size, on a 32-core AMD EPYC virtual machine that ran 
 | the same with 5 | 200, 168, 167 | 44, 42, 43 | 6.6, 6.0, 6.3 | 42 to 46% |
 
 The shards' own threads used the same CPU in both. The rest was five times as many appends, since these shards were also under the load at which a tick doubles.
+Today's default there is 4 shards a node, which has not been timed.
 In the first pair's second run, the host was short of CPU, and the cold start had a p99 of 2.1 s.
 
 ## The heap
@@ -81,7 +82,7 @@ another core or so on each, which the table leaves out.
 
 | version | shards a node | offered a second | unsaved, with the ramp | p50, ms | p99, ms | cores | busiest worker |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| cda8c6f with the large heap, and a coast every 12 s | 4 | 1,880,000 | 2.3% | 124 to 154 | 1,783 to 2,575 | 14.5 | 88% |
+| cda8c6f with these shards and the large heap, and a coast every 12 s | 4 | 1,880,000 | 2.3% | 124 to 154 | 1,783 to 2,575 | 14.5 | 88% |
 | | | | | | | | |
 | 44b7ea2 | 4 | 2,290,000 | 10% | 145 to 206 | 935 to 1,631 | 13.8 | 91% |
 | 44b7ea2 | 7 | 2,290,000 | none | 91 to 95 | 285 to 335 | 14.7 | 51% |
@@ -93,14 +94,14 @@ another core or so on each, which the table leaves out.
 | 2cad652 | 6 | 2,300,000 | 0.5% | 90 to 96 | 287 to 431 | 15.2 | 63% |
 | 1a68e06 with the tick kept short, as now | 6 | 2,300,000 | 0.8% | 76 to 85 | 289 to 779 | 15.7 | 67% |
 
-**The target of 3,000,000 is missed.** With a p99 under 250 ms the highest rate lies between 1,900,000 and 2,300,000. On the same machines 0.4.0 saved about 820,000 a second,
+**The target of 3,000,000 is missed.** With a p99 under 250 ms the highest rate lies between 1,900,000 and 2,300,000. On the same machines 0.4.0 saved about 800,000 a second,
 and `first-version` about 650,000. We did not run either at a rate that it could carry. The 1,200,000 once measured for 0.4.0 was on other machines, with four coasts.
 
 The ramp is the hardest part of each run. A new coast costs about double, and while they came the p99 was often 1 to 3 s. The run at 2,670,000 never recovered from that and broke the 3 s promise,
 with a sixth to a quarter of each machine idle. We do not know why. It had 151 moves of cells, and the machines' tunnels compete for the same cores. In the last row, the
 checker with the worst p99 was itself short of CPU and up to 1.7 s late, and its p99 with the ramp was 3.5 s, which also breaks that promise.
 
-**Flushes in step.** In the run with 8 shards we logged every task of a shard's thread that took over 90 ms. Up to 19 came in one second on one node, and they did so at a third of the load too. Every replica applied
+**Flushes in step.** In the run with 8 shards we logged every task of a shard's thread that took over 90 ms. Up to 19 came in one second on one node, and 8 at under half the load. Every replica applied
 its held-back commits at the same log time, so 24 threads wanted 8 cores at once. Since 0f6cb3c each shard has its own turn. Its gain was not measured by itself, and the
 later runs at 2,300,000, on other machines and with one shard fewer, were no better.
 
