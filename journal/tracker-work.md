@@ -35,6 +35,8 @@ traffic still costs up to twenty times the ordinary, and a new crowd about twice
 
 ## Speed
 
+This is the first attempt. [tracker-upkeep.md](tracker-upkeep.md) has the later one on reviews.
+
 The aim was 2 µs an observation, from 4.5 to 7. **It was missed.** The tracker is slightly slower than 0.4.0's, since this
 version's rules on identity, sensor faults and late reports cost about what the tuning saved.
 

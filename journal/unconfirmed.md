@@ -61,7 +61,7 @@ With the fix, that seed's longest spell is 5 s. The batch was not run again.
 
 **400261, 11 s from 51: a wild fix, and then clutter.** One wild fix, heard by four receivers at second 30, started a hidden track 3.3 km off. Four false plots of one radar
 in 20 s made it live, and two more kept it so. It had no neighbour to be doubted against, and its namesake counted as a second transponder. A track with one fix keeps its name until it has
-a plot 27 s newer than that fix, so it ended only at second 62. Each rule did as designed. To try: keep such a track unconfirmed until its second fix.
+a plot 27 s newer than that fix, so it ended only at second 62. Each rule did as designed. Such a track is now unconfirmed ([tracker-upkeep.md](tracker-upkeep.md)).
 
 **400032, 11 s from 62: the track of a ship that had gone.** The ship left the simulation at second 59, in an anchorage with neighbours 45 m off. Its track took their stray
 plots until second 66. Both it and its neighbour were moored, which bars a merge, and its odds stayed under 0.04 until second 70. It was demoted at 72.
