@@ -59,7 +59,7 @@ each line in code that had never run. Clients took the node for dead and sent ag
 simulation found it in two of 200 seeds. It now applies only to rows that an earlier step had no room for.
 
 Of four fresh seeds, 732 lost 1.4%, nearly all [before the flood](cold-start.md#one-slow-core).
-[The last sections](#one-controller-at-the-worker) have the current results.
+[The last section](#refusing-whole-areas) has the current results.
 
 ## A second gateway, which was taken out again
 
@@ -254,3 +254,29 @@ and workers is the next thing to try. It changes every figure, so it was left.
 **A node that is short of CPU** stores appends promptly, as a thread that mostly sleeps is woken at once. Its workers do not sleep, and Linux counts how long they wait for a core. A node now calls itself slow
 by that, if most others have time. With four busy loops on one node's core, it did so after 1.8 s, and p99 was back at 50 ms after 5 s, having reached 3.8 s. Comparing a worker's busy time with its CPU time
 would need no Linux file, but the two are measured over different windows. Against flapping, a node that was busy or starved in the last 4 s accuses nobody; before, one quiet second was enough.
+
+**Where it stands.** Commit c09c32b, against a tree of 20 minutes earlier with this section's changes reverted. Three nodes shared a 4-core AMD EPYC virtual machine, and three checkers on other machines ran
+`harbor-watch check --scrutiny stream --no-score --objects 20000 --coasts N --checkers ...` for 35 to 60 s. Each figure is one run, in thousands a second. p99 is the worst checker's, from second 10 on.
+The machines were slower than those of the earlier table. The best steady rate was not searched for; it is at least 250, and the compiler needs 45 s to get there.
+
+| cluster | offered | saved | in the last 15 s | p99, s | reverted: saved, p99 |
+| --- | --- | --- | --- | --- | --- |
+| new | 272 | 144 | 253 | 1.4 | |
+| new | 411 | 116 | 225 | 1.4 | |
+| new | 810 | 105 | 129 | 3.1 | 18, 8.4 |
+| one cluster, three times at new places | 269, 949, 1,491 | 76, 56, 47 | | 1.4, 6.5, 9.1 | 48, 16, 19; 1.6, 10.6, 2.6 |
+| new, and used | 2,400 | no verdict within 17 s of the end | | | |
+
+So up to six times as much is saved, but **the collapse is not cured, and the aim of 85% is missed**. On the used cluster the workers took two cores for 47,000 reports a second. The likely cause is the tracks that are born
+in a flood's first second, in every area, and again whenever a stall or an election reopens everything. On three cores, reviews were a fifth of all CPU in that state, and collections of 0.7 s caused elections.
+Two things were not tried: keeping the closed areas through a takeover, and having the client say how much it holds back, so that a stall can be told from the overload's end.
+
+| other case | result |
+| --- | --- |
+| Three nodes on one core, as above, one pair | The flood's p99 was 3.5 s against 29 s reverted, and 1.3 s from second 10. The ordinary sender lost nothing, at a p99 of 1.7 s against 31 s. |
+| A cold start at 145,000 a second on three cores, for 18 s, two pairs | 20% and 14% unsaved, against 41% and 5% reverted; p99 1.2 and 1.5 s, against 2.5 and 1.8 s. Closing early can cost a cold worker more. |
+| A sensor stuck at 100,000 a second beside a feed of 150,000, on three cores | The feed lost nothing, at a p99 of 0.15 s. Behind the same sender it lost nothing either, and waited 1.2 s at first. |
+| 2,000 jammed aircraft | Nothing was refused. Reports elsewhere had a p99 of 0.18 s at worst. |
+| Eight clients that read all 60,000 tracks in a loop, at 100,000 a second | Nothing was refused, at a p99 of 0.29 s. Playbacks were not tried. |
+| A disk held to 20 operations a second, at 407,000 a second on three 8-core machines | Its workers left in 0.9 s, by the check for a stalled disk. p99 was 0.8 s for one second, and under 1.5 times the healthy 62 ms from the third. The node was called slow only after 6.9 s, since appends that get no answer are not timed. |
+| A link with 50 ms of delay and 2% loss, on the same cluster | Its workers left in 2.1 s. p99 was about 0.45 s for 3 s, and then 68 ms. The verdict lapsed once for a second, just after the handover. |
