@@ -177,3 +177,18 @@ Two runs each, of 55 s at 200,000 a second in JSON on nodes of two cores. The ma
 Only the cache pays. A node's optimising compiler handles 4,400 methods, and 30% of its time goes to compiling 1,000 of them again. No method takes over 1%.
 
 An idle cluster used 0.27 cores from second 30 to 60, on a busy machine: a quarter compilers, and most of the rest heartbeats. It was not made cheaper.
+
+## The targets at 8cb404e
+
+Both are still missed. The machine was quiet, but for a second cluster on other cores. Seeds are 9301 to 9303.
+
+A new cluster on 12 cores refused nothing at 400,000 a second. Its worst second had a p99 of 220, 531 and 261 ms, against a warm 101, 120 and 94: from 2.2 to 4.4 times, for an aim of 2. So the series above, at 158 to 215, did not repeat.
+A restarted cluster was not timed.
+
+Over a start and a two-minute storm in JSON, on 10 cores, a CPU second served 47,700, 53,400 and 54,000 observations. The aim of 100,000 allows about 180 CPU seconds, and the second run took 330:
+
+| shards' threads | compilers | logs and links | HTTP | rehearsal, and fetching pages | JSON stream | loading classes, collector, the rest |
+| --- | --- | --- | --- | --- | --- | --- |
+| 117 | 67 | 54 | 35 | 25 | 13 | 19 |
+
+Of those, 60 came before `ready`. Even with no start and no compiler at all, the figure would be under 90,000.

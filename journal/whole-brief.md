@@ -72,3 +72,27 @@ the bucket, the entry, the row and its stamp.
 | JSON numbers and ids spelled eight digits at a time | 194 to 225 ns an update, against 199 to 320, over seven pairs. The best runs were level, so it was dropped. |
 
 What is left is mostly the misses themselves. One flat table from id to tile and slot would save one of the four.
+
+In the end the views' threads took 0.56 to 0.58 cores at that load, though on a quieter machine than the 0.9.
+
+## Where that leaves the targets
+
+These are all the runs of `taskset -c 20-31 ./harbor-watch faults whole-brief --seed N` at 8cb404e, with the cheaper tracker, log and records. A second cluster ran on ten other cores of the same quiet machine.
+No promise was broken.
+
+| seed | timely reports unsaved | worst 10 s p99, ms | longest stall, ms | officers' worst 10 s p99: local, whole coast | cores |
+| --- | --- | --- | --- | --- | --- |
+| 9301 | **0.54%** | 699 | 531 | 871, 995 | 2.27 |
+| 9302 | none | 387 | 226 | 575, 675 | 2.03 |
+| 9303 | none | 257 | 235 | 363, 591 | 2.14 |
+
+The wait is met in all three, and the refusals in two. During the first run the machine's cores waited 44 s for their host, against 1 s in the others. We did not record when its refusals came.
+An earlier series, with the flush at second 50, had one seed whose flush reached 414,000 a second. It filled a survivor's two cores, and took 839 ms. So the margin is thin.
+
+| 400,000 a second and 200 officers on 20 cores, from second 28 | p99, ms | before | the aim |
+| --- | --- | --- | --- |
+| the update stream | 93, 89, 95 | 120 to 125 | |
+| a local view | 116, 105, 112 | 166 to 171 | 150 |
+| a whole coast | 313, 309, 311 | 375 to 381 | 500 |
+
+The stream on separate machines was not measured again.
