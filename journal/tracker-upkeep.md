@@ -102,8 +102,10 @@ Whole areas are now refused instead, and their tracks do become cheap. The same 
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | 29cc4aa | 1,989 | 89 | 13 | 2 | 1 | 99.06 | 96.51 | 0.61 |
 | 7930050 | 2,063 | 95 | 14 | 3 | 1 | 99.07 | 96.75 | 0.59 |
+| Ten full storms from seed 780000, 29cc4aa | 583 | 15 | 4 | 2 | 0 | 99.44 | 96.76 | 0.33 |
+| The same, ea722ab | 623 | 23 | 5 | 2 | 0 | 99.42 | 96.58 | 0.35 |
 
-These counts cannot tell no change from a tenth more doubles. Ten smaller scenarios, with 8 to 24 seeds each, had the same spells over 5 s or fewer. In `convoys`, those over 3 s went from 4 to 9.
+Brief doubles have probably risen, by about 5%. The longer ones are too few to tell. Ten smaller scenarios, with 8 to 24 seeds each, had the same spells over 5 s or fewer. In `convoys`, those over 3 s went from 4 to 9.
 
 ## Three doubles that were bugs
 
