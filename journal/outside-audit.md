@@ -242,3 +242,33 @@ The first two runs reported 416 observations that were never sent. That was the 
 | `CellMapTest` lost its refusal of a cell above the base level (8d38850) | Right, since such cells are now valid, and the random moves cover them. But the refusal that users meet, in `AdminEndpoints`, has no test. |
 | `ControllerTest` | As strict. No assertion went, and one case was added. Its reports are now pushed, and asking for one fails the test. |
 | `BalancerTest` (03e6aa5) | The two changed cases keep their limits, and one gains two assertions. The time to gather grew from 20 to 50 s by design. |
+
+**Auditing the work on speed.** Each commit was read as it landed, the log's against the source of Ratis 3.3.0. Nothing was found that loses an entry or commits one too early.
+
+| found by reading | outcome |
+| --- | --- |
+| The Java client brought lapsed closed areas back whenever a request was under way, and so refused reports on an idle cluster. A test showed it. | Fixed in 282911b. |
+| Ratis's applying thread would wait for ever for an entry that had been cut ahead of it. | Fixed in 8eb0c40. |
+
+The log and peer ports were each sent about 270 malformed greetings under the new TLS code. The node lived, and refused a caller with no certificate.
+The upgrade that had changed 22 trails was run again on 44b7ea2 with its seed, and changed none.
+
+A part with five copies is new, since those commit by another path. Five machines lose power two at a time, and are split two from three. Then a sixth joins,
+one is drained and returns, and the sixth is removed, each with a power cut or a freeze in the middle. Last, all lose power. Each run was made once.
+
+| commit | run (seed) | storm | saved | p99 | broken |
+| --- | --- | --- | --- | --- | --- |
+| a174a47 | Five machines of 3 cores (613001) | 10,000 | 347,846 | 1.36 s | None |
+| 0f6cb3c | Three separate machines (637100) | full | 377,430 | 13.91 s | **3: 9.6% over 3 s** |
+| 0f6cb3c | Five machines of 2 cores (637113) | 10,000 | 343,656 | 3.40 s | **3: 1.5% over 3 s** |
+| 0f6cb3c | Upgrade from 0.4.0, wrong clocks, a restore (637104) | 20,000 | 272,663 | 0.25 s | None |
+| 0f6cb3c | One machine: links, slow nodes, kills (637105) | 20,000 | 230,910 | 0.46 s | None |
+| 0f6cb3c | One machine: bad disks, long freezes, outages (637106) | 20,000 | 366,646 | 1.29 s | None |
+
+*Readers that stayed behind.* On the three machines, a flush came while one node was cut off, and the JSON readers met at a second. Its host was taking 8% of its time, and it was 5 to 16% idle.
+Its streams fell 12 s behind and stayed there for 30 s, while the third node's were on time. A reader that is behind is encoded and compressed for itself. Measured there afterwards, one got
+450,000 lines a second and four got 240,000 to 370,000 each, and the storm brings 150,000. I suspected the new log, which kept fewer entries in memory. But on one node, catching up cost
+3.1 to 4.9 µs a line, against 3.9 to 5.4 at 29cc4aa. So the limit is probably old. It is now [stated](../docs/guarantees.md), and since 78010f8 a log that is being read keeps its entries longer.
+
+*Handovers that failed.* On the five machines, two thirds of the slow reports came during the removal, beside a dead node. A leader that was asked to hand over resigned first, and Ratis refuses a
+handover while the members change. One shard had five leaders in 5 s, and none for up to 2 s at a time. 78010f8 refuses such a request without resigning. Most of the other slow reports were sent just before all lost power.
