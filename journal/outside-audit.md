@@ -268,7 +268,34 @@ one is drained and returns, and the sixth is removed, each with a power cut or a
 *Readers that stayed behind.* On the three machines, a flush came while one node was cut off, and the JSON readers met at a second. Its host was taking 8% of its time, and it was 5 to 16% idle.
 Its streams fell 12 s behind and stayed there for 30 s, while the third node's were on time. A reader that is behind is encoded and compressed for itself. Measured there afterwards, one got
 450,000 lines a second and four got 240,000 to 370,000 each, and the storm brings 150,000. I suspected the new log, which kept fewer entries in memory. But on one node, catching up cost
-3.1 to 4.9 µs a line, against 3.9 to 5.4 at 29cc4aa. So the limit is probably old. It is now [stated](../docs/guarantees.md), and since 78010f8 a log that is being read keeps its entries longer.
+3.1 to 4.9 µs a line, against 3.9 to 5.4 at 29cc4aa. So the limit is probably old. Since 78010f8 a log that is being read keeps its entries longer, and since 501be1b readers that are behind share their encoding.
 
 *Handovers that failed.* On the five machines, two thirds of the slow reports came during the removal, beside a dead node. A leader that was asked to hand over resigned first, and Ratis refuses a
 handover while the members change. One shard had five leaders in 5 s, and none for up to 2 s at a time. 78010f8 refuses such a request without resigning. Most of the other slow reports were sent just before all lost power.
+
+**The last audit of 0.5.0** (de481b5). It had the same shapes and faults, with new seeds, and each run was made once. The third promise was broken in two runs, and every other check held in all five.
+
+| run (seed) | storm | saved | p99 | broken |
+| --- | --- | --- | --- | --- |
+| Three separate machines (720200) | full | 382,237 | 6.14 s | **3: 3.8% over 3 s** |
+| Five machines of 2 cores (720213) | 10,000 | 344,917 | 3.29 s | **3: 1.3% over 3 s** |
+| Upgrade from 0.4.0, wrong clocks, a restore (720204) | 20,000 | 267,057 | 0.65 s | None |
+| One machine: links, slow nodes, kills (720205) | 20,000 | 248,315 | 1.27 s | None |
+| One machine: bad disks, long freezes, outages (720206) | 20,000 | 360,856 | 1.28 s | None |
+
+*The three machines* broke it at the same point as before, the flush during a one-way partition. The steady reader moved to a node whose host was taking 6 to 31% of its time, and which had just been judged slow.
+That node was then judged well and given three workers. Its streams fell 6 s behind, and now caught up within 20 s. The other survivor's were 2 s behind at most, so a client that went by `behind_ms` could have
+moved; the audit's moves only on silence. Another 1,570 reports took up to 3.8 s shortly before all nodes lost power, and were not traced. 29cc4aa kept the promise under these faults, on other machines.
+
+*The five machines* were mostly 60 to 85% busy, and passed their workers round. A node called itself slow 36 times, against 8 at 0f6cb3c, and 135 logs were handed over for that or for being cut off, against 13. The likely cause, not proven, is 32b2125:
+a node whose workers wait for a core gives them all up, its neighbours are then short, and it takes them back after 11 s. Nine in ten of the slow reports came in the 40 s after a power cut in the middle of the removal, which
+took 58 s. Some took 20 s, and were not traced further. The one run on machines of 3 cores kept the promise, but came before that commit.
+
+**Tests that the work on speed changed.** Thirty test classes changed. These four are looser; the rest are as strict, or stricter.
+
+| test | what it now allows | why |
+| --- | --- | --- |
+| `CensusTest`, a ship that vanishes (15bcf87) | Ten of 24 layouts may miss the 10 s, up to 30 s. Each of three had to meet it. | One layout in four missed it before, too. |
+| `CensusTest`, a cold start (a174a47) | The 3% that are not live is a mean over 24 layouts, and no single layout has a limit. The other bound went from 1% each to a mean of 0.5%. | The old limits failed on 46 of 200 seeds. |
+| `RewoundShard` in the simulation (2d54a10) | It waits until no track is crossing an edge before it rewinds. | That case is a stated limit. |
+| `BalancerTest` (03e6aa5) | Gathering may take 50 s, where it had 20. | It is slower by design. |
