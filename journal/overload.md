@@ -255,6 +255,10 @@ and workers is the next thing to try. It changes every figure, so it was left.
 by that, if most others have time. With four busy loops on one node's core, it did so after 1.8 s, and p99 was back at 50 ms after 5 s, having reached 3.8 s. Comparing a worker's busy time with its CPU time
 would need no Linux file, but the two are measured over different windows. Against flapping, a node that was busy or starved in the last 4 s accuses nobody; before, one quiet second was enough.
 
+**That was taken out again** (32b2125 and 2089a3f have it). In an audit of five 2-core nodes that were 60 to 85% busy, it gave 36 verdicts of slow and 135 forced handovers, against 8 and 13 before.
+Each verdict lasted its least time, 11 s: a node without workers is never starved, and its work then starves the next. A cure needs a measure of a node's CPU that holds without workers. The figures for
+a slow disk and link below were taken with its half-second windows; they are one second again.
+
 **Where it stands.** Commit c09c32b, against a tree of 20 minutes earlier with this section's changes reverted. Three nodes shared a 4-core AMD EPYC virtual machine, and three checkers on other machines ran
 `harbor-watch check --scrutiny stream --no-score --objects 20000 --coasts N --checkers ...` for 35 to 60 s. Each figure is one run, in thousands a second. p99 is the worst checker's, from second 10 on.
 The machines were slower than those of the earlier table. The best steady rate was not searched for; it is at least 250, and the compiler needs 45 s to get there.

@@ -47,7 +47,6 @@ public final class Node implements Closeable {
     private static final long RECONCILE_WITHIN_MS = 100;
     private static final long RECONCILE_EVERY_MS = 1000;
     private static final long REFRESH_REPORTS_EVERY_MS = 500;
-    private static final ThreadLocal<CpuWaits> CPU_WAITS = ThreadLocal.withInitial(CpuWaits::new);
     private static final long NOTICE_SILENCE_EVERY_MS = 10_000;
     private static final long SERVE_UNINFORMED_AFTER_MS = 3000;
 
@@ -227,10 +226,7 @@ public final class Node implements Closeable {
                 () -> data.shards().refresh(report -> {
                     workers.offer(report, Timers.monotonicMs());
                     ShardReport.Load load = report.load();
-                    gossip.pace()
-                            .onWorkerLoad(
-                                    load == null ? 0 : load.busyFraction(),
-                                    CPU_WAITS.get().shareSinceAsked());
+                    gossip.pace().onWorkerBusy(load == null ? 0 : load.busyFraction());
                 }));
         timers.every(NOTICE_SILENCE_EVERY_MS, NOTICE_SILENCE_EVERY_MS, "notices", membership::noticeSilence);
         timers.every(RECONCILE_EVERY_MS, "reconcile-due", reconcileSoon);

@@ -112,11 +112,7 @@ public final class Gossip {
         followMembers();
         int self = peers.self();
         var heartbeat = new Heartbeat(
-                directory.ledBy(self),
-                copy.get().version(),
-                condition,
-                pace.review(nowMs, this::othersHaveTime),
-                Release.VERSION);
+                directory.ledBy(self), copy.get().version(), condition, pace.review(nowMs), Release.VERSION);
         var own = new Entry(self, liveness.beatOf(self) + 1, heartbeat.encode());
         liveness.hear(self, own.beat(), nowMs);
         take(own, heartbeat, nowMs);
@@ -156,11 +152,8 @@ public final class Gossip {
         return slow;
     }
 
-    /** Whether most of the nodes that can judge this one find it slow, or it finds itself starved. */
+    /** Whether most of the nodes that can judge this one find it slow. */
     public boolean isSlow(int node) {
-        if (current(node).filter(heartbeat -> heartbeat.followers().starved()).isPresent()) {
-            return true;
-        }
         long against = accusers.stream()
                 .flatMap(judge -> current(judge).stream())
                 .filter(heartbeat -> heartbeat.followers().slow().contains(node))
@@ -225,16 +218,6 @@ public final class Gossip {
             currentReport(group).ifPresent(now -> reports.put(group, now.withoutSuccessors(slowNodes)));
         }
         return new Health(upForMs, downForMs, reports);
-    }
-
-    /** One other node is not enough, since it would be left with all the work. */
-    private boolean othersHaveTime() {
-        long withTime = nodes.stream()
-                .flatMap(node -> current(node).stream())
-                .filter(heartbeat -> heartbeat.followers().hasTime()
-                        && !heartbeat.condition().standingBy())
-                .count();
-        return withTime >= 2 && 2 * withTime > nodes.size();
     }
 
     private void followMembers() {

@@ -41,7 +41,6 @@ public record Heartbeat(
                 claims,
                 condition.standingBy(),
                 followers.slow(),
-                followers.starved(),
                 condition.reports().stream()
                         .map(report -> List.of(report.group(), report.epoch(), report.members()))
                         .toList());
@@ -54,7 +53,6 @@ public record Heartbeat(
         Lists.write(out, condition.reports(), GroupReport::write);
         Lists.writeInts(out, followers.slow());
         Lists.writeInts(out, followers.prompt());
-        out.putByte(followers.hasTime() ? 1 : 0).putByte(followers.starved() ? 1 : 0);
         return out.putString(release).toBytes();
     }
 
@@ -64,7 +62,7 @@ public record Heartbeat(
                 Lists.read(in, Claim::read),
                 in.getVarint(),
                 new Condition(in.getByte() == 1, in.getString(), Lists.read(in, GroupReport::read)),
-                new FollowerPace.Verdicts(Lists.readInts(in), Lists.readInts(in), in.getByte() == 1, in.getByte() == 1),
+                new FollowerPace.Verdicts(Lists.readInts(in), Lists.readInts(in)),
                 in.getString());
     }
 }

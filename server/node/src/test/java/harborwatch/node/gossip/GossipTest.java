@@ -102,56 +102,10 @@ final class GossipTest {
     @Test
     void nodesThatHaveNoTimeForMoreWorkAccuseNobody() {
         NODES.forEach(this::start);
-        NODES.forEach(node -> node(node).describe(new Condition(false, "", List.of())));
         for (int second = 0; second < 20; second++) {
-            NODES.forEach(node -> node(node).pace().onWorkerLoad(0.8, 0.6));
+            NODES.forEach(node -> node(node).pace().onWorkerBusy(0.8));
             replicate(1, 2, 2, 50);
         }
-        assertThat(node(3).isSlow()).isFalse();
-    }
-
-    @Test
-    void nodesThatAreAllShortOfCpuAccuseNobody() {
-        NODES.forEach(this::start);
-        NODES.forEach(node -> node(node).describe(new Condition(false, "", List.of())));
-        for (int second = 0; second < 10; second++) {
-            NODES.forEach(node -> node(node).pace().onWorkerLoad(0.1, 0.6));
-            replicate(1, 2, 2, 400);
-            assertThat(NODES).noneMatch(node -> node(node).isSlow());
-        }
-    }
-
-    @Test
-    void aLullAtABusyNodeAccusesNobody() {
-        NODES.forEach(this::start);
-        for (int round = 0; round < 5; round++) {
-            NODES.forEach(node -> node(node).pace().onWorkerLoad(0.8, 0));
-            replicate(3, 2, 2, 50);
-            assertThat(node(3).isSlow()).isFalse();
-        }
-    }
-
-    @Test
-    void busyNodesStillFindOneThatStalls() {
-        NODES.forEach(this::start);
-        NODES.forEach(node -> node(node).pace().onWorkerLoad(0.8, 0));
-        replicate(3, 2, 2, 400);
-        assertThat(NODES).filteredOn(node -> node(node).isSlow()).containsExactly(3);
-    }
-
-    @Test
-    void aNodeWhoseWorkersWaitForACoreIsSlowIfTheOthersHaveTime() {
-        NODES.forEach(this::start);
-        NODES.forEach(node -> node(node).describe(new Condition(false, "", List.of())));
-        replicate(2, 2, 2, 2);
-        for (int beat = 0; beat < 12; beat++) {
-            node(3).pace().onWorkerLoad(0.8, 0.6);
-            pass(Gossip.BEAT_EVERY_MS);
-        }
-        assertThat(NODES).filteredOn(node -> node(node).isSlow()).containsExactly(3);
-        assertThat(node(1).isSlow(3)).isTrue();
-
-        replicate(12, 2, 2, 2);
         assertThat(node(3).isSlow()).isFalse();
     }
 
