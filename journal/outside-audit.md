@@ -291,6 +291,27 @@ moved; the audit's moves only on silence. Another 1,570 reports took up to 3.8 s
 a node whose workers wait for a core gives them all up, its neighbours are then short, and it takes them back after 11 s. Nine in ten of the slow reports came in the 40 s after a power cut in the middle of the removal, which
 took 58 s. Some took 20 s, and were not traced further. The one run on machines of 3 cores kept the promise, but came before that commit.
 
+**The audit repeated, once a node that is only short of CPU kept its workers** (86a879b). It had the same shapes and limits, with new seeds, and each run was made once. The five machines' faults
+had not been written down, so they were rebuilt from the logs of the last two runs; a restart may differ by a few seconds. Four runs kept every check. The five machines failed one.
+
+| run (seed) | storm | saved | p99 | broken |
+| --- | --- | --- | --- | --- |
+| Three separate machines (750300) | full | 377,089 | 2.53 s | None |
+| Five machines of 2 cores (750313) | 10,000 | 344,330 | 2.89 s | **1: 26,043 reports missing from one stream** |
+| Upgrade from 0.4.0, wrong clocks, a restore (750304) | 20,000 | 294,012 | 0.33 s | None |
+| One machine: links, slow nodes, kills (750305) | 20,000 | 242,677 | 0.57 s | None |
+| One machine: bad disks, long freezes, outages (750306) | 20,000 | 368,219 | 1.28 s | None |
+
+*The missing reports* were late, not lost. The reader that stays with node 1 came back 32 s behind from that node's power cut during the removal, and then all nodes lost power. It fell to 56 s behind,
+and was still 40 s behind when the audit stopped. In each of the 12 shards, what it had read was exactly the beginning of what the reader at node 3 read. No other stream missed a report, and all were read back.
+The verdict stands, since the reader did not catch up in the minute that it had. The five nodes were about 90% busy, as measured once soon after the last cut.
+
+That run's streams also carried 1,000,596 updates, against 362,888 at de481b5 for as many reports, and one unconfirmed track reached version 8,270. That probably slowed the reader. Its cause was not traced, and the record was not kept.
+
+*The workers stayed put.* On the five machines a node called itself slow 7 times, against 36, and 5 logs were handed over for that or for being cut off, against 135. On the three machines the counts were 5 and 10, against 5 and 7.
+
+The third promise was kept narrowly in both runs on separate machines. Nothing was changed for the JSON readers that broke it on three, and these were other machines, so one pass does not show that fault gone.
+
 **Tests that the work on speed changed.** Thirty test classes changed. These four are looser; the rest are as strict, or stricter.
 
 | test | what it now allows | why |
