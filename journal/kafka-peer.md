@@ -124,3 +124,15 @@ one run at 600,000 had a p99 of 1.4 s, and not 975 ms. The tuning was not done a
 largely what we pay too: the tracker, TLS and three copies. No tuning that we tried brought its latency near ours.
 
 Not tried: `group.protocol=streams`, RocksDB stores, more than 6 partitions, a balanced cell map, separate disks.
+
+## After the cheaper tracker, log and records
+
+Release 0.4.0 and de481b5 ran in turn, on seeds 9901 to 9903, each against a peer with its own tracker. 0.4.0 stores no observations.
+
+| | observations a CPU second | the peer's | ratio | p99, ms | largest process, GiB |
+| --- | --- | --- | --- | --- | --- |
+| 0.4.0 | 104,000, 129,300, 142,900 | 56,300, 56,300, 61,300 | 1.85, 2.30, 2.33 | 132, 94, 88 | 1.6 to 1.7 |
+| de481b5 | 157,200, 157,700, 156,400 | 57,300, 61,300, 55,000 | 2.74, 2.57, 2.84 | 89, 87, 86 | 2.1 to 2.2 |
+
+The gain over 0.4.0 is 1.22 times by the medians, and only 1.09 in the last pair. Over 29cc4aa, which had 97,000 to 114,000, it is about 1.5 times: from the tracker's [report path](tracker-report-path.md)
+and [upkeep](tracker-upkeep.md), [the bytes](bytes-path.md) and [the log](append-cost.md). An observation now costs 6.4 µs, and 3.5 times the peer needs 4.9. Those entries' rooflines add up to about 2.

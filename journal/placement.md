@@ -74,14 +74,94 @@ that wait for memory, and by stalls of the host.
 **Dependencies between logs do not expire.** They are written sparsely. To drop one is safe only when no reader can still be before that commit, and a log that is down does not age, so no
 time limit proves it. A stream narrowed to the first and third shard of a track's path would then show an old version. At 96 shards all of a record's counters are under 2 KB.
 
-## Gathering is switched off
+## Gathering was switched off
 
 Commit 61adde3 gathers on twelve nodes or more. On 48 nodes at 4,000,000 a second it had the better p99 (433 to 679 ms against 583 to 1,759), but showed 661 objects
-twice for over 10 s, against 6 with hashed cells, mostly in the first 20 s. The promise outranks the latency, so no cluster gathers now. The code and its tests stay,
-since the likely cure is small: gather only once the cluster is calm. That has not been tried on many machines. These rows were measured with ranges:
+twice for over 10 s, against 6 with hashed cells, mostly in the first 20 s. The promise outranks the latency, so it was switched off until
+[the next attempt](#gathering-when-calm). These rows were measured with ranges:
 
 | nodes | offered a second | for each node | cells | p99, ms | CPU a node, cores | refused, of the whole run | shown twice for over 10 s |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 16 | 1,680,000 | 105,000 | ranges | 395 to 703 | 1.97 | 8% | 112 |
 | 48 | 3,000,000 | 63,000 | ranges | 214 to 315 | 1.56 | 2.9% | 49 |
 | 48 | 4,000,000 | 83,000 | ranges | 433 to 679 | 1.86 | 7% | 661 |
+
+## Gathering when calm
+
+Commit 03e6aa5 gathers a region once its traffic has lasted 20 s and nine workers in ten have time. It makes one plan, since the shards are level only when all of it is done, and
+carries it out a little in each round, fullest shards first. A first version kept feeding a worker that had just been relieved as slow; `BalancerTest` caught that.
+
+One run each on 24 nodes of 4 cores, at 2,000,000 a second on six unequal coasts, with the same seed and machines. The builds differ in this alone. The first had been idle for two minutes, so its start is not comparable.
+
+| ad8310e | p99 from second 57, ms | worst 10 s p99 then | worst second of seconds 20 to 30 | cores a node | objects shown twice for over 10 s |
+| --- | --- | --- | --- | --- | --- |
+| **Gathered, a tenth of a shard's load a round** | 112 to 139 | 132 to 235 | 0.7 to 1.1 s | 1.26 | 2, by the checker as it was |
+| Hashed | 153 to 185 | 197 to 531 | 0.2 to 0.3 s | 1.24 | 0 |
+
+So ranges by themselves take a fifth off the p99 and nothing off the CPU, and cost a slow spell once. At a twenty-fifth a round (e695005), that spell on 48 nodes had a p99 of 0.5 to 0.7 s.
+
+**Those two doubles were most likely the checker's.** Each was a track whose last report was dated just before its cells moved, and which stayed live to the end of the run. With several checkers, two shards' updates come by
+different relays. The scorer forgot a track at its end, so an older update that came later brought it back for good. With that fixed, 48 nodes at 4,000,000 a second gathered a million tracks with no long double, against 661 before.
+That run had the fix, the later gathering and a cheaper data path together, so we cannot say how many of the 661 were real. Blaming young tracks may have been a wrong guess.
+
+**The roofline.** A node of 4 cores has about 3.2 for the product, once these machines' network is paid. Sixteen nodes at 4,000,000 a second, or 48 at 12,000,000, may then spend 12.8 µs on an observation when full, and about 8 if queues are to stay short.
+With five copies they spend 12 at 167,000 a node, and 14.5 at 83,000; it was 23. Three copies and more shards a node are the untried levers: the nodes that refused a third had only 2.3 cores busy, with two workers each.
+
+| aim | result at a1bebde, one run each |
+| --- | --- |
+| 4,000,000 a second under 250 ms on 16 nodes | missed: 16 save 3,300,000 in the end. On 48 the middle coast has 220 ms, and 7 of 18 are over 250 |
+| 12,000,000 on 48 | missed: 8,000,000 are saved, at 1.1 s and with promises broken |
+| Each of 48 nodes carries 90% of what each of 6 does | not shown: both saved 167,000 a node, on 2.0 and 1.9 cores, but with a p99 of 1.1 s against 0.4 |
+| A lost zone of 24 nodes costs 1 s | missed: up to 2.7 s, at half the load |
+| The load is carried 20 s from the start | missed: 48 nodes were ready in 28 s, and saved all from 15 s later |
+
+## Figures before the cheaper data path
+
+These were the manual's figures at 29cc4aa.
+
+The nodes are AMD EPYC virtual machines of 4 cores in three zones, 2 ms apart, with TLS everywhere and default settings. Their network takes most of a
+further core, and their speeds differ by a factor of 2 or more. Each coast has a checker of 8 cores, and the largest coast is six times the smallest.
+There is one object for every four reports a second. On checker K:
+
+```sh
+harbor-watch check --url ... --token-file admin.token --ca ca.pem --coasts 18 --objects N --rate R --seconds 125 \
+    --scrutiny stream --read-back 0 --checkers HOST:PORT,... --part K
+```
+
+Each cluster was new, and met its full load at once. The p99 leaves out the first minute, and is the range over the coasts.
+
+| nodes | offered a second | for each node | cells | p99, ms | CPU a node, cores | refused, of the whole run | shown twice for over 10 s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 6 | 500,000 | 83,000 | hashed | 184 to 248 | 1.50 | 1.6% | 0 |
+| 6 | 640,000 | 107,000 | hashed | 359 to 399 | 1.65 | 3.4% | 0 |
+| 48 | 4,000,000 | 83,000 | hashed | 583 to 1,759 | 1.91 | 8% | 6 |
+
+No saved observation was lost or applied twice in any run.
+
+**Limit: a new cluster cannot take such a load at once.** Its code is cold and every object is new. On 48 nodes it took 20 to 30 s to save all that was offered, with
+delays of up to 14 s, so the promises on latency and on doubles were broken then. Start the feeds a few at a time.
+
+**Limit: memory on virtual machines.** While a heap grows, collections wait for the host to supply pages, for up to 0.4 s. With
+`HARBOR_WATCH_JAVA_OPTS="-Xms4g -XX:+AlwaysPreTouch"`, the coasts' worst 10 s on 48 nodes had a p99 of 212 to 387 ms, from second 50 until two machines stalled in second 100.
+
+The figures below for 16 nodes and more were taken with neighbouring cells gathered into ranges, which [was then switched off](#gathering-was-switched-off).
+
+### Three or five copies
+
+On 48 nodes at 4,000,000 a second:
+
+| `copies` | CPU a node, cores | p99, ms |
+| --- | --- | --- |
+| 5 | 1.71 to 1.86, in three runs | 283 to 543 in the best run with default settings |
+| 3 | 1.37 | 162 to 279 |
+
+### Faults and growth
+
+| event | cluster and load | what happened |
+| --- | --- | --- |
+| A zone of three is killed | 24 nodes, 1,330,000 a second | The worst 10 s had a p99 of 3.0 s. Each survivor then ran three workers. |
+| A node is held to one of its four cores | 16 nodes, 1,330,000 | It kept its workers, with half their water. Nine of twelve coasts stayed within 1.2 times their worst 10 s before; the worst had 1.1 s. |
+| The same | 3 nodes, 400,000 | It kept its workers. The worst 10 s p99 rose from 301 to 851 ms, and 13% was refused. |
+| A node's link gets 50 ms of delay and 2% loss | 3 nodes, 400,000 | Its workers left in 1.8 s. From second 5, the worst 10 s p99 was 315 ms, against 283 before. |
+| A node's disk is held to 200 operations a second | 3 nodes, 400,000 | Its workers left in 8 s, with a p99 of 0.5 to 0.8 s until then. From second 5, the usual second's p99 was 223 ms, against 158. |
+| The nodes are doubled | 4 to 8, 300,000 | The worst 10 s p99 was 1.6 s, against 239 ms before. |
