@@ -10,7 +10,7 @@ import harborwatch.stream.cluster.Directory;
 import harborwatch.stream.cluster.Directory.Leader;
 import harborwatch.stream.cluster.SoleNodeDirectory;
 import harborwatch.stream.gateway.Router;
-import harborwatch.stream.log.KeyValueStore;
+import harborwatch.stream.log.ForgetfulStore;
 import harborwatch.stream.log.ReplicatedLog;
 import harborwatch.stream.message.Message;
 import harborwatch.stream.message.MessageCodec;
@@ -25,7 +25,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -122,22 +121,6 @@ final class Rehearsal implements Network {
 
     private long nanoTime() {
         return TimeUnit.MILLISECONDS.toNanos(nowMs - START_MS);
-    }
-
-    private static final class ForgetfulStore implements KeyValueStore {
-        @Override
-        public void put(byte[] key, byte[] value) {}
-
-        @Override
-        public void deleteRange(byte[] from, byte[] to) {}
-
-        @Override
-        public void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {}
-
-        @Override
-        public long bytesOnDisk() {
-            return 0;
-        }
     }
 
     private final class InstantLog implements ReplicatedLog {

@@ -78,7 +78,7 @@ public final class Balancer {
             var usual = new Layout(lasting.profile(), expected, workers);
             if (gathers
                     && workers.stream().filter(this::isStrained).count() <= MOST_STRAINED_TO_GATHER * workers.size()) {
-                moves = gathering.advance(usual, Sets.filter(free, shard -> hasTime(shard)), nowMs);
+                moves = gathering.advance(usual, Sets.filter(free, this::hasTime), nowMs);
             }
             if (moves.isEmpty() && !(gathers && gathering.isUnderWay())) {
                 moves = level(usual, now, free, nowMs);

@@ -21,7 +21,7 @@ final class Gathering {
     private static final int LEVELS_ABOVE_BASE = 3;
 
     private static final double LEAST_RATE = 500;
-    /** A young track that changes worker is often started a second time. */
+    /** Lets a new coast's tracks settle, since moving young ones adds brief doubles. */
     private static final long LASTING_MS = 20_000;
     /** Fewer and larger ranges are worth leaving their shards this far above the mean. */
     private static final double FULLEST_OVER_MEAN = 1.1;
@@ -46,7 +46,7 @@ final class Gathering {
     }
 
     /**
-     * The moves to start in this round. It may edit {@code layout} while a plan is under way.
+     * The moves to start in this round. A round that makes a new plan edits {@code layout}, and starts none.
      *
      * @param ready the shards that have time for a move
      */

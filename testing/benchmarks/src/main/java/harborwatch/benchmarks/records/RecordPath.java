@@ -13,7 +13,7 @@ import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.CommittedTracks;
 import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.commit.ShardCounters;
-import harborwatch.stream.log.KeyValueStore;
+import harborwatch.stream.log.ForgetfulStore;
 import harborwatch.stream.segment.SegmentEncoder;
 import harborwatch.tracking.Step;
 import java.lang.management.ManagementFactory;
@@ -22,7 +22,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiPredicate;
 
 /**
  * The CPU that one shard's records take outside the tracker: to encode them, and to apply them on one replica. The
@@ -41,7 +40,7 @@ public final class RecordPath {
     private final SegmentEncoder segments = new SegmentEncoder();
     private final ByteWriter scratch = new ByteWriter();
     private final CommittedTracks table = new CommittedTracks();
-    private final ShardHistory history = new ShardHistory(0, new NoStore(), _ -> 0);
+    private final ShardHistory history = new ShardHistory(0, new ForgetfulStore(), _ -> 0);
     private long rowBytes;
     private long observationBytes;
     private long sequence;
@@ -121,21 +120,5 @@ public final class RecordPath {
         long start = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         work.run();
         nanos.merge(part, ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - start, Long::sum);
-    }
-
-    private static final class NoStore implements KeyValueStore {
-        @Override
-        public void put(byte[] key, byte[] value) {}
-
-        @Override
-        public void deleteRange(byte[] from, byte[] to) {}
-
-        @Override
-        public void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {}
-
-        @Override
-        public long bytesOnDisk() {
-            return 0;
-        }
     }
 }
