@@ -234,6 +234,7 @@ class ObservationsTest {
         rows.scan[row] = random.nextBoolean() ? random.nextLong(-1, 2) : 1L << 53;
         rows.kind[row] = (byte) random.nextInt(Kind.values().length);
         rows.condition[row] = (char) (random.nextInt(3) * 0x2211);
+        rows.outline[row] = row % 3 == 0 ? 0 : (int) (rows.seq[row] * 0x1234567) >>> 2;
         if (random.nextBoolean()) {
             rows.setIdentity(row, random.nextBoolean() ? "uas:Δ-" + random.nextInt(5) : "mmsi:24000012" + track % 10);
         }

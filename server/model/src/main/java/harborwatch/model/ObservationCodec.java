@@ -9,14 +9,17 @@ import java.util.Arrays;
 public final class ObservationCodec {
     private static final int PLAIN = 1;
     private static final int WITH_CONDITIONS = 2;
+    private static final int WITH_OUTLINES = 3;
     private static final int REQUIRED_BYTES_PER_ROW = 24;
 
     private ObservationCodec() {}
 
     public static void write(ByteWriter out, Observations batch) {
         int rows = batch.size();
-        boolean conditions = hasCondition(batch.condition, rows);
-        out.putByte(conditions ? WITH_CONDITIONS : PLAIN).putVarint(rows);
+        boolean outlines = hasOutline(batch.outline, rows);
+        boolean conditions = outlines || hasCondition(batch.condition, rows);
+        out.putByte(outlines ? WITH_OUTLINES : conditions ? WITH_CONDITIONS : PLAIN)
+                .putVarint(rows);
         TextColumn.writeRuns(out, batch.sensor, rows);
         out.putLongs(batch.seq, rows).putLongs(batch.time, rows);
         out.putInts(batch.latE7, rows).putInts(batch.lonE7, rows);
@@ -28,11 +31,11 @@ public final class ObservationCodec {
         out.putBytes(batch.kind, rows);
         writeOptional(out, batch.identity, rows, Identity.NONE);
         TextColumn.writeSparse(out, row -> batch.identityText[row], rows);
-        out.putChars(batch.condition, conditions ? rows : 0);
+        out.putChars(batch.condition, conditions ? rows : 0).putInts(batch.outline, outlines ? rows : 0);
     }
 
     public static Observations read(ByteReader in) {
-        int version = in.getVersion("the batch of observations", WITH_CONDITIONS);
+        int version = in.getVersion("the batch of observations", WITH_OUTLINES);
         int rows = in.getCount();
         if (rows > in.remaining() / REQUIRED_BYTES_PER_ROW) {
             throw new FormatException("the data is too short for " + rows + " observations");
@@ -56,6 +59,7 @@ public final class ObservationCodec {
         readOptional(in, batch.identity, Identity.NONE);
         TextColumn.readSparse(in, rows, (text, row) -> batch.identityText[row] = text);
         in.getChars(batch.condition, version == PLAIN ? 0 : rows);
+        in.getInts(batch.outline, version == WITH_OUTLINES ? rows : 0);
         return batch;
     }
 
@@ -80,6 +84,14 @@ public final class ObservationCodec {
             any |= column[row];
         }
         return any != Condition.NONE;
+    }
+
+    private static boolean hasOutline(int[] column, int rows) {
+        int any = Outline.NONE;
+        for (int row = 0; row < rows; row++) {
+            any |= column[row];
+        }
+        return any != Outline.NONE;
     }
 
     private static void writeOptional(ByteWriter out, long[] column, int rows, long absent) {

@@ -23,7 +23,11 @@ enum ObservationField {
     IDENTITY,
     HEADING_DEG,
     NAV_STATUS,
-    EMERGENCY;
+    EMERGENCY,
+    TO_BOW_M,
+    TO_STERN_M,
+    TO_PORT_M,
+    TO_STARBOARD_M;
 
     static final ObservationField[] ALL = values();
 

@@ -76,6 +76,13 @@ public final class ObservationJson {
             out.writeName(ObservationField.IDENTITY.key).writeString(identity);
         }
         writeCondition(out, batch.condition[row]);
+        int outline = batch.outline[row];
+        if (outline != Outline.NONE) {
+            out.writeName(ObservationField.TO_BOW_M.key).writeNumber(Outline.toBowM(outline));
+            out.writeName(ObservationField.TO_STERN_M.key).writeNumber(Outline.toSternM(outline));
+            out.writeName(ObservationField.TO_PORT_M.key).writeNumber(Outline.toPortM(outline));
+            out.writeName(ObservationField.TO_STARBOARD_M.key).writeNumber(Outline.toStarboardM(outline));
+        }
     }
 
     private static void writeCondition(JsonGenerator out, char condition) {

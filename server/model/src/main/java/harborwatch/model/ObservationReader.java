@@ -98,6 +98,8 @@ public final class ObservationReader {
                             Condition.withHeading(into.condition[row], within(ObservationRules.HEADING, in.number()));
                 case NAV_STATUS -> into.condition[row] = Condition.with(into.condition[row], choice(in, NAV_STATUSES));
                 case EMERGENCY -> into.condition[row] = Condition.with(into.condition[row], choice(in, EMERGENCIES));
+                case TO_BOW_M, TO_STERN_M, TO_PORT_M, TO_STARBOARD_M ->
+                    into.outline[row] = withDistance(into.outline[row], field, in.number());
             }
             present |= 1 << field.ordinal();
         }
@@ -111,6 +113,16 @@ public final class ObservationReader {
     /** A run of one sensor shares one string, which later stages hash and compare once. */
     private static String sensor(String name, Observations batch, int row) {
         return row > 0 && batch.sensor[row - 1].equals(name) ? batch.sensor[row - 1] : name;
+    }
+
+    private static int withDistance(int outline, ObservationField side, double metres) {
+        new ObservationRules.Range(side.label, 0, Hull.MAX_METRES).check(metres);
+        int whole = (int) Math.round(metres);
+        return Outline.of(
+                side == ObservationField.TO_BOW_M ? whole : Outline.toBowM(outline),
+                side == ObservationField.TO_STERN_M ? whole : Outline.toSternM(outline),
+                side == ObservationField.TO_PORT_M ? whole : Outline.toPortM(outline),
+                side == ObservationField.TO_STARBOARD_M ? whole : Outline.toStarboardM(outline));
     }
 
     /** Checked here, where -1 is a value and not yet the mark of an absent one. */

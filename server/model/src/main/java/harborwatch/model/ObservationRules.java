@@ -106,6 +106,9 @@ public final class ObservationRules {
         if (!Condition.isValid(batch.condition[row])) {
             throw new FormatException("condition code " + (int) batch.condition[row] + " is not known");
         }
+        if (batch.outline[row] >>> Outline.BITS != 0) {
+            throw new FormatException("outline code " + batch.outline[row] + " is not known");
+        }
         enforceIdentity(batch, row, batch.identityText[row]);
         if (Float.isNaN(batch.errM[row] + batch.errMinorM[row] + batch.errAxisDeg[row])) {
             batch.errMinorM[row] = Float.NaN;

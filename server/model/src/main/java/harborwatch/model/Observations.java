@@ -34,6 +34,8 @@ public final class Observations {
     public byte[] kind;
     /** Packed as {@link Condition} says. */
     public char[] condition;
+    /** Packed as {@link Outline} says. */
+    public int[] outline;
     /** {@link Identity} keys. */
     public long[] identity;
     /** Set only where {@link Identity#needsText} holds. */
@@ -61,6 +63,7 @@ public final class Observations {
         scan = new long[capacity];
         kind = new byte[capacity];
         condition = new char[capacity];
+        outline = new int[capacity];
         identity = new long[capacity];
         identityText = new String[capacity];
     }
@@ -87,6 +90,7 @@ public final class Observations {
         scan[row] = NO_SCAN;
         kind[row] = Kind.UNKNOWN.code();
         condition[row] = Condition.NONE;
+        outline[row] = Outline.NONE;
         identity[row] = Identity.NONE;
         identityText[row] = null;
         return row;
@@ -110,6 +114,7 @@ public final class Observations {
         scan[row] = source.scan[sourceRow];
         kind[row] = source.kind[sourceRow];
         condition[row] = source.condition[sourceRow];
+        outline[row] = source.outline[sourceRow];
         identity[row] = source.identity[sourceRow];
         identityText[row] = source.identityText[sourceRow];
         return row;
@@ -144,6 +149,7 @@ public final class Observations {
         System.arraycopy(source.scan, from, scan, size, count);
         System.arraycopy(source.kind, from, kind, size, count);
         System.arraycopy(source.condition, from, condition, size, count);
+        System.arraycopy(source.outline, from, outline, size, count);
         System.arraycopy(source.identity, from, identity, size, count);
         System.arraycopy(source.identityText, from, identityText, size, count);
         size += count;
@@ -191,6 +197,7 @@ public final class Observations {
         scan = Arrays.copyOf(scan, capacity);
         kind = Arrays.copyOf(kind, capacity);
         condition = Arrays.copyOf(condition, capacity);
+        outline = Arrays.copyOf(outline, capacity);
         identity = Arrays.copyOf(identity, capacity);
         identityText = Arrays.copyOf(identityText, capacity);
     }

@@ -12,6 +12,7 @@ import harborwatch.feeds.decode.Units;
 import harborwatch.model.Hull;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
+import harborwatch.model.Outline;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -60,6 +61,7 @@ final class AisMessages {
     private final Supplier<String> place;
     private final AisClock clock = new AisClock();
     private final Map<String, Sensor> sensors = new Recent<>(1024);
+    private final Outlines outlines = new Outlines();
     private final List<Undated> undated = new ArrayList<>();
 
     AisMessages(Decoding out, Supplier<String> place) {
@@ -76,8 +78,8 @@ final class AisMessages {
         switch (type(bits)) {
             case 1, 2, 3, 9, 18, LONG_RANGE -> onPosition(bits, source, receivedMs);
             case 19 -> {
-                onPosition(bits, source, receivedMs);
                 name(bits, bits.text(143, 20), "", hull(bits, 263, 271));
+                onPosition(bits, source, receivedMs);
             }
             case 5 -> staticData(bits, 232, bits.text(112, 20), bits.text(70, 7), hull(bits, 232, 240));
             case 24 -> classBStaticData(bits);
@@ -160,6 +162,7 @@ final class AisMessages {
         int row = out.begin(sensor, timeMs, lat, lon, kind, where);
         if (row >= 0) {
             AisValues.setIdentity(out.batch(), row, mmsi(bits));
+            out.batch().outline[row] = outlines.of(mmsi(bits));
             if (longRange) {
                 longRangeMotion(bits, out.batch(), row);
             } else {
@@ -214,21 +217,25 @@ final class AisMessages {
         if (bits.length() >= 40 && bits.unsigned(HEADER_BITS, 2) == 0) {
             staticData(bits, 160, bits.text(40, 20), "", Hull.UNKNOWN);
         } else {
-            Hull hull = hull(bits, 40, 132);
             // A ship's boat sends its mother ship's MMSI in place of its dimensions.
             boolean isBoat = mmsi(bits) / 10_000_000 == 98;
-            staticData(bits, 132, "", bits.text(90, 7), isBoat ? new Hull(hull.shipType(), 0, 0) : hull);
+            staticData(
+                    bits,
+                    132,
+                    "",
+                    bits.text(90, 7),
+                    isBoat ? new Hull(bits.unsigned(40, 8), 0, 0) : hull(bits, 40, 132));
         }
     }
 
-    /** Dimensions are the distances from the antenna to the bow, the stern, port and starboard. */
-    private static Hull hull(Bits bits, int typeAt, int dimensionsAt) {
-        return bits.length() < dimensionsAt + 30
-                ? Hull.UNKNOWN
-                : new Hull(
-                        bits.unsigned(typeAt, 8),
-                        bits.unsigned(dimensionsAt, 9) + bits.unsigned(dimensionsAt + 9, 9),
-                        bits.unsigned(dimensionsAt + 18, 6) + bits.unsigned(dimensionsAt + 24, 6));
+    /** Also keeps the outline, for the ship's later positions. */
+    private Hull hull(Bits bits, int typeAt, int outlineAt) {
+        if (bits.length() < outlineAt + Outline.BITS) {
+            return Hull.UNKNOWN;
+        }
+        int outline = bits.unsigned(outlineAt, Outline.BITS);
+        outlines.put(mmsi(bits), outline);
+        return new Hull(bits.unsigned(typeAt, 8), Outline.lengthM(outline), Outline.beamM(outline));
     }
 
     private void staticData(Bits bits, int neededBits, String name, String callsign, Hull hull) {

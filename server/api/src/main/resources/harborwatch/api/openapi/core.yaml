@@ -316,6 +316,10 @@ components:
           type: string
           enum: [under_way, at_anchor, not_under_command, restricted_manoeuvrability, constrained_by_draught, moored, aground, fishing, sailing, towing, pushing, beacon_test]
         emergency: {type: string, enum: [sart, man_overboard, epirb, squawk_7500, squawk_7600, squawk_7700, distress]}
+        to_bow_m: {type: number, minimum: 0, maximum: 1022, description: 'From the reported position to the bow, as in AIS. Kept in whole metres, up to 511. Zero means that the place of the antenna is unknown.'}
+        to_stern_m: {type: number, minimum: 0, maximum: 1022, description: 'Kept up to 511.'}
+        to_port_m: {type: number, minimum: 0, maximum: 1022, description: 'Kept up to 63.'}
+        to_starboard_m: {type: number, minimum: 0, maximum: 1022, description: 'Kept up to 63.'}
         scan: {type: integer, format: int64, minimum: 0, maximum: 9007199254740992}
         kind: {type: string, enum: [vessel, aircraft, drone]}
         identity: {type: string, maxLength: 128}

@@ -31,7 +31,9 @@ final class Fields {
     static final int SHAPE = 6;
     static final int ALT = 7;
     static final int ERR_ALT = 8;
+    /** With the outline above it. */
     static final int CONDITION = 9;
+
     static final int IDENTITY = 10;
     static final int KIND_SHIFT = 11;
     static final int ALL = (1 << KIND_SHIFT) - 1;
@@ -75,11 +77,16 @@ final class Fields {
         return (int) position;
     }
 
+    static long condition(Observations batch, int row) {
+        return (long) batch.outline[row] << Character.SIZE | batch.condition[row];
+    }
+
     /** Gives each row a bit for each optional field that it has, and its kind. By columns, which compile to vectors. */
     static void findShapes(Observations batch, int[] shapes) {
         int rows = batch.size();
         for (int row = 0; row < rows; row++) {
-            shapes[row] = (batch.kind[row] & 0xff) << KIND_SHIFT | (-batch.condition[row] >>> 31) << CONDITION;
+            shapes[row] = (batch.kind[row] & 0xff) << KIND_SHIFT
+                    | (-(batch.condition[row] | batch.outline[row]) >>> 31) << CONDITION;
         }
         markPresent(ERR, batch.errM, rows, shapes);
         markPresent(ERR_AXIS, batch.errAxisDeg, rows, shapes);
@@ -112,7 +119,10 @@ final class Fields {
             case ALT -> batch.altM[row] = real;
             case ERR_ALT -> batch.errAltM[row] = real;
             case SCAN -> batch.scan[row] = value;
-            case CONDITION -> batch.condition[row] = (char) value;
+            case CONDITION -> {
+                batch.condition[row] = (char) value;
+                batch.outline[row] = (int) (value >>> Character.SIZE);
+            }
             case IDENTITY -> batch.identity[row] = value;
             default -> throw new IllegalStateException("an observation has no field " + field);
         }

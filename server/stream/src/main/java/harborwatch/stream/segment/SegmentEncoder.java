@@ -190,7 +190,7 @@ public final class SegmentEncoder {
                 & (take(Fields.SPEED, Float.floatToRawIntBits(rows.speedMps[row]), last, at)
                         | take(Fields.COURSE, Float.floatToRawIntBits(rows.courseDeg[row]), last, at)
                         | take(Fields.ALT, Float.floatToRawIntBits(rows.altM[row]), last, at)
-                        | take(Fields.CONDITION, rows.condition[row], last, at)
+                        | take(Fields.CONDITION, Fields.condition(rows, row), last, at)
                         | take(Fields.IDENTITY, rows.identity[row], last, at));
     }
 
