@@ -1,16 +1,20 @@
 package harborwatch.storage.disk;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads and writes past the system's file cache, in whole blocks. A log is written once and hardly ever read, and
@@ -20,10 +24,10 @@ import org.jspecify.annotations.Nullable;
 final class DirectFile {
     static final int BLOCK = 4096;
 
-    // The JDK keeps a buffer of this size for each thread that has read.
+    private static final Logger log = LoggerFactory.getLogger(DirectFile.class);
     private static final int READ_BYTES = 256 << 10;
-
     private static final OpenOption DIRECT = directOption();
+    private static final Set<Path> CACHED_ONLY = ConcurrentHashMap.newKeySet();
 
     private DirectFile() {}
 
@@ -38,34 +42,52 @@ final class DirectFile {
         }
     }
 
+    /** A failure counts as a lack of direct I/O only if a new file beside this one shows the same lack. */
     static FileChannel open(Path file, OpenOption mode) throws IOException {
-        FileChannel direct = openDirect(file, mode);
-        return direct != null ? direct : FileChannel.open(file, StandardOpenOption.READ, mode);
+        try {
+            return openDirect(file, mode);
+        } catch (NoSuchFileException e) {
+            throw e;
+        } catch (IOException e) {
+            if (worksIn(file.resolveSibling("."))) {
+                throw e;
+            }
+            return FileChannel.open(file, StandardOpenOption.READ, mode);
+        }
     }
 
     /** Whether the file system that holds this folder lets its cache be bypassed. */
     static boolean worksIn(Path folder) throws IOException {
-        Path trial = Files.write(folder.resolve("trial"), new byte[0]);
-        try (FileChannel direct = openDirect(trial, StandardOpenOption.WRITE)) {
-            return direct != null;
+        if (CACHED_ONLY.contains(folder)) {
+            return false;
+        }
+        Path trial =
+                Files.write(folder.resolve("trial-" + Thread.currentThread().threadId()), new byte[0]);
+        try (var _ = openDirect(trial, StandardOpenOption.WRITE)) {
+            return true;
+        } catch (IOException e) {
+            CACHED_ONLY.add(folder);
+            log.warn("no direct I/O, so writes cost more CPU folder={} cause=\"{}\"", folder, e.getMessage());
+            return false;
         } finally {
             Files.delete(trial);
         }
     }
 
-    private static @Nullable FileChannel openDirect(Path file, OpenOption mode) throws IOException {
-        Set<OpenOption> options = new HashSet<>(List.of(StandardOpenOption.READ, mode, DIRECT));
-        FileChannel channel = null;
+    private static FileChannel openDirect(Path file, OpenOption mode) throws IOException {
+        FileChannel channel;
         try {
-            channel = FileChannel.open(file, options);
+            channel = FileChannel.open(file, new HashSet<>(List.of(StandardOpenOption.READ, mode, DIRECT)));
+        } catch (UnsupportedOperationException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+        try {
             // Some file systems agree at first, and then want larger blocks. Past the end, asking costs no disk read.
-            channel.read(ByteBuffer.allocate(BLOCK), (1L << 30) + BLOCK);
+            read(channel, (1 << 30) + BLOCK, (1 << 30) + 2 * BLOCK);
             return channel;
-        } catch (IOException | UnsupportedOperationException e) {
-            if (channel != null) {
-                channel.close();
-            }
-            return null;
+        } catch (IOException e) {
+            channel.close();
+            throw e;
         }
     }
 
@@ -73,10 +95,16 @@ final class DirectFile {
     static ByteBuffer read(FileChannel channel, int from, int to) throws IOException {
         int start = blockStart(from);
         ByteBuffer bytes = ByteBuffer.allocate(blockStart(to + BLOCK - 1) - start);
-        while (bytes.position() < bytes.capacity() && bytes.position() % BLOCK == 0) {
-            bytes.limit(Math.min(bytes.capacity(), bytes.position() + READ_BYTES));
-            if (channel.read(bytes, start + bytes.position()) < 0) {
-                break;
+        // For a direct read into the heap, JDK 25 takes native buffers that it never frees.
+        try (Arena arena = Arena.ofConfined()) {
+            ByteBuffer aligned = arena.allocate(Math.min(bytes.capacity(), READ_BYTES), BLOCK)
+                    .asByteBuffer();
+            while (bytes.hasRemaining() && bytes.position() % BLOCK == 0) {
+                aligned.clear().limit(Math.min(aligned.capacity(), bytes.remaining()));
+                if (channel.read(aligned, start + bytes.position()) < 0) {
+                    break;
+                }
+                bytes.put(aligned.flip());
             }
         }
         return bytes.flip().limit(Math.min(bytes.limit(), to - start));
@@ -100,7 +128,7 @@ final class DirectFile {
         return position + blockStart(length);
     }
 
-    /** Writes the parts into an empty file, through a buffer from {@link #newBuffer}. */
+    /** Writes the parts durably into an empty file, through a buffer from {@link #newBuffer}. */
     static void fill(Path file, List<byte[]> parts, ByteBuffer buffer) throws IOException {
         try (FileChannel channel = open(file, StandardOpenOption.WRITE)) {
             int position = 0;
@@ -115,7 +143,7 @@ final class DirectFile {
             }
             int size = position + buffer.position();
             write(channel, buffer, position);
-            channel.truncate(size);
+            channel.truncate(size).force(true);
         }
     }
 

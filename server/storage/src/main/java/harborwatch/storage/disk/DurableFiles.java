@@ -16,13 +16,22 @@ import org.apache.ratis.util.FileUtils;
 public final class DurableFiles {
     private DurableFiles() {}
 
+    /** It fsyncs through the descriptor that wrote, since one that is opened later may not hear of a failed write. */
     private interface Filler {
         void fill(Path draft) throws IOException;
     }
 
     /** Leaves either the old content or the new. */
     public static void write(Path file, byte[] content) throws IOException {
-        replace(file, draft -> Files.write(draft, content));
+        replace(file, draft -> {
+            try (FileChannel channel = FileChannel.open(
+                    draft, StandardOpenOption.CREATE, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.WRITE)) {
+                for (ByteBuffer left = ByteBuffer.wrap(content); left.hasRemaining(); ) {
+                    channel.write(left);
+                }
+                channel.force(true);
+            }
+        });
     }
 
     /**
@@ -37,7 +46,6 @@ public final class DurableFiles {
         Path draft = file.resolveSibling(file.getFileName() + ".draft");
         try {
             content.fill(draft);
-            sync(draft);
             move(draft, file);
         } finally {
             Files.deleteIfExists(draft);
@@ -49,8 +57,8 @@ public final class DurableFiles {
         sync(to.resolveSibling("."));
     }
 
-    public static void sync(Path fileOrFolder) throws IOException {
-        try (FileChannel channel = FileChannel.open(fileOrFolder, StandardOpenOption.READ)) {
+    public static void sync(Path folder) throws IOException {
+        try (FileChannel channel = FileChannel.open(folder, StandardOpenOption.READ)) {
             channel.force(true);
         }
     }
