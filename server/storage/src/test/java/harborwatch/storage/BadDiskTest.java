@@ -12,6 +12,7 @@ import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -314,6 +315,46 @@ class BadDiskTest extends LogFixture {
         assertThat(files(1, ".sst"))
                 .as("what no peer had")
                 .anyMatch(file -> file.toString().contains("abandoned"));
+    }
+
+    /** The file's name promises no entries, and the reboot has cleared the mark. */
+    @ParameterizedTest(name = "{0} bytes before the end")
+    @ValueSource(ints = {10_000, 500})
+    void aFlippedBitInTheOpenFileIsNoTornTail(int back) throws Exception {
+        writeAloneWithoutACheckpointAndReboot();
+        flipByte(lastLogFile(1), writtenSize(lastLogFile(1)) - back);
+        byte[] damaged = Files.readAllBytes(lastLogFile(1));
+        start(1, List.of(1));
+
+        await("the reason", () -> replica(1).status().gate().contains("its log is damaged after entry"));
+        assertThat(currentLeader()).isEmpty();
+        nodes.server(1).vouch();
+        await("an open gate", () -> replica(1).status().gate().isEmpty());
+        assertThat(files(1, "log_").filter(file -> file.toString().contains("abandoned")))
+                .singleElement()
+                .satisfies(file -> assertThat(file).hasBinaryContent(damaged));
+    }
+
+    @Test
+    void theOnlyReplicaGoesOnAfterATornWriteAndKeepsTheFile() throws Exception {
+        writeAloneWithoutACheckpointAndReboot();
+        try (RandomAccessFile file = new RandomAccessFile(lastLogFile(1).toFile(), "rw")) {
+            file.seek((writtenSize(lastLogFile(1)) - 1000) & -512);
+            file.write(new byte[512]);
+        }
+        written.removeLast();
+        start(1, List.of(1));
+
+        awaitComplete(1);
+        assertThat(files(1, "log_")).anyMatch(file -> file.toString().contains("abandoned"));
+    }
+
+    private void writeAloneWithoutACheckpointAndReboot() throws Exception {
+        nodes.retention = new Retention(Duration.ofHours(1), 1 << 30, Duration.ofDays(1000));
+        start(1, List.of(1));
+        write(20, 3000);
+        stop(1);
+        nodes.clearMarks(1);
     }
 
     @Test

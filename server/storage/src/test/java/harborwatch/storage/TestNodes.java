@@ -25,8 +25,9 @@ final class TestNodes implements AutoCloseable, LogServer.Listener {
     final List<Throwable> fatal = new CopyOnWriteArrayList<>();
     final List<X509Certificate> shutOut = new CopyOnWriteArrayList<>();
 
+    Retention retention;
+
     private final Path root;
-    private final Retention retention;
     private final Map<Integer, InetSocketAddress> addresses = new ConcurrentHashMap<>();
 
     private final Map<Integer, LogServer> servers = new ConcurrentHashMap<>();

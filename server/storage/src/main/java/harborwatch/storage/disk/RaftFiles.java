@@ -87,7 +87,7 @@ public final class RaftFiles {
         for (Segment segment : all) {
             if (kept.contains(segment)) {
                 if (torn.contains(segment)) {
-                    Files.copy(segment.file(), losses.aside(segment.file()));
+                    DurableFiles.write(losses.aside(segment.file()), Files.readAllBytes(segment.file()));
                 }
             } else if (torn.contains(segment) || (!isEmpty(segment) && segment.nextIndex() - 1 > checkpoint.index())) {
                 DurableFiles.move(segment.file(), losses.aside(segment.file()));

@@ -33,6 +33,7 @@ final class Segment {
     private static final Pattern NAME = Pattern.compile("log_(?:inprogress_(\\d{1,18})|(\\d{1,18})-(\\d{1,18}))");
     private static final long OPEN = -1;
     private static final int LARGEST_FILE = 64 << 20;
+    private static final int SECTOR = 512;
 
     /** Where an entry lies in the file. */
     record Slot(long index, Header header, int from, int to) {}
@@ -45,6 +46,7 @@ final class Segment {
     private volatile long namedEnd;
     private final List<Slot> slots = new ArrayList<>();
     private volatile boolean scanned;
+    private volatile boolean damaged;
 
     private Segment(Path folder, long start, long namedEnd) {
         this.folder = folder;
@@ -96,9 +98,9 @@ final class Segment {
         return scanned ? start + slots.size() : namedEnd + 1;
     }
 
-    /** The name promises more entries than are sound, so this is no torn tail. */
+    /** Entries that had been written whole are no longer sound, so this is no torn tail. */
     boolean isCutShort() {
-        return nextIndex() <= namedEnd;
+        return isClosed() ? nextIndex() <= namedEnd : damaged;
     }
 
     synchronized int soundBytes() {
@@ -127,10 +129,51 @@ final class Segment {
                 scanned = true;
             }
         }
-        while (from < bytes.length && bytes[from] == 0) {
-            from++;
+        boolean torn = !isBlank(bytes, from, bytes.length);
+        damaged = torn && !isClosed() && !isTornAt(bytes, from, start + sound.size());
+        return torn;
+    }
+
+    /**
+     * Whether a power cut explains the bad entry that begins here. A disk writes a sector whole or not at all, and what
+     * it has not written reads as zeros. A sound entry further on may be of a later write, and so rules that out.
+     */
+    private static boolean isTornAt(byte[] bytes, int from, long index) throws IOException {
+        for (int at = from + 1; at < bytes.length; at++) {
+            if (bytes[at] != 0 && mayBeginEntry(bytes, at) && decode(bytes, at, index + 1) != null) {
+                return false;
+            }
         }
-        return from < bytes.length;
+        long end = from + 1L;
+        try {
+            CodedInputStream in = CodedInputStream.newInstance(bytes, from, bytes.length - from);
+            end = from + Integer.toUnsignedLong(in.readRawVarint32()) + in.getTotalBytesRead() + Integer.BYTES;
+        } catch (InvalidProtocolBufferException e) {
+            // No length was written here, so only the first sector can tell.
+        }
+        for (int at = from; at < Math.min(end, bytes.length); at += SECTOR - at % SECTOR) {
+            if (isBlank(bytes, at, Math.min(bytes.length, at + SECTOR - at % SECTOR))) {
+                return true;
+            }
+        }
+        return end > bytes.length;
+    }
+
+    /** A length, and then the tag of the term. This spares most places a checksum. */
+    private static boolean mayBeginEntry(byte[] bytes, int from) {
+        int at = from;
+        while (at < bytes.length && at < from + 3 && bytes[at] < 0) {
+            at++;
+        }
+        return at + 1 < bytes.length && bytes[at + 1] == 8;
+    }
+
+    private static boolean isBlank(byte[] bytes, int from, int to) {
+        int at = from;
+        while (at < to && bytes[at] == 0) {
+            at++;
+        }
+        return at == to;
     }
 
     synchronized @Nullable Slot slot(long index) {
@@ -167,6 +210,7 @@ final class Segment {
     /** Gives the file the name of a closed or an open one. The folder is not fsynced. */
     void rename(boolean closed) throws IOException {
         long end = closed ? nextIndex() - 1 : OPEN;
+        damaged = false;
         synchronized (naming) {
             if (end != namedEnd) {
                 Files.move(file(), file(end), StandardCopyOption.ATOMIC_MOVE);

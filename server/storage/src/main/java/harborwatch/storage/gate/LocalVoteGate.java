@@ -152,6 +152,10 @@ public final class LocalVoteGate {
     /** Opens the gate if the running log has reached the target. */
     public void review() throws IOException {
         if (!open && seekTarget().isPresent() && admits(report().progress().end())) {
+            if (report().voters().equals(List.of(Set.of(self)))) {
+                // No peer has a copy, and damage can look like a torn tail.
+                folder.keepWhatWasSetAside();
+            }
             folder.markComplete();
             openAndForgetWord();
             log.info("gate open group={}", group);
