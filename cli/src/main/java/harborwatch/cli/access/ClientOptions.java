@@ -34,7 +34,9 @@ public final class ClientOptions {
     @Option(
             names = "--token-file",
             paramLabel = "FILE",
-            description = "A file that holds the token. Default: the token in $" + TOKEN_VARIABLE + ".")
+            description =
+                    "A file that holds the token, and may be replaced while the command runs. Default: the token in $"
+                            + TOKEN_VARIABLE + ".")
     private @Nullable Path tokenFile;
 
     @Option(
@@ -46,7 +48,9 @@ public final class ClientOptions {
 
     public HarborClient connect() throws IOException {
         try {
-            return new HarborClient(nodes(), token(), tls());
+            List<URI> nodes = nodes();
+            String first = token();
+            return new HarborClient(nodes, tokenFile == null ? () -> first : new TokenFile(tokenFile, first), tls());
         } catch (IllegalArgumentException e) {
             throw new UserError(String.valueOf(e.getMessage()), e);
         }

@@ -3,11 +3,14 @@ package harborwatch.cli.access;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import harborwatch.api.access.Role;
+import harborwatch.cli.UserError;
 import harborwatch.client.HarborClient;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URLEncoder;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,13 +31,13 @@ import tools.jackson.databind.json.JsonMapper;
         footer = {
             "",
             "Examples:",
-            "  harbor-watch token issue officer 'Night shift' --data DIR",
+            "  harbor-watch token issue officer 'Night shift' --expires 90d --data DIR",
             "  harbor-watch token issue sensor North --sensor 'radar-n*' --data DIR",
             "  harbor-watch token revoke 3f9a0c41d2e7 --data DIR"
         })
 final class TokenCommand {
     private static final String PATH = "/v1/tokens";
-    private static final String ROW = "%-12s  %-7s  %-20s  %-24s  %s%n";
+    private static final String ROW = "%-12s  %-10s  %-20s  %-20s  %-24s  %s%n";
     private static final int MAY_STILL_WORK = 3;
 
     @Spec
@@ -43,7 +46,7 @@ final class TokenCommand {
 
     @Command(description = "Prints a new token. It cannot be shown again.")
     void issue(
-            @Parameters(paramLabel = "ROLE", description = "sensor, officer, supervisor or admin.") Role role,
+            @Parameters(paramLabel = "ROLE", description = "sensor, officer, supervisor, backup or admin.") Role role,
             @Parameters(paramLabel = "NAME", description = "Who holds it.") String name,
             @Option(
                             names = "--sensor",
@@ -52,11 +55,20 @@ final class TokenCommand {
                                     + " May be repeated. Default: NAME.")
                     @Nullable
                     List<String> sensors,
+            @Option(
+                            names = "--expires",
+                            paramLabel = "AFTER",
+                            description = "How long it works, as in 30m, 12h or 90d. Default: until it is revoked.")
+                    @Nullable
+                    String expires,
             @Mixin ClientOptions cluster)
             throws IOException {
         List<String> names = Objects.requireNonNullElse(sensors, role == Role.SENSOR ? List.of(name) : List.of());
-        byte[] request =
-                JsonMapper.shared().writeValueAsBytes(Map.of("role", role.label(), "name", name, "sensors", names));
+        var fields = new HashMap<String, Object>(Map.of("role", role.label(), "name", name, "sensors", names));
+        if (expires != null) {
+            fields.put("expires_in_s", lifetime(expires).toSeconds());
+        }
+        byte[] request = JsonMapper.shared().writeValueAsBytes(fields);
         try (HarborClient client = cluster.connect()) {
             JsonNode issued = JsonMapper.shared().readTree(client.post(PATH, request));
             spec.commandLine().getErr().println("Issued " + describe(issued) + ".");
@@ -64,19 +76,21 @@ final class TokenCommand {
         }
     }
 
-    @Command(description = "Lists the tokens that are in force.")
+    @Command(description = "Lists the tokens that have not been revoked.")
     void list(@Mixin ClientOptions cluster) throws IOException {
         try (HarborClient client = cluster.connect()) {
             JsonNode tokens = JsonMapper.shared().readTree(client.get(PATH)).path("tokens");
-            PrintWriter out = spec.commandLine().getOut().printf(ROW, "ID", "ROLE", "ISSUED", "NAME", "SENSORS");
+            PrintWriter out =
+                    spec.commandLine().getOut().printf(ROW, "ID", "ROLE", "ISSUED", "EXPIRES", "NAME", "SENSORS");
             for (JsonNode token : tokens) {
                 out.printf(
                         ROW,
                         token.path("id").asString(),
                         token.path("role").asString(),
-                        token.has("issued_at")
-                                ? Instant.ofEpochSecond(token.path("issued_at").asLong() / 1000)
-                                : "-",
+                        time(token.path("issued_at")),
+                        token.path("expires_at").asLong(Long.MAX_VALUE) <= System.currentTimeMillis()
+                                ? "EXPIRED"
+                                : time(token.path("expires_at")),
                         token.path("name").asString(),
                         token.path("sensors")
                                 .valueStream()
@@ -118,6 +132,17 @@ final class TokenCommand {
                     + ". Such a node is down or cut off, and hears of this before it serves again.");
         }
         return 0;
+    }
+
+    private static Duration lifetime(String text) {
+        if (!text.matches("[1-9]\\d{0,8}[smhd]")) {
+            throw new UserError("--expires takes a number and s, m, h or d, as in 90d");
+        }
+        return Duration.parse((text.endsWith("d") ? "P" : "PT") + text);
+    }
+
+    private static String time(JsonNode millis) {
+        return millis.isNumber() ? Instant.ofEpochSecond(millis.asLong() / 1000).toString() : "-";
     }
 
     private static String describe(JsonNode token) {

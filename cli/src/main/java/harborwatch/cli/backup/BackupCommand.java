@@ -16,6 +16,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -32,7 +33,7 @@ import picocli.CommandLine.Spec;
         footer = {
             "",
             "Run again on the same folder, it checks what is there and adds what is new. It exits with 1 if",
-            "something there is damaged that the cluster no longer has."
+            "something there is damaged that the cluster no longer has. A token with the role backup is enough."
         })
 @SuppressWarnings("NullAway.Init") // picocli sets the spec.
 public final class BackupCommand implements Callable<Integer> {
@@ -125,7 +126,15 @@ public final class BackupCommand implements Callable<Integer> {
         out.printf(
                 "Backed up as of %s: %,d items, for which %,.1f MB were copied.%n",
                 Instant.ofEpochMilli(now.time()), items.size(), bytesCopied / 1e6);
-        return damaged == 0 ? 0 : 1;
+        if (damaged > 0) {
+            return 1;
+        }
+        try {
+            client.post("/v1/backup", Replies.JSON.writeValueAsBytes(Map.of("time", now.time())));
+        } catch (IOException e) {
+            out.println("The backup is whole, but the cluster could not note its time: " + e.getMessage());
+        }
+        return 0;
     }
 
     /** False if the item has expired since it was listed. */

@@ -2,6 +2,7 @@ package harborwatch.cli.cluster;
 
 import harborwatch.api.cluster.CellLoads;
 import harborwatch.api.cluster.ClusterStatus;
+import harborwatch.api.history.StorageEndpoint.Storage;
 import harborwatch.api.http.Replies;
 import harborwatch.client.HarborClient;
 import java.io.IOException;
@@ -16,6 +17,10 @@ public record Admin(HarborClient client) implements AutoCloseable {
 
     public ClusterStatus status() throws IOException {
         return Replies.JSON.readValue(client.get("/v1/cluster"), ClusterStatus.class);
+    }
+
+    public Storage storage() throws IOException {
+        return Replies.JSON.readValue(client.get("/v1/storage"), Storage.class);
     }
 
     /** Hottest first. */

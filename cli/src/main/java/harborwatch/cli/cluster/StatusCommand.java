@@ -2,6 +2,7 @@ package harborwatch.cli.cluster;
 
 import harborwatch.api.cluster.CellLoads;
 import harborwatch.api.cluster.ClusterStatus;
+import harborwatch.api.history.StorageEndpoint.Storage;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.Arrays;
@@ -17,7 +18,7 @@ import picocli.CommandLine.Command;
 
 @Command(
         name = "status",
-        description = "Shows the nodes, the shards with their lag, and the hottest cells.",
+        description = "Shows the nodes, the shards with their lag, the hottest cells, and how long history lasts.",
         footer = {"", "Example: harbor-watch status --data coast"})
 final class StatusCommand extends AdminCommand {
     private static final int HOTTEST_CELLS = 5;
@@ -45,6 +46,28 @@ final class StatusCommand extends AdminCommand {
                 nodeOrNone(controller.leader()),
                 nodes(controller.replicas(), controller.movingTo()),
                 controller.balancing() ? "on" : "off");
+        print(out, admin.storage());
+    }
+
+    private static void print(PrintWriter out, Storage storage) {
+        Long lastMs = storage.observationsLastMs();
+        Long backup = storage.lastBackup();
+        out.printf(
+                "history on node %d: observations go back %s, and trails %s; %,.1f GiB of its disk are free%n",
+                storage.node(),
+                span(storage.time() - storage.observationsFrom()),
+                span(storage.time() - storage.trailsFrom()),
+                storage.diskFreeBytes() / (double) (1 << 30));
+        out.println("at this load, observations last "
+                + (lastMs == null ? "for a time that is known after 3 minutes" : "about " + span(lastMs)));
+        out.println("last backup: " + (backup == null ? "none" : span(storage.time() - backup) + " ago"));
+    }
+
+    private static String span(long ms) {
+        double hours = ms / 3.6e6;
+        return hours < 2
+                ? ms / 60_000 + " min"
+                : String.format(Locale.ROOT, hours < 48 ? "%.1f hours" : "%.1f days", hours < 48 ? hours : hours / 24);
     }
 
     private static List<Object> row(ClusterStatus status, ClusterStatus.Node node) {

@@ -220,6 +220,28 @@ final class InterfaceTest {
     }
 
     @Test
+    void theLogSaysWhoReadThePastOrExportedIt() throws Exception {
+        String token = command("token", "issue", "officer", "The \"curious\"", "--expires", "12h")
+                .strip();
+        JsonNode own = JsonMapper.shared()
+                .readTree(call("GET", "/v1/whoami", token, "").body());
+        assertThat(own.path("expires_at").asLong() - System.currentTimeMillis()).isBetween(43_000_000L, 43_200_000L);
+        List<String> paths = List.of("/v1/history?from=0&to=1", "/v1/observations?track=7", "/v1/tracks/" + track);
+        for (String path : paths) {
+            call("GET", path, token, "");
+            call("GET", path, token, "");
+        }
+        call("POST", "/v1/exports?format=csv", token, "");
+
+        String who = "history-access token=" + own.path("id").asString()
+                + " name=\"The \\\"curious\\\"\" from=127.0.0.1 request=\"";
+        String log = Files.readString(folder.path().resolve("node-1.log"));
+        assertThat(log).contains(who + "POST /v1/exports?format=csv");
+        paths.forEach(path -> assertThat(log).containsOnlyOnce(who + "GET " + path));
+        assertThat(call("GET", "/v1/backup", token, "").statusCode()).isEqualTo(403);
+    }
+
+    @Test
     void onlyASupervisorCorrectsATrackAndTheCorrectionIsKeptUnderTheTokensName() throws Exception {
         String supervisor = command("token", "issue", "supervisor", "Day lead").strip();
         String officer = command("token", "issue", "officer", "Day shift").strip();

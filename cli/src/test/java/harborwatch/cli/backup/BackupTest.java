@@ -55,7 +55,21 @@ final class BackupTest {
             try (HarborClient client = cluster.connect()) {
                 startMs = System.currentTimeMillis() - 8_000;
                 report(client, 5);
-                assertThat(run("backup", old, 0)).contains("Backed up");
+                assertThat(execute(0, "status", "--data", old.path().toString()))
+                        .contains("last backup: none");
+                byte[] issued = client.post("/v1/tokens", "{\"name\":\"cron\",\"role\":\"backup\"}".getBytes(UTF_8));
+                Path token = Files.writeString(
+                        work.resolve("token"),
+                        JSON.readTree(issued).required("token").asString());
+                assertThat(execute(
+                                0,
+                                "backup",
+                                "--url=" + old.urls().getFirst(),
+                                "--token-file=" + token,
+                                backup.toString()))
+                        .contains("Backed up");
+                assertThat(execute(0, "status", "--data", old.path().toString()))
+                        .contains("last backup: 0 min ago");
                 client.post(
                         "/v1/names",
                         "{\"names\":[{\"identity\":\"mmsi:240000100\",\"name\":\"ARGO\"}]}".getBytes(UTF_8));
@@ -151,11 +165,15 @@ final class BackupTest {
     }
 
     private static String run(String command, ClusterFolder cluster, Path folder, int status) {
+        return execute(status, command, "--data", cluster.path().toString(), folder.toString());
+    }
+
+    private static String execute(int status, String... arguments) {
         var output = new StringWriter();
         int found = Main.commandLine()
                 .setOut(new PrintWriter(output))
                 .setErr(new PrintWriter(output))
-                .execute(command, "--data", cluster.path().toString(), folder.toString());
+                .execute(arguments);
         assertThat(found).as(output::toString).isEqualTo(status);
         return output.toString();
     }

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
@@ -31,24 +32,34 @@ public final class HarborClient implements AutoCloseable {
 
     /** {@code addresses} are those of one or more nodes, as in {@code http://127.0.0.1:8401}. */
     public HarborClient(List<URI> addresses, String token) {
-        this(addresses, token, HttpClient.newBuilder());
+        this(addresses, () -> token, HttpClient.newBuilder());
     }
 
     /** For a cluster whose certificates the JDK does not trust: see {@link #trusting}. */
     public HarborClient(List<URI> addresses, String token, SSLContext tls) {
+        this(addresses, () -> token, tls);
+    }
+
+    /** For a token that is replaced while the client runs. It is asked for at each request, from any thread. */
+    public HarborClient(List<URI> addresses, Supplier<String> token, SSLContext tls) {
         this(addresses, token, HttpClient.newBuilder().sslContext(tls));
     }
 
-    private HarborClient(List<URI> addresses, String token, HttpClient.Builder builder) {
+    private HarborClient(List<URI> addresses, Supplier<String> token, HttpClient.Builder builder) {
         if (addresses.isEmpty() || !addresses.stream().allMatch(HarborClient::isHttp)) {
             throw new IllegalArgumentException("need addresses such as http://127.0.0.1:8401, not " + addresses);
         }
-        // The JDK's own complaint about a bad header would quote the token.
+        checked(token.get());
+        builder.version(HttpClient.Version.HTTP_1_1).connectTimeout(CONNECT_TIMEOUT);
+        nodes = new Nodes(builder.build(), addresses, () -> checked(token.get()));
+    }
+
+    /** The JDK's own complaint about a bad header would quote the token. */
+    private static String checked(String token) {
         if (!token.strip().matches("\\p{Graph}+")) {
             throw new IllegalArgumentException("a token is one word of letters, digits and punctuation");
         }
-        builder.version(HttpClient.Version.HTTP_1_1).connectTimeout(CONNECT_TIMEOUT);
-        nodes = new Nodes(builder.build(), addresses, token.strip());
+        return token.strip();
     }
 
     /** Trusts the certificates in a PEM file, such as a cluster's own authority, and no others. */

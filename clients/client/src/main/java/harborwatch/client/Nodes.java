@@ -26,6 +26,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes that a client knows, and which of them have failed it. Thread-safe. */
@@ -41,7 +42,7 @@ final class Nodes {
     record Endless(ImpatientStream wire, InputStream body) {}
 
     private final HttpClient http;
-    private final String token;
+    private final Supplier<String> token;
     /** Under overload a node shares its intake between senders, and tells them apart by this. */
     private final String agent = "harbor-watch-client/" + UUID.randomUUID();
 
@@ -55,6 +56,10 @@ final class Nodes {
     private Set<URI> listed = new HashSet<>();
 
     Nodes(HttpClient http, List<URI> addresses, String token) {
+        this(http, addresses, () -> token);
+    }
+
+    Nodes(HttpClient http, List<URI> addresses, Supplier<String> token) {
         this.http = http;
         this.token = token;
         known = new CopyOnWriteArrayList<>(addresses);
@@ -66,7 +71,7 @@ final class Nodes {
 
     HttpRequest.Builder request(URI node, String pathAndQuery) {
         return HttpRequest.newBuilder(node.resolve(pathAndQuery))
-                .header("Authorization", "Bearer " + token)
+                .header("Authorization", "Bearer " + token.get())
                 .header("User-Agent", agent);
     }
 

@@ -38,6 +38,8 @@ class AccessTest {
         String sensor = tokenOf(server.issue("{\"name\":\"n\",\"role\":\"sensor\",\"sensors\":[\"r\"]}"));
         assertThat(writeReadManage(sensor)).containsExactly(200, 403, 403);
         assertThat(writeReadManage(tokenOf(server.issue(OFFICER)))).containsExactly(403, 200, 403);
+        assertThat(writeReadManage(tokenOf(server.issue("{\"name\":\"n\",\"role\":\"backup\"}"))))
+                .containsExactly(403, 403, 403);
         assertThat(writeReadManage(ADMIN)).containsExactly(200, 200, 200);
         assertThat(writeReadManage("hw_guess")).containsExactly(401, 401, 401);
     }
@@ -53,6 +55,21 @@ class AccessTest {
                         "/v1/whoami",
                         server.node.table("tokens").keySet().iterator().next()))
                 .isEqualTo(401);
+    }
+
+    @Test
+    void aTokenStopsWorkingWhenItExpires() throws InterruptedException {
+        JsonNode brief = server.issue(OFFICER.replace("}", ",\"expires_in_s\":1}"));
+        assertThat(status("/v1/whoami", tokenOf(server.issue(OFFICER.replace("}", ",\"expires_in_s\":600}")))))
+                .isEqualTo(200);
+        assertThat(server.issue(OFFICER.replace("}", ",\"expires_in_s\":\"1d\"}"))
+                        .toString())
+                .contains("whole number");
+        Thread.sleep(Math.max(0, brief.required("expires_at").asLong() + 1 - System.currentTimeMillis()));
+
+        HttpResponse<String> refusal = server.send(server.request("/v1/stream", tokenOf(brief)));
+        assertThat(refusal.statusCode()).isEqualTo(401);
+        assertThat(refusal.body()).contains("expired at");
     }
 
     @Test

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * One shard's answer to a {@link Question}.
@@ -14,7 +15,14 @@ import java.util.List;
  * @param droppedBefore it may have dropped updates from before this time
  * @param coveredTo the last time that the answer covers: less than was asked if it was cut short
  */
-record Answer(long oldest, long droppedBefore, long logTime, long coveredTo, List<Chunk> chunks, LongList merged) {
+record Answer(
+        long oldest,
+        long droppedBefore,
+        long logTime,
+        long coveredTo,
+        List<Chunk> chunks,
+        LongList merged,
+        List<Distress> distress) {
     private static final int VERSION = 1;
 
     ByteBuffer encode() {
@@ -25,6 +33,8 @@ record Answer(long oldest, long droppedBefore, long logTime, long coveredTo, Lis
                 .putLong(logTime)
                 .putLong(coveredTo);
         Chunk.write(out, chunks);
+        out.putVarint(distress.size());
+        distress.forEach(each -> each.write(out));
         out.putVarint(merged.size()).putLongs(merged.toLongArray(), merged.size());
         return out.view();
     }
@@ -37,7 +47,8 @@ record Answer(long oldest, long droppedBefore, long logTime, long coveredTo, Lis
                 in.getLong(),
                 in.getLong(),
                 Chunk.read(in, id -> true),
-                new LongArrayList());
+                new LongArrayList(),
+                Stream.generate(() -> Distress.read(in)).limit(in.getCount()).toList());
         for (int left = in.getCount(); left > 0; left--) {
             answer.merged.add(in.getLong());
         }

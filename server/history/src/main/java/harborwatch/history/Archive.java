@@ -123,6 +123,15 @@ final class Archive {
         bytesByMinute.forEach((minute, size) -> bytesByEra.merge(Keys.eraOfMinute(minute), size, Long::sum));
     }
 
+    /** The size of the largest minute since a time, for one millisecond. The first after a start is only part of one. */
+    double bytesPerMs(long since) {
+        return bytesByMinute.tailMap(Minute.of(since)).values().stream()
+                        .mapToDouble(size -> size)
+                        .max()
+                        .orElse(0)
+                / Minute.LENGTH_MS;
+    }
+
     /** Or {@link Long#MAX_VALUE}. */
     long oldestMinute() {
         Map.Entry<Long, Long> first = bytesByMinute.firstEntry();

@@ -8,6 +8,7 @@ import harborwatch.stream.cluster.Directory;
 import harborwatch.stream.cluster.Peers;
 import harborwatch.stream.log.KeyValueStore;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,6 +25,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node's part in history: it records that of its replicas, answers other nodes from it, and gathers trails and
@@ -34,8 +36,7 @@ public final class History implements AutoCloseable {
     private static final int READER_THREADS = 2;
     private static final int WAITING_READS = 4_096;
 
-    /** Observations give way to trails, down to this share of the budget. Else old trails would leave them no room. */
-    private static final double OBSERVATIONS_LEAST_SHARE = 0.25;
+    private static final long RECENT_MS = 10 * Minute.LENGTH_MS;
 
     private final Peers peers;
     private final Directory directory;
@@ -95,6 +96,39 @@ public final class History implements AutoCloseable {
         return trailBytes() + observationBytes();
     }
 
+    /**
+     * How far back all of this node's replicas reach.
+     *
+     * @param observationsLastMs how long observations will be kept if the load stays as it is; null in its first minutes
+     */
+    public record Reach(
+            long observationsFrom,
+            long trailsFrom,
+            @Nullable Long observationsLastMs) {}
+
+    public Reach reach(long now) {
+        long observationsFrom = now;
+        long trailsFrom = now;
+        double observationRate = 0;
+        double trailRate = 0;
+        long droppedBefore = 0;
+        for (ShardHistory history : hosted.values()) {
+            observationsFrom = Math.min(observationsFrom, history.observations.keptFrom(now));
+            droppedBefore = Math.max(droppedBefore, history.observations.completeFrom());
+            trailsFrom =
+                    Math.min(trailsFrom, Math.min(history.archive.oldestMinute(), Minute.of(now)) * Minute.LENGTH_MS);
+            observationRate += history.observations.bytesPerMs(now - RECENT_MS, now);
+            trailRate += history.archive.bytesPerMs(now - RECENT_MS);
+        }
+        observationsFrom = Math.max(observationsFrom, Math.min(droppedBefore, now));
+        // Trails are measured once a whole minute of them is stored.
+        boolean isEarly = observationRate > 0 && now - observationsFrom < 3 * Minute.LENGTH_MS;
+        return new Reach(
+                observationsFrom,
+                trailsFrom,
+                isEarly ? null : retention.observationsLastMs(observationRate, trailRate));
+    }
+
     /** A track's observations include those of the tracks merged into it. */
     public CompletableFuture<ObservationPage> observations(ObservationQuery query) {
         return CompletableFuture.supplyAsync(
@@ -106,9 +140,14 @@ public final class History implements AutoCloseable {
         return search(shards -> new TrailSearch(shards, id).find(from, to));
     }
 
-    /** The newest updates of the last tracks that had one of some identities, the latest first. */
-    public CompletableFuture<List<Chunk>> tracksOf(List<String> identities, int limit) {
-        return search(shards -> new NewestUpdates(shards).ofIdentities(identities, limit));
+    /** The newest updates of the last tracks that had one of some identities, the latest first, and of a track by its id. */
+    public CompletableFuture<List<Chunk>> tracksOf(List<String> identities, OptionalLong id, int limit) {
+        return search(shards -> {
+            var newest = new NewestUpdates(shards);
+            var found = new ArrayList<>(newest.ofIdentities(identities, limit));
+            id.ifPresent(wanted -> newest.of(wanted).ifPresent(found::addFirst));
+            return found;
+        });
     }
 
     /** Both times are included. If there are identities, only points that have one of them are given. */
@@ -125,7 +164,8 @@ public final class History implements AutoCloseable {
                     coveredTo,
                     paths.joined().stream()
                             .filter(track -> wasThere(track, from, coveredTo))
-                            .toList());
+                            .toList(),
+                    Distress.join(answers.stream().flatMap(answer -> answer.distress().stream())));
         });
     }
 
@@ -190,7 +230,7 @@ public final class History implements AutoCloseable {
 
     private long roomForTrails() {
         return retention.maxBytes()
-                - Math.min(observationBytes(), (long) (OBSERVATIONS_LEAST_SHARE * retention.maxBytes()));
+                - Math.min(observationBytes(), (long) (Retention.OBSERVATIONS_LEAST_SHARE * retention.maxBytes()));
     }
 
     /** The segments of observations from this time on fit into what the trails leave. */

@@ -36,6 +36,7 @@ final class ShardReader {
     private final ShardHistory history;
     private final ShardHistory.View view;
     private final LongList merged = new LongArrayList();
+    private final List<Distress> distress = new ArrayList<>();
     private final Map<Integer, LongSet> identifiedByEra = new HashMap<>();
     private int blocksRead;
 
@@ -196,7 +197,7 @@ final class ShardReader {
     }
 
     /** A chunk with no points here can still say that its track has ended or is hidden. */
-    private static void collect(Chunk chunk, Question.Area question, Paths paths) {
+    private void collect(Chunk chunk, Question.Area question, Paths paths) {
         var inside = new ArrayList<Point>();
         for (Point point : chunk.points()) {
             if (isWanted(question, point.latE6() * 10, point.lonE6() * 10, point.identity())) {
@@ -207,6 +208,7 @@ final class ShardReader {
                 || paths.has(chunk.id())
                 || isWanted(question, chunk.last().latE7(0), chunk.last().lonE7(0), chunk.identity())) {
             paths.add(chunk.with(inside, List.of()));
+            Distress.of(chunk).ifPresent(distress::add);
         }
     }
 
@@ -224,6 +226,6 @@ final class ShardReader {
         long oldest = Math.min(history.archive.oldestMinute(), view.lastArchivedMinute() + 1) * Minute.LENGTH_MS;
         // A horizon that a wrong clock left in the future says nothing about the present's updates.
         long droppedBefore = history.archive.droppedBefore() > view.logTime() ? 0 : history.archive.droppedBefore();
-        return new Answer(oldest, droppedBefore, view.logTime(), coveredTo, paths.joined(), merged);
+        return new Answer(oldest, droppedBefore, view.logTime(), coveredTo, paths.joined(), merged, distress);
     }
 }

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.tuple;
 import com.google.common.collect.Range;
 import com.google.common.primitives.Ints;
 import harborwatch.model.Bbox;
+import harborwatch.model.Condition;
 import harborwatch.model.Degrees;
+import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Status;
@@ -130,6 +132,32 @@ class HistoryTest {
     }
 
     @Test
+    void playbackHasAnEmergencyThatWasOverBeforeItsEnd() {
+        run(300, now -> {
+            int row = sail(0, 7, now);
+            node.shards
+                    .get(0)
+                    .updates
+                    .setCondition(
+                            row,
+                            Condition.with(
+                                    Condition.NONE, now >= 70 && now < 190 ? Emergency.DISTRESS : Emergency.NONE));
+        });
+
+        assertThat(playback(Bbox.WORLD, 0, 300, 1_000).distress())
+                .isEqualTo(Map.of(7L, List.of(new Distress(7, Emergency.DISTRESS, START + 60_000, START + 179_000))));
+    }
+
+    @Test
+    void observationsLastAsLongAsWhatFullGrownTrailsLeaveThem() {
+        var retention = new Retention(Duration.ofSeconds(1), 10_000);
+
+        assertThat(retention.observationsLastMs(0, 0)).isEqualTo(1_000);
+        assertThat(retention.observationsLastMs(100, 2)).isEqualTo(80);
+        assertThat(retention.observationsLastMs(100, 50)).isEqualTo(25);
+    }
+
+    @Test
     void aShipAtAnchorIsThinnedAndPredictionsAreLeftOut() {
         run(60, now -> update(0, 7, Status.LIVE, now, 23, 0));
         run(60, now -> update(0, 7, Status.LIVE, now, 24, TrackRows.FLAG_COASTING));
@@ -220,11 +248,19 @@ class HistoryTest {
         for (int wait : List.of(1, 3600)) {
             run(wait, now -> {});
             for (String identity : List.of("uas:one", "mmsi:240000123")) {
-                assertThat(node.history.tracksOf(List.of(identity), 10).join())
+                assertThat(node.history
+                                .tracksOf(List.of(identity), OptionalLong.empty(), 10)
+                                .join())
                         .extracting(Chunk::id, Chunk::version)
                         .containsExactly(tuple(7L, 91L));
             }
-            assertThat(node.history.tracksOf(List.of("uas:other"), 10).join()).isEmpty();
+            assertThat(node.history.tracksOf(List.of(), OptionalLong.of(7), 10).join())
+                    .extracting(Chunk::version)
+                    .containsExactly(91L);
+            assertThat(node.history
+                            .tracksOf(List.of("uas:other"), OptionalLong.empty(), 10)
+                            .join())
+                    .isEmpty();
             assertThat(trail(7).orElseThrow().track().points()).allSatisfy(point -> {
                 long at = (point.time() - START) / 1000;
                 assertThat(point.identity()).isEqualTo(at < 10 ? null : at < 30 ? "uas:one" : "mmsi:240000123");

@@ -1,11 +1,14 @@
 package harborwatch.model;
 
+import java.text.Normalizer;
 import java.util.List;
 import java.util.Locale;
+import java.util.OptionalLong;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Finds tracks by name, callsign, identity or id, in any case. */
+/** Finds tracks by name, callsign, identity or id, whatever the case, accents and spacing. */
 public final class SearchText {
     /** The best first. */
     public enum Match {
@@ -22,21 +25,34 @@ public final class SearchText {
     /** The console labels a nameless track with this many of its id's last digits. */
     private static final int LABEL_DIGITS = 7;
 
+    private static final Pattern SPACES = Pattern.compile("[\\s\\p{Z}]+");
+    private static final Pattern ACCENTS = Pattern.compile("\\p{M}");
+    private static final Pattern SCHEME = Pattern.compile("(?i)^(mmsi|icao)(?: ?: ?| |(?=\\d))(?=[\\p{XDigit} ]+$)");
+
+    private final String typed;
     private final String wanted;
+    /** The text as an identity is written: "MMSI 240 000 327" is "mmsi:240000327". */
+    private final String code;
 
     public SearchText(String text) {
-        wanted = text.strip();
+        typed = text.strip();
+        wanted = plain(text).strip();
+        String joined = SCHEME.matcher(wanted).replaceFirst("$1:");
+        code = joined.matches("(?i)((mmsi|icao):[\\p{XDigit} ]+|[\\d ]+)")
+                ? joined.replace(" ", "").toLowerCase(Locale.ROOT)
+                : wanted;
     }
 
     public Match match(TrackRows rows, int row, @Nullable Name name) {
         // Most ids hold any few digits somewhere, which would bury the other matches.
         String id = TrackRows.idText(rows.id(row));
-        Match best = match(id) == Match.PART && !(wanted.length() >= LABEL_DIGITS && id.endsWith(wanted))
+        Match best = match(id, wanted) == Match.PART && !(wanted.length() >= LABEL_DIGITS && id.endsWith(wanted))
                 ? Match.NONE
-                : match(id);
+                : match(id, wanted);
         String identity = Identity.text(rows.identity(row), rows.identityText(row));
         if (identity != null) {
-            best = best.or(match(identity)).or(match(identity.substring(identity.indexOf(':') + 1)));
+            String whole = plain(identity);
+            best = best.or(match(whole, code)).or(match(whole.substring(whole.indexOf(':') + 1), code));
         }
         return name == null ? best : best.or(match(name));
     }
@@ -47,15 +63,37 @@ public final class SearchText {
 
     /** The identities that the text could be, whole or without their scheme. */
     public List<String> asIdentities() {
-        String lowerCase = wanted.toLowerCase(Locale.ROOT);
-        Stream<String> spellings = wanted.contains(":")
-                ? Stream.of(wanted, lowerCase)
-                : Stream.of(wanted, "mmsi:" + wanted, "icao:" + lowerCase, "uas:" + wanted);
+        String lowerCase = code.toLowerCase(Locale.ROOT);
+        Stream<String> spellings = code.contains(":")
+                ? Stream.of(typed, lowerCase)
+                : Stream.of(typed, "mmsi:" + code, "icao:" + lowerCase, "uas:" + typed);
         return spellings.distinct().toList();
     }
 
+    /** The track that the text could name in full. */
+    public OptionalLong asTrackId() {
+        return wanted.matches("\\p{XDigit}{1,16}") ? OptionalLong.of(TrackRows.parseId(wanted)) : OptionalLong.empty();
+    }
+
     private Match match(@Nullable String text) {
-        for (int at = 0; text != null && at + wanted.length() <= text.length(); at++) {
+        return text == null ? Match.NONE : match(plain(text), wanted);
+    }
+
+    /** Without accents, and with single spaces. Nearly all names are so already, and each search looks at them all. */
+    private static String plain(String text) {
+        for (int at = 0; at < text.length(); at++) {
+            char each = text.charAt(at);
+            if (each < ' ' || each > '~' || text.startsWith("  ", at)) {
+                String bare = ACCENTS.matcher(Normalizer.normalize(text, Normalizer.Form.NFD))
+                        .replaceAll("");
+                return SPACES.matcher(bare).replaceAll(" ");
+            }
+        }
+        return text;
+    }
+
+    private static Match match(String text, String wanted) {
+        for (int at = 0; !wanted.isEmpty() && at + wanted.length() <= text.length(); at++) {
             if (text.regionMatches(true, at, wanted, 0, wanted.length())) {
                 return at > 0 ? Match.PART : text.length() == wanted.length() ? Match.WHOLE : Match.PREFIX;
             }

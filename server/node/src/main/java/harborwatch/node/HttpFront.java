@@ -9,6 +9,7 @@ import harborwatch.api.cluster.MapEndpoints;
 import harborwatch.api.history.BackupEndpoints;
 import harborwatch.api.history.HistoryEndpoints;
 import harborwatch.api.history.ObservationEndpoints;
+import harborwatch.api.history.StorageEndpoint;
 import harborwatch.api.http.ApiConfig;
 import harborwatch.api.http.ApiServer;
 import harborwatch.api.http.Endpoints;
@@ -82,8 +83,7 @@ final class HttpFront implements AutoCloseable {
                         metrics),
                 new PictureEndpoints(data.picture()),
                 new SearchEndpoint(data.picture(), data.history()::tracksOf, data.names()),
-                new BackupEndpoints(
-                        config.clusterId(), data.backups(), cluster.controller(), tokens, InstantSource.system()),
+                new StorageEndpoint(cluster.self(), config.data(), data.history(), cluster.controller(), metrics),
                 new BackupEndpoints(
                         config.clusterId(), data.backups(), cluster.controller(), tokens, InstantSource.system()),
                 new ObservationEndpoints(data.history()),
@@ -114,12 +114,13 @@ final class HttpFront implements AutoCloseable {
         var api = new ApiConfig(
                 address.host(), address.port(), ClientPortTls.of(config, vertx), this::nodeUrls, tileOrigins, limits);
         var _ = ApiServer.start(vertx, api, tokens, metrics, endpoints);
-        vertx.setPeriodic(SensorEndpoints.WATCH_MS, _ -> sensors.watch(isLowestNodeUp()));
+        vertx.setPeriodic(SensorEndpoints.WATCH_MS, _ -> sensors.watch(lowerNodesUp()));
     }
 
-    private boolean isLowestNodeUp() {
+    private long lowerNodesUp() {
         return cluster.topology().members().keySet().stream()
-                .noneMatch(node -> node < cluster.self() && cluster.isUp(node));
+                .filter(node -> node < cluster.self() && cluster.isUp(node))
+                .count();
     }
 
     @Override

@@ -8,6 +8,9 @@ public enum Access {
     /** For those who may read. It tells of the cluster and not of the picture. */
     STATUS,
     READ,
+    /** For the same, to read the past. */
+    HISTORY,
+    BACKUP,
     WRITE,
     CORRECT,
     MANAGE;
@@ -15,7 +18,8 @@ public enum Access {
     public boolean allows(Role role) {
         return switch (this) {
             case PUBLIC, ANY_TOKEN -> true;
-            case STATUS, READ -> role != Role.SENSOR;
+            case STATUS, READ, HISTORY -> role == Role.OFFICER || role == Role.SUPERVISOR || role == Role.ADMIN;
+            case BACKUP -> role == Role.BACKUP || role == Role.ADMIN;
             case WRITE -> role == Role.SENSOR || role == Role.ADMIN;
             case CORRECT -> role == Role.SUPERVISOR || role == Role.ADMIN;
             case MANAGE -> role == Role.ADMIN;
@@ -24,6 +28,11 @@ public enum Access {
 
     /** A node that is cut off cannot know of revocations, but must still let people find out what is wrong. */
     public boolean needsFreshTokens() {
-        return this == READ || this == WRITE || this == CORRECT || this == MANAGE;
+        return this != PUBLIC && this != ANY_TOKEN && this != STATUS;
+    }
+
+    /** Whether the node's log says who asked for what. */
+    public boolean isAudited() {
+        return this == HISTORY || this == BACKUP;
     }
 }

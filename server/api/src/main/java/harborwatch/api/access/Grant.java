@@ -11,10 +11,23 @@ import java.util.List;
  *
  * @param hash the token's SHA-256, in hex
  * @param sensors the names that a sensor token writes under; one that ends in {@code *} is a prefix
+ * @param expiresAt the first moment at which it no longer works, or {@link #NEVER}
  */
-public record Grant(String hash, String name, Role role, List<String> sensors, long issuedAt) {
-    private static final int VERSION = 1;
+public record Grant(String hash, String name, Role role, List<String> sensors, long issuedAt, long expiresAt) {
+    public static final long NEVER = Long.MAX_VALUE;
+
+    /** Version 1 has no expiry. */
+    private static final int VERSION = 2;
+
     private static final int ID_LENGTH = 12;
+
+    public Grant(String hash, String name, Role role, List<String> sensors, long issuedAt) {
+        this(hash, name, role, sensors, issuedAt, NEVER);
+    }
+
+    public boolean hasExpired() {
+        return System.currentTimeMillis() >= expiresAt;
+    }
 
     /** Names the token in lists and logs, and is of no use as a credential. */
     public String id() {
@@ -29,11 +42,12 @@ public record Grant(String hash, String name, Role role, List<String> sensors, l
         var out = new ByteWriter().putByte(VERSION).putString(name).putString(role.label());
         out.putLong(issuedAt).putVarint(sensors.size());
         sensors.forEach(out::putString);
-        return Base64.getEncoder().encodeToString(out.toBytes());
+        return Base64.getEncoder().encodeToString(out.putLong(expiresAt).toBytes());
     }
 
     static Grant decode(String hash, String encoded) {
-        var in = new ByteReader(Base64.getDecoder().decode(encoded)).expectVersion("a token's grant", VERSION);
+        var in = new ByteReader(Base64.getDecoder().decode(encoded));
+        int version = in.getVersion("a token's grant", VERSION);
         String name = in.getString();
         Role role = Role.parse(in.getString());
         long issuedAt = in.getLong();
@@ -41,7 +55,7 @@ public record Grant(String hash, String name, Role role, List<String> sensors, l
         for (int left = in.getCount(); left > 0; left--) {
             sensors.add(in.getString());
         }
-        return new Grant(hash, name, role, sensors, issuedAt);
+        return new Grant(hash, name, role, sensors, issuedAt, version == 1 ? NEVER : in.getLong());
     }
 
     private static boolean matches(String pattern, String sensor) {

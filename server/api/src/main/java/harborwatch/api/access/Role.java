@@ -11,6 +11,8 @@ public enum Role {
     OFFICER,
     /** Reads, and corrects tracks. */
     SUPERVISOR,
+    /** Copies the stored data, and nothing else. */
+    BACKUP,
     /** Does everything. */
     ADMIN;
 
@@ -25,6 +27,6 @@ public enum Role {
                 return role;
             }
         }
-        throw new FormatException("role must be sensor, officer, supervisor or admin");
+        throw new FormatException("role must be sensor, officer, supervisor, backup or admin");
     }
 }

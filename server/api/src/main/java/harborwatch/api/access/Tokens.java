@@ -52,7 +52,7 @@ public final class Tokens {
         return freshness;
     }
 
-    /** Cheaper than {@link #withHash}. */
+    /** Whether it was issued and not revoked. Cheaper than {@link #withHash}. */
     public boolean isValid(String hash) {
         return hash.equals(founder.hash())
                 ? !registry.table(REVOKED_FOUNDERS).containsKey(hash)
@@ -68,7 +68,7 @@ public final class Tokens {
         return encoded == null ? null : Grant.decode(hash, encoded);
     }
 
-    /** Oldest first. */
+    /** Oldest first, with those that have expired. */
     public List<Grant> all() {
         return Stream.concat(Stream.of(founder.hash()), registry.table(TABLE).keySet().stream())
                 .flatMap(hash -> Stream.ofNullable(withHash(hash)))

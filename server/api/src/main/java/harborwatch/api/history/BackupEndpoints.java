@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,6 +45,9 @@ public final class BackupEndpoints implements Endpoints {
     private static final String RESTORE = "restore";
     private static final String BACKUP = "backup";
 
+    private static final String LAST_BACKUP = "last-backup";
+    private static final String TIME = "time";
+
     private final String cluster;
     private final Backups backups;
     private final Registry registry;
@@ -63,15 +67,15 @@ public final class BackupEndpoints implements Endpoints {
 
     @Override
     public void addTo(Routes routes) {
-        routes.get("/v1/backup", Access.MANAGE, this::list);
-        routes.get("/v1/backup/:item", Access.MANAGE, this::read);
+        routes.get("/v1/backup", Access.BACKUP, this::list);
+        routes.post("/v1/backup", Access.BACKUP, this::noteDone);
+        routes.get("/v1/backup/:item", Access.BACKUP, this::read);
         routes.post("/v1/restore", Access.MANAGE, this::begin);
         routes.post("/v1/restore/:item", Access.MANAGE, MAX_PART_BYTES, this::load);
         routes.delete("/v1/restore", Access.MANAGE, this::finish);
     }
 
     private void list(RoutingContext request) {
-        LOG.info("backup-listed by={}", Routes.caller(request).id());
         long now = clock.millis();
         Replies.bounded(
                 request,
@@ -86,6 +90,20 @@ public final class BackupEndpoints implements Endpoints {
                     }
                     return Replies.JSON.writeValueAsBytes(new Listing(cluster, now, stored.completeFrom(), items));
                 }));
+    }
+
+    private void noteDone(RoutingContext request) {
+        long time = Params.jsonBody(request).path(TIME).asLong(0);
+        if (time <= 0) {
+            throw new ApiException(400, "time must be that of the listing which was copied");
+        }
+        answerWhen(request, registry.update(LAST_BACKUP, Map.of(TIME, "" + Math.min(time, clock.millis())), Set.of()));
+    }
+
+    /** The moment as of which the last whole backup was made, or null if there was none. */
+    static @Nullable Long lastBackup(Registry registry) {
+        String time = registry.table(LAST_BACKUP).get(TIME);
+        return time == null ? null : Long.valueOf(time);
     }
 
     private void read(RoutingContext request) {

@@ -16,6 +16,7 @@ import io.vertx.ext.web.RoutingContext;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
 
@@ -42,8 +43,10 @@ public final class HistoryEndpoints implements Endpoints {
 
     @Override
     public void addTo(Routes routes) {
-        routes.get("/v1/tracks/:id", Access.READ, this::trail);
-        routes.get("/v1/history", Access.READ, this::playback);
+        routes.get("/v1/tracks/:id", Access.HISTORY, this::trail);
+        routes.get("/v1/history", Access.HISTORY, this::playback);
+        // The console writes an export from what it has loaded, and says so here, for the node's log alone.
+        routes.post("/v1/exports", Access.HISTORY, request -> Replies.json(request, Map.of()));
     }
 
     private void trail(RoutingContext request) {

@@ -4,6 +4,7 @@ import static harborwatch.model.JsonBytes.literal;
 
 import harborwatch.api.http.Replies;
 import harborwatch.history.Chunk;
+import harborwatch.history.Distress;
 import harborwatch.history.Playback;
 import harborwatch.history.Point;
 import harborwatch.history.Trail;
@@ -26,6 +27,8 @@ final class HistoryJson {
 
     /** The points from one time to another, both included, had this identity. */
     private record Spell(String identity, long from, long to) {}
+
+    private record Signal(String emergency, long from, long to) {}
 
     private final Names names;
 
@@ -62,6 +65,7 @@ final class HistoryJson {
             openTrack(i == 0 ? out : out.put(','), track);
             List<Point> points = track.points();
             writeIdentities(out, points);
+            writeEmergencies(out, playback.distress().getOrDefault(track.id(), List.of()));
             if (points.getFirst().time() < from) {
                 writePoint(out.put(BEFORE), points.getFirst());
                 points = points.subList(1, points.size());
@@ -99,6 +103,15 @@ final class HistoryJson {
             previous = identity;
         }
         out.put(IDENTITIES).put(Replies.JSON.writeValueAsBytes(spells));
+    }
+
+    private static void writeEmergencies(JsonBytes out, List<Distress> spells) {
+        if (!spells.isEmpty()) {
+            List<Signal> signals = spells.stream()
+                    .map(spell -> new Signal(spell.emergency().label(), spell.from(), spell.to()))
+                    .toList();
+            out.put(literal(",\"emergencies\":")).put(Replies.JSON.writeValueAsBytes(signals));
+        }
     }
 
     private static void writePoints(JsonBytes out, List<Point> points) {

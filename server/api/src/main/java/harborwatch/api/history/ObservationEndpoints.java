@@ -39,7 +39,7 @@ public final class ObservationEndpoints implements Endpoints {
 
     @Override
     public void addTo(Routes routes) {
-        routes.get("/v1/observations", Access.READ, this::read);
+        routes.get("/v1/observations", Access.HISTORY, this::read);
     }
 
     private void read(RoutingContext request) {

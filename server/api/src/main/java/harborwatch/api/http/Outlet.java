@@ -1,6 +1,7 @@
 package harborwatch.api.http;
 
 import harborwatch.api.access.Freshness;
+import harborwatch.api.access.Grant;
 import harborwatch.api.access.Tokens;
 import io.vertx.ext.web.RoutingContext;
 import java.util.ArrayDeque;
@@ -15,14 +16,14 @@ public final class Outlet {
 
     private final RoutingContext request;
     private final Tokens tokens;
-    private final String tokenHash;
+    private final Grant caller;
     private final Deque<Runnable> held = new ArrayDeque<>();
     private boolean isShut;
 
     Outlet(RoutingContext request, Tokens tokens) {
         this.request = request;
         this.tokens = tokens;
-        tokenHash = Routes.caller(request).hash();
+        caller = Routes.caller(request);
         request.addEndHandler(_ -> shut());
     }
 
@@ -43,8 +44,8 @@ public final class Outlet {
         // In this order, since a node goes from cut off, through catching up, to knowing.
         Freshness freshness = tokens.freshness();
         boolean isStale = freshness.isCutOff() || freshness.catchingUpForMs() > 0;
-        if (!tokens.isValid(tokenHash)) {
-            fail(new ApiException(401, "the token has been revoked"));
+        if (!tokens.isValid(caller.hash()) || caller.hasExpired()) {
+            fail(new ApiException(401, "the token has expired, or has been revoked"));
         } else if (!isStale) {
             while (!held.isEmpty()) {
                 held.remove().run();

@@ -25,6 +25,7 @@ public final class Routes {
     private final Router router;
     private final TokenCheck check;
     private final Subscriptions subscriptions;
+    private final Audit audit = new Audit();
     private final List<OpenApi.Route> added = new ArrayList<>();
     private final Supplier<byte[]> description = Suppliers.memoize(() -> OpenApi.describe(added));
 
@@ -108,6 +109,9 @@ public final class Routes {
             route.handler(check::awaitTokens)
                     .handler(request -> request.put(CALLER, check.authorise(request, access))
                             .next());
+        }
+        if (access.isAudited()) {
+            route.handler(audit::record);
         }
         return route.handler(handler);
     }

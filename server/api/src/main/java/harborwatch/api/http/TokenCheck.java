@@ -5,6 +5,7 @@ import harborwatch.api.access.Grant;
 import harborwatch.api.access.Tokens;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.ext.web.RoutingContext;
+import java.time.Instant;
 import java.util.Objects;
 
 /** Decides whether a request's token lets it in. */
@@ -50,6 +51,9 @@ final class TokenCheck {
                 tokens.withHash(Tokens.hash(header.substring(SCHEME.length()).strip()));
         if (grant == null) {
             throw new ApiException(401, "the token is unknown, or has been revoked");
+        }
+        if (grant.hasExpired()) {
+            throw new ApiException(401, "the token expired at " + Instant.ofEpochMilli(grant.expiresAt()));
         }
         if (!access.allows(grant.role())) {
             throw new ApiException(403, "a token with the role " + grant.role().label() + " may not do this");

@@ -26,6 +26,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -46,7 +47,7 @@ public final class SearchEndpoint implements Endpoints {
 
     /** {@link harborwatch.history.History#tracksOf}. */
     public interface PastTracks {
-        CompletableFuture<List<Chunk>> of(List<String> identities, int limit);
+        CompletableFuture<List<Chunk>> of(List<String> identities, OptionalLong id, int limit);
     }
 
     private record Hit(Match match, Consumer<JsonBytes> openObject) {}
@@ -64,7 +65,7 @@ public final class SearchEndpoint implements Endpoints {
 
     @Override
     public void addTo(Routes routes) {
-        routes.get("/v1/search", Access.READ, this::search);
+        routes.get("/v1/search", Access.HISTORY, this::search);
     }
 
     private void search(RoutingContext request) {
@@ -92,6 +93,7 @@ public final class SearchEndpoint implements Endpoints {
                         Stream.concat(text.asIdentities().stream(), named.stream())
                                 .distinct()
                                 .toList(),
+                        text.asTrackId(),
                         Math.min(limit, MAX_PAST_MATCHES)))
                 .whenComplete((_, _) -> searches.release())
                 .handle((tracks, _) -> Optional.ofNullable(tracks))
@@ -111,7 +113,9 @@ public final class SearchEndpoint implements Endpoints {
         for (Chunk track : past.orElse(List.of())) {
             TrackRows last = track.last();
             // A merged track is the only way to its identity if the survivor has another.
-            boolean addsSomething = identities.add(last.identity(0)) || last.status(0) != Status.MERGED;
+            boolean addsSomething = identities.add(last.identity(0))
+                    || last.status(0) != Status.MERGED
+                    || text.asTrackId().equals(OptionalLong.of(track.id()));
             if (!last.isOnScreen(0) && addsSomething && listed.add(track.id())) {
                 Name name = names.find(last.identity(0));
                 hits.add(new Hit(

@@ -83,10 +83,16 @@ public final class SensorEndpoints implements Endpoints {
                 .register(metrics);
     }
 
-    /** Learns habits and refreshes the metric. One node of the cluster should be the watcher. */
-    public void watch(boolean isWatcher) {
-        if (!isWatcher) {
+    /**
+     * The lowest node that is up learns habits and refreshes the metric. The next one listens too, so that two nodes know
+     * when each sensor was last heard.
+     */
+    public void watch(long lowerNodesUp) {
+        if (lowerNodesUp > 0) {
             watched = List.of();
+            if (lowerNodesUp == 1) {
+                var _ = shared();
+            }
             return;
         }
         // What fails here is tried again at the next call.
@@ -169,8 +175,11 @@ public final class SensorEndpoints implements Endpoints {
         long now = ledger.now();
         Map<String, SensorHabits> known = memory.habits(now);
         Set<String> muted = registry.table(MUTED).keySet();
-        known.forEach((sensor, habits) ->
-                tallies.computeIfAbsent(sensor, _ -> new SensorTally()).onHeardBefore(habits.lastHeard()));
+        known.forEach((sensor, habits) -> {
+            SensorTally tally = tallies.computeIfAbsent(sensor, _ -> new SensorTally());
+            tally.onHeardBefore(habits.lastHeard());
+            ledger.onHeardElsewhere(sensor, tally.lastHeard());
+        });
         muted.forEach(sensor -> tallies.putIfAbsent(sensor, new SensorTally()));
         var sensors = new ArrayList<Judged>();
         tallies.forEach((sensor, tally) -> {

@@ -47,8 +47,8 @@ record SensorHabits(
                 + (float) bearingBiasDeg;
     }
 
-    /** Learns from the sensor's being heard again. */
-    SensorHabits after(long heard, @Nullable Double rangeM, @Nullable Double bearingDeg) {
+    /** Learns from the sensor's being heard again. It is looked at every 5 s, and {@code bursts} tells of the times between. */
+    SensorHabits after(long heard, int bursts, @Nullable Double rangeM, @Nullable Double bearingDeg) {
         long gap = heard - lastHeard;
         if (gap <= 0) {
             return this;
@@ -62,7 +62,7 @@ record SensorHabits(
         double gain = age < SETTLED_BIAS_MS ? 1 : (double) watchedMs / MEMORY_MS;
         return new SensorHabits(
                 heard,
-                Math.min(gaps + 1, SETTLED_GAPS),
+                Math.clamp(bursts - 1, Math.min(gaps + 1, SETTLED_GAPS), SETTLED_GAPS),
                 usual,
                 age,
                 toward(rangeBiasM, rangeM, gain),

@@ -1,5 +1,6 @@
 package harborwatch.api.sensors;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import harborwatch.tracking.SensorEstimate;
 import java.util.List;
@@ -14,13 +15,14 @@ record SensorHealth(
         @Nullable Double clockOffsetMs,
         @Nullable Double rangeBiasM,
         @Nullable Double bearingBiasDeg) {
-    /** What the gateways saw. */
+    /** What the gateways saw. {@code bursts} counts the first separate times that reports came. */
     record Traffic(
             double rate,
             @Nullable Long latenessMs,
             @Nullable Long lastHeard,
             @Nullable Long silentMs,
             long received,
+            @JsonIgnore int bursts,
             Map<String, Long> refused,
             @Nullable String lastRefusal,
             @Nullable Long lastRefusedAt) {

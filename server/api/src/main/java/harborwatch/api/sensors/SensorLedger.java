@@ -48,6 +48,14 @@ public final class SensorLedger {
         tally(sensor, now).onRefused(reports, reason, detail, now);
     }
 
+    /** Keeps another node's news, which would else be lost with that node. */
+    void onHeardElsewhere(String sensor, long time) {
+        long now = clock.millis();
+        if (now - time < FORGET_AFTER_MS) {
+            tally(sensor, now).onHeardBefore(Math.min(time, now));
+        }
+    }
+
     public boolean isMuted(String sensor) {
         return muted.contains(sensor);
     }

@@ -60,7 +60,8 @@ final class SensorMemory {
                     puts.put(sensor, SensorHabits.first(heard).encode());
                 }
             } else {
-                SensorHabits habits = before.after(heard, health.rangeBiasM(), health.bearingBiasDeg());
+                SensorHabits habits =
+                        before.after(heard, health.traffic().bursts(), health.rangeBiasM(), health.bearingBiasDeg());
                 learnt.put(sensor, habits);
                 if (isNews(habits, SensorHabits.decode(table.getOrDefault(sensor, before.encode())), now)) {
                     puts.put(sensor, habits.encode());

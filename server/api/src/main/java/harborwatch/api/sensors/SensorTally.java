@@ -10,11 +10,17 @@ import java.util.Map;
 /** What has been heard from one sensor. Recent figures fade exponentially, so tallies of several nodes add up. */
 final class SensorTally {
     private static final double MEMORY_MS = 10_000;
+    /** Reports that come closer together than this say nothing of a sensor's rhythm. */
+    private static final long BURST_MS = 900;
+
+    private static final int MAX_BURSTS = 100;
     private static final Verdict[] VERDICTS = Verdict.values();
 
     private final long[] refused = new long[VERDICTS.length];
     private long received;
     private long lastHeard;
+    private long lastBurst;
+    private int bursts;
     private long lastRefusedAt;
     private String lastRefusal = "";
     // As of lastHeard.
@@ -23,6 +29,10 @@ final class SensorTally {
 
     synchronized void onReports(int reports, double summedLatenessMs, long now) {
         fadeTo(now);
+        if (now - lastBurst >= BURST_MS) {
+            lastBurst = now;
+            bursts = Math.min(bursts + 1, MAX_BURSTS);
+        }
         received += reports;
         recentReports += reports;
         recentLatenessMs += summedLatenessMs;
@@ -43,12 +53,20 @@ final class SensorTally {
         return received - Arrays.stream(refused).sum();
     }
 
+    synchronized long lastHeard() {
+        return lastHeard;
+    }
+
     synchronized long lastActive() {
         return Math.max(lastHeard, lastRefusedAt);
     }
 
     synchronized void write(ByteWriter out) {
-        out.putVarint(received).putVarint(lastHeard).putVarint(lastRefusedAt).putString(lastRefusal);
+        out.putVarint(bursts)
+                .putVarint(received)
+                .putVarint(lastHeard)
+                .putVarint(lastRefusedAt)
+                .putString(lastRefusal);
         out.putFloat((float) recentReports).putFloat((float) recentLatenessMs);
         for (long count : refused) {
             out.putVarint(count);
@@ -57,6 +75,7 @@ final class SensorTally {
 
     /** Adds a tally that {@link #write} wrote. */
     synchronized void add(ByteReader in) {
+        bursts = Math.max(bursts, in.getVarintAsInt());
         received += in.getVarint();
         long heard = in.getVarint();
         long refusedAt = in.getVarint();
@@ -87,6 +106,7 @@ final class SensorTally {
                 lastHeard == 0 ? null : lastHeard,
                 lastHeard == 0 ? null : Math.max(0, now - lastHeard),
                 received,
+                bursts,
                 byReason,
                 lastRefusal.isEmpty() ? null : lastRefusal,
                 lastRefusal.isEmpty() ? null : lastRefusedAt);

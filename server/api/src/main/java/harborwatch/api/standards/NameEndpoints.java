@@ -1,6 +1,7 @@
 package harborwatch.api.standards;
 
 import harborwatch.api.access.Access;
+import harborwatch.api.access.Grant;
 import harborwatch.api.access.Tokens;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Endpoints;
@@ -55,7 +56,9 @@ public final class NameEndpoints implements Endpoints {
             }
             names.add(new Name(identity, name, callsign, hull));
         }
-        Replies.when(request, directory.put(names, Routes.caller(request), tokens.all()), refused -> {
+        List<Grant> valid =
+                tokens.all().stream().filter(grant -> !grant.hasExpired()).toList();
+        Replies.when(request, directory.put(names, Routes.caller(request), valid), refused -> {
             var reasons = refused.stream()
                     .map(name -> Map.of("identity", name.identity(), "reason", "forbidden", "detail", HELD))
                     .toList();

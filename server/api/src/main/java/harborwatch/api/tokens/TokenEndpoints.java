@@ -32,10 +32,13 @@ public final class TokenEndpoints implements Endpoints {
             String role,
             List<String> sensors,
             @Nullable Long issuedAt,
+            @Nullable Long expiresAt,
             @Nullable String token) {
         static Shown of(Grant grant, @Nullable String token) {
             Long issuedAt = grant.issuedAt() == 0 ? null : grant.issuedAt();
-            return new Shown(grant.id(), grant.name(), grant.role().label(), grant.sensors(), issuedAt, token);
+            Long expiresAt = grant.expiresAt() == Grant.NEVER ? null : grant.expiresAt();
+            return new Shown(
+                    grant.id(), grant.name(), grant.role().label(), grant.sensors(), issuedAt, expiresAt, token);
         }
     }
 
@@ -80,7 +83,8 @@ public final class TokenEndpoints implements Endpoints {
                 text(body.path("name"), "name"),
                 role,
                 sensors(body.path("sensors"), role),
-                clock.millis());
+                clock.millis(),
+                expiry(body.path("expires_in_s")));
         Replies.when(request, tokens.add(grant), added -> {
             LOG.info(
                     "token-issued id={} role={} by={}",
@@ -110,6 +114,16 @@ public final class TokenEndpoints implements Endpoints {
                     confirmation.unconfirmedNodes());
             Replies.json(request, new Revoked(Shown.of(grant, null), confirmation));
         });
+    }
+
+    private long expiry(JsonNode seconds) {
+        if (seconds.isMissingNode() || seconds.isNull()) {
+            return Grant.NEVER;
+        }
+        if (!seconds.isInt() || seconds.asInt() < 1) {
+            throw new ApiException(400, "expires_in_s must be a whole number of seconds, from 1 to 68 years' worth");
+        }
+        return clock.millis() + 1000L * seconds.asInt();
     }
 
     private static List<String> sensors(JsonNode names, Role role) {

@@ -17,6 +17,49 @@ paths:
                   complete_from: {type: integer, format: int64}
                   items: {type: array, items: {type: object, required: [id, version, parts, as_of]}}
         default: {$ref: '#/components/responses/Error'}
+    post:
+      operationId: noteBackup
+      summary: Notes that all of a listing has been copied, for the age of the last backup
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [time], properties: {time: {type: integer, format: int64, minimum: 1}}}
+      responses:
+        '200': {description: It is noted., content: {application/json: {schema: {type: object}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/storage:
+    get:
+      operationId: getStorage
+      summary: The answering node's disk and history, and the cluster's last backup
+      responses:
+        '200':
+          description: As of `time`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [node, time, disk_bytes, disk_free_bytes, observations_from, trails_from]
+                properties:
+                  node: {type: integer}
+                  time: {type: integer, format: int64}
+                  disk_bytes: {type: integer, format: int64}
+                  disk_free_bytes: {type: integer, format: int64}
+                  observations_from: {type: integer, format: int64}
+                  trails_from: {type: integer, format: int64}
+                  observations_last_ms:
+                    description: How long observations will be kept at the present load. Absent in its first 3 minutes.
+                    type: integer
+                    format: int64
+                  last_backup: {type: integer, format: int64, description: Absent if there was none.}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/exports:
+    post:
+      operationId: noteExport
+      summary: Puts an export in the node's log, with the query as its description. The console calls it before it saves a file
+      responses:
+        '200': {description: It is logged., content: {application/json: {schema: {type: object}}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/backup/{item}:
     get:
       operationId: readBackupItem

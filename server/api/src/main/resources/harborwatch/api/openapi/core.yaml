@@ -140,6 +140,16 @@ paths:
                             before: {$ref: '#/components/schemas/Point'}
                             after: {$ref: '#/components/schemas/Point'}
                             identities: {$ref: '#/components/schemas/Identities'}
+                            emergencies:
+                              description: The points from one time to another were in distress. Each end may be up to a minute early.
+                              type: array
+                              items:
+                                type: object
+                                required: [emergency, from, to]
+                                properties:
+                                  emergency: {type: string}
+                                  from: {type: integer, format: int64}
+                                  to: {type: integer, format: int64}
         default: {$ref: '#/components/responses/Error'}
   /v1/sensors:
     get:
@@ -208,7 +218,7 @@ paths:
   /v1/tokens:
     get:
       operationId: listTokens
-      summary: The tokens in force
+      summary: The tokens that have not been revoked, expired ones included
       responses:
         '200':
           description: Oldest first.
@@ -231,8 +241,9 @@ paths:
               required: [name, role]
               properties:
                 name: {type: string, minLength: 1, maxLength: 128}
-                role: {type: string, enum: [sensor, officer, supervisor, admin]}
+                role: {type: string, enum: [sensor, officer, supervisor, backup, admin]}
                 sensors: {type: array, items: {type: string}, description: 'Names, or prefixes that end in `*`.'}
+                expires_in_s: {type: integer, minimum: 1, maximum: 2147483647, description: Without it the token works until it is revoked.}
       responses:
         '201': {$ref: '#/components/responses/Token'}
         default: {$ref: '#/components/responses/Error'}
@@ -348,9 +359,10 @@ components:
       properties:
         id: {type: string}
         name: {type: string}
-        role: {type: string, enum: [sensor, officer, supervisor, admin]}
+        role: {type: string, enum: [sensor, officer, supervisor, backup, admin]}
         sensors: {type: array, items: {type: string}}
         issued_at: {type: integer, format: int64}
+        expires_at: {type: integer, format: int64, description: Absent if it never does.}
         token: {type: string, description: Only in the reply that issues it.}
         unconfirmed_nodes:
           description: Only in the reply that revokes it. The nodes that have not said that they know.

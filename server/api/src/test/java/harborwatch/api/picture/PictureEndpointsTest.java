@@ -233,7 +233,7 @@ class PictureEndpointsTest {
         var endpoints = new PictureEndpoints(shard.picture, 1 << 20);
         var search = new SearchEndpoint(
                 shard.picture,
-                (identities, _) -> past.apply(identities),
+                (identities, _, _) -> past.apply(identities),
                 new NameDirectory(node, InstantSource.system()));
         port = ApiServer.start(vertx, config, tokens, metrics, List.of(endpoints, search))
                 .port();

@@ -91,8 +91,17 @@ final class StaleTokensTest {
         assertSilent(readers);
     }
 
+    @Test
+    void streamsEndWhenTheirTokenExpires() throws InterruptedException {
+        assertBroken(readAll("brief", System.currentTimeMillis() + 3000));
+    }
+
     private List<Reader> readAll(String token) throws InterruptedException {
-        tokens.add(new Grant(Tokens.hash(token), token, Role.OFFICER, List.of(), 0))
+        return readAll(token, Grant.NEVER);
+    }
+
+    private List<Reader> readAll(String token, long expiresAt) throws InterruptedException {
+        tokens.add(new Grant(Tokens.hash(token), token, Role.OFFICER, List.of(), 0, expiresAt))
                 .join();
         List<Reader> readers = PATHS.stream().map(path -> read(path, token)).toList();
         for (Reader reader : readers) {

@@ -15,10 +15,29 @@ final class SensorHabitsTest {
     }
 
     @Test
+    void aFewSecondsOfSteadyReportsAreARhythmButOneFlushIsNot() {
+        var steady = new SensorTally();
+        var flush = new SensorTally();
+        for (int report = 0; report < 12; report++) {
+            steady.onReports(1, 0, 1_000 + 1_000 * report);
+            flush.onReports(1, 0, 1_000 + 100 * report);
+        }
+
+        assertThat(SensorHabits.first(7_000)
+                        .after(12_000, steady.traffic(12_000).bursts(), null, null)
+                        .silenceMs())
+                .isEqualTo(15_000);
+        assertThat(SensorHabits.first(1_000)
+                        .after(2_100, flush.traffic(12_000).bursts(), null, null)
+                        .silenceMs())
+                .isEqualTo(600_000);
+    }
+
+    @Test
     void anOutageDoesNotBecomeAHabit() {
         SensorHabits before = heardEvery(5_000, 100);
 
-        assertThat(before.after(before.lastHeard() + 86_400_000, null, null).silenceMs())
+        assertThat(before.after(before.lastHeard() + 86_400_000, 0, null, null).silenceMs())
                 .isEqualTo(30_000);
     }
 
@@ -34,13 +53,13 @@ final class SensorHabitsTest {
     private static SensorHabits heardEvery(long gapMs, int times) {
         SensorHabits habits = SensorHabits.first(1_000);
         for (int time = 0; time < times; time++) {
-            habits = habits.after(habits.lastHeard() + gapMs, 3.0, 0.1);
+            habits = habits.after(habits.lastHeard() + gapMs, 0, 3.0, 0.1);
         }
         return habits;
     }
 
     private static List<String> faults(SensorHabits habits, long silentMs, long latenessMs, double bearingBiasDeg) {
-        var traffic = new SensorHealth.Traffic(1, latenessMs, habits.lastHeard(), silentMs, 1, Map.of(), null, null);
+        var traffic = new SensorHealth.Traffic(1, latenessMs, habits.lastHeard(), silentMs, 1, 1, Map.of(), null, null);
         return habits.faults(new SensorHealth("radar", traffic, null, 3.0, bearingBiasDeg));
     }
 }

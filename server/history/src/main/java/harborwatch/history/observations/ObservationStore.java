@@ -132,6 +132,28 @@ public final class ObservationStore {
         return storedBytes + open.bytes();
     }
 
+    /** When the oldest segment that is kept was begun, or {@code now} if there is none. */
+    public long keptFrom(long now) {
+        return view().segments().stream()
+                .filter(segment -> segment.bytes() > 0)
+                .mapToLong(Segment::startedAt)
+                .min()
+                .orElse(now);
+    }
+
+    /** How fast it has grown since a time, or since the start of the segment that was open then. */
+    public double bytesPerMs(long since, long now) {
+        long bytes = 0;
+        long from = now;
+        for (Segment segment : view().segments().reversed()) {
+            if (from > since && segment.bytes() > 0) {
+                bytes += segment.bytes();
+                from = segment.startedAt();
+            }
+        }
+        return from < now ? (double) bytes / (now - from) : 0;
+    }
+
     /** Adds the size of each segment, under a time that never falls from one to the next. */
     public void addSizesTo(Map<Long, Long> bytesByTime) {
         long time = Long.MAX_VALUE - 1;

@@ -1,0 +1,95 @@
+package harborwatch.api.history;
+
+import harborwatch.api.access.Access;
+import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.Replies;
+import harborwatch.api.http.Routes;
+import harborwatch.control.registry.Registry;
+import harborwatch.history.History;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.File;
+import java.nio.file.Path;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/** {@code GET /v1/storage} and its metrics: this node's disk, how far back it reaches, and the cluster's last backup. */
+public final class StorageEndpoint implements Endpoints {
+    /** See {@link History.Reach}. */
+    public record Storage(
+            int node,
+            long time,
+            long diskBytes,
+            long diskFreeBytes,
+            long observationsFrom,
+            long trailsFrom,
+            @Nullable Long observationsLastMs,
+            @Nullable Long lastBackup) {}
+
+    private final int node;
+    private final File folder;
+    private final History history;
+    private final Registry registry;
+
+    public StorageEndpoint(int node, Path folder, History history, Registry registry, PrometheusRegistry metrics) {
+        this.node = node;
+        this.folder = folder.toFile();
+        this.history = history;
+        this.registry = registry;
+        gauge(metrics, "disk_size_bytes", "Of the disk that holds the data folder.", Storage::diskBytes);
+        gauge(metrics, "disk_free_bytes", "What the node may still write there.", Storage::diskFreeBytes);
+        gauge(
+                metrics,
+                "observations_reach_seconds",
+                "How far back this node's observations go.",
+                now -> (now.time - now.observationsFrom) / 1e3);
+        gauge(
+                metrics,
+                "trails_reach_seconds",
+                "How far back its trails and playback go.",
+                now -> (now.time - now.trailsFrom) / 1e3);
+        gauge(
+                metrics,
+                "observations_lifetime_seconds",
+                "How long observations will be kept at the present load. NaN in its first minutes.",
+                now -> now.observationsLastMs == null ? Double.NaN : now.observationsLastMs / 1e3);
+        gauge(
+                metrics,
+                "backup_age_seconds",
+                "Since the moment that the cluster's last whole backup holds. +Inf if there was none.",
+                now -> now.lastBackup == null ? Double.POSITIVE_INFINITY : (now.time - now.lastBackup) / 1e3);
+    }
+
+    @Override
+    public void addTo(Routes routes) {
+        routes.get(
+                "/v1/storage",
+                Access.STATUS,
+                request -> Replies.when(
+                        request,
+                        request.vertx().executeBlocking(this::measure, false).toCompletionStage(),
+                        now -> Replies.json(request, now)));
+    }
+
+    private Storage measure() {
+        long now = System.currentTimeMillis();
+        History.Reach reach = history.reach(now);
+        return new Storage(
+                node,
+                now,
+                folder.getTotalSpace(),
+                folder.getUsableSpace(),
+                reach.observationsFrom(),
+                reach.trailsFrom(),
+                reach.observationsLastMs(),
+                BackupEndpoints.lastBackup(registry));
+    }
+
+    private void gauge(PrometheusRegistry metrics, String name, String help, ToDoubleFunction<Storage> value) {
+        GaugeWithCallback.builder()
+                .name("harborwatch_" + name)
+                .help(help)
+                .callback(gauge -> gauge.call(value.applyAsDouble(measure())))
+                .register(metrics);
+    }
+}
