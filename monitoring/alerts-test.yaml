@@ -27,6 +27,10 @@ tests:
       - {series: 'harborwatch_sensor_fault{sensor="radar",fault="silent"}', values: _x31 1x40}
       - {series: 'harborwatch_sensor_fault{sensor="radar",fault="delayed"}', values: _x31 1x40}
       - {series: 'harborwatch_sensor_fault{sensor="radar",fault="bias_changed"}', values: _x31 1x40}
+      - {series: 'harborwatch_disk_size_bytes{instance="a"}', values: 1e11x71}
+      - {series: 'harborwatch_disk_free_bytes{instance="a"}', values: 5e10x30 5e9x40}
+      - {series: 'harborwatch_observations_lifetime_seconds', values: 10000x30 5000x40}
+      - {series: 'harborwatch_backup_age_seconds', values: 3600x30 100000x40}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 15m, exp_samples: []}
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -47,6 +51,10 @@ tests:
           - {labels: '{alertname="NodeDown"}', value: 1}
           - {labels: '{alertname="ControllerDown"}', value: 1}
           - {labels: '{alertname="ClusterUnreachable"}', value: 1}
+          - {labels: '{alertname="DiskLow"}', value: 1}
+          - {labels: '{alertname="HistoryShort"}', value: 1}
+          - {labels: '{alertname="BackupOverdue"}', value: 1}
+          - {labels: '{alertname="BackupFallsBehind"}', value: 1}
           - {labels: '{alertname="SensorSilent"}', value: 1}
           - {labels: '{alertname="SensorDelayed"}', value: 1}
           - {labels: '{alertname="SensorBiasChanged"}', value: 1}

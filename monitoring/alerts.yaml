@@ -127,6 +127,38 @@ groups:
           summary: No node answers Prometheus.
           action: Check the nodes, then the token and authority in the scrape job.
 
+  - name: storage
+    rules:
+      # At 2 GiB a node begins to cut its logs early.
+      - alert: DiskLow
+        expr: harborwatch_disk_free_bytes < 0.1 * harborwatch_disk_size_bytes or harborwatch_disk_free_bytes < 3 * 2^30
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} has only {{ $value | humanize1024 }}B of free disk.'
+          action: Free or add disk, or lower `history_gib`. A majority of full disks refuses observations.
+      - alert: HistoryShort
+        expr: min(harborwatch_observations_lifetime_seconds) < 2 * 3600
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: 'At this load, observations are kept for only {{ $value | humanizeDuration }}.'
+          action: Raise `history_gib`, with the disk for it, or add nodes.
+      - alert: BackupOverdue
+        expr: min(harborwatch_backup_age_seconds) > 26 * 3600
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The cluster has had no whole backup for over a day.
+          action: Schedule `harbor-watch backup`, or read why its last run failed.
+      - alert: BackupFallsBehind
+        expr: min(harborwatch_backup_age_seconds < Inf) > 0.75 * min(harborwatch_observations_lifetime_seconds)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Observations will expire before they have been backed up.
+          action: Run `harbor-watch backup` now, and more often.
+
   - name: sensors
     rules:
       - alert: SensorSilent
