@@ -267,16 +267,48 @@ public final class Leadership {
                         : CompletableFuture.completedFuture(null));
     }
 
+    /**
+     * Adds the newcomers and then removes the others, one at a time. A new leader of Ratis's leaves a joint membership
+     * without committing it, which is safe only if every old majority meets every new one.
+     */
     public synchronized CompletableFuture<Void> setMembers(List<Integer> nodes) {
         if (!leads(division.getInfo().getCurrentTerm())) {
             return CompletableFuture.failedFuture(new IOException("log " + group + " is not led from here"));
         }
+        Set<Integer> next = new HashSet<>(Ids.nodes(division.getRaftConf().getCurrentPeers()));
+        if (!next.containsAll(nodes)) {
+            next.add(nodes.stream()
+                    .filter(node -> !next.contains(node))
+                    .findFirst()
+                    .orElseThrow());
+        } else if (next.size() > nodes.size()) {
+            if (!allHaveTheMembers(nodes)) {
+                return CompletableFuture.failedFuture(
+                        new IOException("a member of log " + group + " has yet to store the last change"));
+            }
+            // This replica goes last, since it stops leading then.
+            int self = Ids.node(division.getId());
+            next.remove(next.stream()
+                    .filter(node -> !nodes.contains(node))
+                    .min(Comparator.comparing(node -> node == self))
+                    .orElseThrow());
+        }
         SetConfigurationRequest request =
-                new SetConfigurationRequest(client, division.getId(), Ids.group(group), 0, Ids.peers(nodes));
+                new SetConfigurationRequest(client, division.getId(), Ids.group(group), 0, Ids.peers(next));
         changesUnderWay.incrementAndGet();
         return onWorker(() -> call(() -> CompletableFuture.completedFuture(
                         division.getRaftServer().setConfiguration(request))))
-                .whenComplete((_, _) -> changesUnderWay.decrementAndGet());
+                .whenComplete((_, _) -> changesUnderWay.decrementAndGet())
+                .thenCompose(_ ->
+                        next.equals(Set.copyOf(nodes)) ? CompletableFuture.completedFuture(null) : setMembers(nodes));
+    }
+
+    /** Ratis gives no vote to a candidate that the voter has not heard of, so those that stay must know each other. */
+    private boolean allHaveTheMembers(List<Integer> nodes) {
+        long changedAt = division.getRaftConf().getLogEntryIndex();
+        return nodes.stream()
+                .map(node -> senders.get(Ids.peer(node)))
+                .allMatch(sender -> sender == null || sender.getFollower().getMatchIndex() >= changedAt);
     }
 
     /** Ratis's own asynchronous forms use a pool that it waits for, holding its lock, when it closes itself. */
