@@ -10,8 +10,8 @@ import java.util.PriorityQueue;
  * The cheapest one-to-one matching of rows to columns, where leaving a row unmatched costs 1. It shares no code with
  * the tracker that it judges. Rows are added one by one, each along its shortest augmenting path.
  */
-final class Matching {
-    static final int NONE = -1;
+public final class Matching {
+    public static final int NONE = -1;
 
     private final int columns;
     private final IntArrayList rowStart = IntArrayList.of(0);
@@ -21,24 +21,24 @@ final class Matching {
     /** A column reached at some distance, by an edge of {@code row}. */
     private record Step(double distance, int column, int row, double cost) {}
 
-    Matching(int columns) {
+    public Matching(int columns) {
         this.columns = columns;
     }
 
     /** Allows the current row to match a column. */
-    void offer(int column, double cost) {
+    public void offer(int column, double cost) {
         edgeColumn.add(column);
         edgeCost.add(cost);
     }
 
     /** Each row gets a column of its own, which stands for no match. */
-    void endRow() {
+    public void endRow() {
         offer(columns + rowStart.size() - 1, 1);
         rowStart.add(edgeColumn.size());
     }
 
     /** Each row's column, or {@link #NONE}. */
-    int[] solve() {
+    public int[] solve() {
         var search = new Search(rowStart.size() - 1);
         for (int row = 0; row < search.columnOf.length; row++) {
             search.augment(row);

@@ -64,12 +64,7 @@ final class SeenTrack {
 
     /** Where a map would draw it, by dead reckoning. */
     Point positionAt(long atMs, Plane plane) {
-        Point last = plane.point(latE7, lonE7);
-        Point north = plane.north(last.x(), last.y());
-        double seconds = (atMs - timeMs) / 1000.0;
-        return new Point(
-                last.x() + (northMps * north.x() + eastMps * north.y()) * seconds,
-                last.y() + (northMps * north.y() - eastMps * north.x()) * seconds);
+        return plane.travel(plane.point(latE7, lonE7), eastMps, northMps, (atMs - timeMs) / 1000.0);
     }
 
     Owner owner() {

@@ -90,6 +90,14 @@ public final class Plane {
         return new Point(-eastY / length, eastX / length);
     }
 
+    /** Where something gets to at a steady velocity. */
+    public Point travel(Point from, double eastMps, double northMps, double seconds) {
+        Point north = north(from.x, from.y);
+        return new Point(
+                from.x + (northMps * north.x + eastMps * north.y) * seconds,
+                from.y + (northMps * north.y - eastMps * north.x) * seconds);
+    }
+
     /** The true bearing, from 0 up to 360, of the direction (dx, dy) at a place. */
     public float bearingDeg(double x, double y, double dx, double dy) {
         Point north = north(x, y);
