@@ -28,7 +28,6 @@ final class Lane {
     // late.
     private static final long OVERLOAD_MEMORY_MS = 500;
     private static final long LONGEST_WAIT_IN_OVERLOAD_MS = 250;
-    private static final long OLDEST_RESEND_IN_OVERLOAD_MS = 2_000;
 
     // A node reads all its requests at once, and no worker can see how long that takes. So no more is under way than
     // was lately saved in about 3 s, and a little to begin with.
@@ -134,19 +133,10 @@ final class Lane {
                 || !closedAreas(now).isEmpty();
     }
 
-    /** The parts that have waited too long. */
+    /** The parts that have waited too long. Those in doubt stay, since only their worker can say what became of them. */
     synchronized List<Part> takeOverdue(long now) {
         var parts = new ArrayList<Part>();
-        boolean overloaded = isOverloaded(now);
-        for (int left = overloaded ? resends.size() : 0; left > 0; left--) {
-            Part part = take(resends);
-            if (now - part.packet().sentAt > OLDEST_RESEND_IN_OVERLOAD_MS) {
-                parts.add(part.forTheLastTime());
-            } else {
-                add(part);
-            }
-        }
-        long longestWaitMs = overloaded ? LONGEST_WAIT_IN_OVERLOAD_MS : LONGEST_WAIT_MS;
+        long longestWaitMs = isOverloaded(now) ? LONGEST_WAIT_IN_OVERLOAD_MS : LONGEST_WAIT_MS;
         while (!marks.isEmpty() && now - marks.element().time > longestWaitMs) {
             long overdue = marks.remove().added;
             while (added - fresh.size() < overdue) {

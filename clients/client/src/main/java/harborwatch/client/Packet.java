@@ -22,10 +22,6 @@ final class Packet {
      * @param refusedAttempts how many attempts since then were refused
      */
     record Part(Packet packet, IntList rows, int failedAttempts, int refusedAttempts) {
-        Part forTheLastTime() {
-            return new Part(packet, rows, failedAttempts, Integer.MAX_VALUE);
-        }
-
         Part withRows(IntList others) {
             return new Part(packet, others, failedAttempts, refusedAttempts);
         }

@@ -35,7 +35,8 @@ public final class Sender implements AutoCloseable {
     private static final long ROUTES_INTERVAL_MS = 500;
     private static final Duration ROUTES_TIMEOUT = Duration.ofSeconds(2);
     private static final long FIRST_RESEND_DELAY_MS = 10;
-    private static final long LAST_RESEND_DELAY_MS = 250;
+    private static final long RESEND_DELAY_MS = 250;
+    private static final int MOST_RESEND_DELAYS = 4;
     /** In failed attempts. A node that is refusing rows is slow, and sending them twice would make it slower. */
     private static final int PATIENCE_IN_OVERLOAD = 2;
 
@@ -65,7 +66,7 @@ public final class Sender implements AutoCloseable {
      * Sends a copy of a packet. Its rows for one node stay in one request, so pass a radar's sector in one call.
      * Blocks only while four million rows are unanswered. Overload is reported, not retried; it is also the
      * verdict for rows that have queued here for a second behind a node that is answering, and for those in an area
-     * that an overloaded worker has closed.
+     * that an overloaded worker has closed. A row whose attempt went unanswered is sent until it is saved or late.
      *
      * @return fails only with a {@link RefusedException}, as for a bad token
      */
@@ -178,7 +179,7 @@ public final class Sender implements AutoCloseable {
                     if (shipment.metOverload()) {
                         lane.onOverload(clock.millis());
                     }
-                    resend(again, shipment.failedAttempts());
+                    again.forEach(this::resend);
                 });
     }
 
@@ -201,11 +202,12 @@ public final class Sender implements AutoCloseable {
         return shipment.onUnknownOutcome(node + ": " + cause, clock.millis());
     }
 
-    private void resend(List<Part> parts, int failedAttempts) {
-        if (!parts.isEmpty()) {
-            long delay = failedAttempts == 0 ? FIRST_RESEND_DELAY_MS : LAST_RESEND_DELAY_MS;
-            var _ = timer.schedule(() -> parts.forEach(this::enqueue), delay, MILLISECONDS);
-        }
+    /** Rows in doubt are sent until they are saved or late, but ever more seldom while they are refused. */
+    private void resend(Part part) {
+        long delayMs = part.failedAttempts() + part.refusedAttempts() == 1
+                ? FIRST_RESEND_DELAY_MS
+                : RESEND_DELAY_MS * Math.clamp(part.refusedAttempts(), 1, MOST_RESEND_DELAYS);
+        var _ = timer.schedule(() -> enqueue(part), delayMs, MILLISECONDS);
     }
 
     private static long monotonicMs() {

@@ -22,8 +22,6 @@ import tools.jackson.databind.json.JsonMapper;
 final class Shipment {
     private static final int BINARY_ROW_BYTES = 72;
     private static final int JSON_ROW_BYTES = 200;
-    /** To insist for longer would add to the overload. */
-    private static final int MAX_REFUSED_ATTEMPTS = 2;
 
     private final List<Part> parts;
     private final int size;
@@ -116,7 +114,7 @@ final class Shipment {
                 int row = part.rows().getInt(i);
                 metOverload |= verdicts[line] == Verdict.OVERLOAD;
                 boolean mayYetBeSaved = inDoubt && packet.mayYetBeSaved(row, verdicts[line], now);
-                if (mayYetBeSaved && part.refusedAttempts() < MAX_REFUSED_ATTEMPTS) {
+                if (mayYetBeSaved && !packet.isExpired(now)) {
                     open.add(row);
                 } else if (mayYetBeSaved || (inDoubt && packet.mayHaveBeenSaved(row, verdicts[line], now))) {
                     packet.record(row, null, "an unanswered attempt may have saved it; the last: " + details[line]);

@@ -38,7 +38,7 @@ class LaneTest {
     }
 
     @Test
-    void inOverloadGivesUpOldResendsAndWaitsLess() {
+    void inOverloadWaitsLessButKeepsWhatIsInDoubt() {
         fillAndShip(40);
         lane.add(part(1));
         lane.onRequestEnded(10_000, true, 2_500);
@@ -46,8 +46,7 @@ class LaneTest {
 
         lane.onOverload(2_800);
         var overdue = lane.takeOverdue(2_800);
-        assertThat(overdue).hasSize(9);
-        assertThat(overdue.getFirst().refusedAttempts()).isEqualTo(Integer.MAX_VALUE);
+        assertThat(overdue).hasSize(8).allMatch(part -> part.failedAttempts() == 0);
     }
 
     @Test

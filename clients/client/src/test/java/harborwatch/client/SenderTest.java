@@ -119,7 +119,7 @@ class SenderTest {
         asked.acquire(3);
 
         second.on(PATH, this::save);
-        first.on(PATH, exchange -> reply(exchange, attempts.incrementAndGet() < 4 ? 503 : 429, "{}"));
+        first.on(PATH, exchange -> reply(exchange, attempts.incrementAndGet() < 4 ? 503 : 200, refusing(0, 1, "late")));
         assertThat(sender.send(packet(1)).join().saved()).isZero();
         assertThat(received).isEmpty();
     }
@@ -170,10 +170,30 @@ class SenderTest {
     }
 
     @Test
-    void aRowInDoubtIsNotPressedOnAnOverloadedCluster() {
-        bothNodes(exchange -> reply(exchange, attempts.incrementAndGet() == 1 ? 503 : 429, "{}"));
+    void aRowInDoubtIsSentUntilItIsSavedOrLate() {
+        bothNodes(exchange -> {
+            now.addAndGet(5_000);
+            switch (attempts.incrementAndGet()) {
+                case 1 -> reply(exchange, 503, "{}");
+                case 2, 3, 4 -> reply(exchange, 429, "{}");
+                default -> reply(exchange, 200, refusing(1, 2, "late"));
+            }
+        });
+
+        Receipt receipt = sender.send(packet(2)).join();
+
+        assertThat(IntStream.range(0, 2).mapToObj(receipt::verdict)).containsExactly(Verdict.SAVED, Verdict.LATE);
+    }
+
+    @Test
+    void aRowInDoubtIsUnknownOnlyOnceTheClusterWouldHaveForgottenIt() {
+        bothNodes(exchange -> {
+            now.addAndGet(25_000);
+            reply(exchange, attempts.incrementAndGet() == 1 ? 503 : 429, "{}");
+        });
+
         assertThat(sender.send(packet(1)).join().verdict(0)).isNull();
-        assertThat(attempts).hasValue(4);
+        assertThat(attempts).hasValue(3);
     }
 
     @Test
