@@ -133,9 +133,6 @@ public final class Associator {
     }
 
     private void assignPlots() {
-        if (!plots.getFirst().isCoarse()) {
-            tracks.radarCover.notePlot();
-        }
         assignment.clear();
         columns.open(plots.size());
         for (int from = 0; from < plots.size(); from += REPORTS_AT_ONCE) {
@@ -216,6 +213,7 @@ public final class Associator {
             Report plot = plots.get(row);
             int chosen = assignment.chosenEdge(row);
             boolean isTaken = chosen != Assignment.NONE;
+            tracks.radarCover.notePlot(plot);
             if (!plot.isCoarse() && !plot.isLate()) {
                 plot.sensor.clutterMap.count(plot, isTaken && columns.isLive(assignment.column(chosen)));
             }

@@ -190,11 +190,11 @@ public final class Ghosts {
             alertTracksNear(ghost);
         }
         if (tracks.detections.hasAny(ghost)) {
-            tracks.radarCover.notePlot();
+            tracks.radarCover.notePlotted(ghost);
         }
         if (ghost.hasIdentity()) {
             if (ghost.hits > 1) {
-                tracks.radarCover.noteTransponder(tracks.detections.hasAny(ghost));
+                tracks.radarCover.noteTransponder(ghost, tracks.detections.hasAny(ghost));
             }
             answerNamesake(ghost);
         }

@@ -156,7 +156,7 @@ public final class Vigilance {
         return track.kind == Kind.VESSEL
                 && track.isLive()
                 && !track.isUnconfirmed
-                && !tracks.radarCover.exists()
+                && !tracks.radarCover.exists(track)
                 && Identities.hadAFixLast(track)
                 && tracks.holders.namesake(track) == null;
     }

@@ -89,7 +89,7 @@ public final class Updater {
             countRepeat(track, (int) report.timeMs, intervalMs);
         }
         if (report.hasIdentity() && track.hits > 1) {
-            tracks.radarCover.noteTransponder(tracks.detections.hasAny(track));
+            tracks.radarCover.noteTransponder(track, tracks.detections.hasAny(track));
         }
         if (report.hasIdentity() && Identities.isEcho(track, report)) {
             return;

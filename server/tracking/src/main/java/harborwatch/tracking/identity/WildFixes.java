@@ -71,6 +71,8 @@ public final class WildFixes {
      * it waits only if radars see nearly all the other ships.
      */
     private boolean shouldHaveBeenSeen(Track fix) {
-        return fix.speedMps() > Motion.ANCHORED_MPS ? tracks.radarCover.exists() : tracks.radarCover.seesNearlyAll();
+        return fix.speedMps() > Motion.ANCHORED_MPS
+                ? tracks.radarCover.exists(fix)
+                : tracks.radarCover.seesNearlyAll(fix);
     }
 }

@@ -60,6 +60,15 @@ public final class Bias {
         variance = Math.max(variance, priorVariance / 16);
     }
 
+    void reopen() {
+        variance = priorVariance;
+    }
+
+    void forget() {
+        reopen();
+        value = information = pull = 0;
+    }
+
     void age(double seconds) {
         variance = Math.min(variance + driftPerSecond * seconds, priorVariance);
     }

@@ -84,7 +84,7 @@ public final class Calibration {
     /** Call it for each plot, with whether it fits an established track well. */
     public void watchForJump(Report plot, boolean fitsWell) {
         ErrorModel model = plot.errorModel();
-        BiasJump.Known known = plot.sensor.radar == null ? plot.sensor.lastJump : null;
+        BiasJump.Known known = plot.isUnderRadar ? null : plot.sensor.lastJump;
         if (!hasEstablishedTracks
                 || plot.isCoarse()
                 || plot.isInHeavyClutter()
@@ -93,7 +93,7 @@ public final class Calibration {
                 || clock.downtimeSince(clock.awakeMs() - ESTABLISHED_MS) > 0
                 || plot.sensor.watchedMs < ESTABLISHED_MS
                 || Earth.isPolar(plot.position.latE7)
-                || !model.jump().wants(fitsWell, plot.sensor.radar != null, known, clock.awakeMs())) {
+                || !model.jump().wants(fitsWell, plot.isUnderRadar, known, clock.awakeMs())) {
             return;
         }
         ErrorModel.Axes axes = model.axesAt(plot);
@@ -151,7 +151,7 @@ public final class Calibration {
     }
 
     private static boolean hasUnknownScatter(Report report) {
-        return !report.statesError && !report.hasIdentity() && report.sensor.radar == null;
+        return !report.statesError && !report.hasIdentity() && !report.isUnderRadar;
     }
 
     private void learnFromSettled(Track track, Report report, Measurement residual) {
@@ -162,6 +162,7 @@ public final class Calibration {
         boolean surelyMoves = track.speedSquared() > 4 + square(MOVING_SIGMAS * track.errMps);
         if (surelyMoves && track.lastSensorKey != sensor.key) {
             sensor.clockS.learn(residual, -track.eastMps, -track.northMps);
+            sensor.comparedKey = track.lastSensorKey;
         }
         if (report.hasIdentity() || track.isFlying()) {
             return;

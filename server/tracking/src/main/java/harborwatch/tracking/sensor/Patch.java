@@ -58,6 +58,9 @@ public final class Patch implements ErrorModel {
     /** The share of the settled tracks here that lie still: nearly all in an anchorage, and none in a lane. */
     public double stillShare = USUAL_STILL_SHARE;
 
+    /** When it last told the {@link RadarCover} that it is being fed. */
+    long coveredAwakeMs = Long.MIN_VALUE;
+
     private double samples;
     private double scatters;
     long usedAwakeMs;
@@ -98,6 +101,10 @@ public final class Patch implements ErrorModel {
         if (!plot.statesError) {
             learnScatter(plot, residual);
         }
+    }
+
+    void dropBias() {
+        biasEast = biasNorth = samples = scatters = 0;
     }
 
     /** Sensors that see the same tracks cannot tell their common bias, so each is drawn gently towards none. */

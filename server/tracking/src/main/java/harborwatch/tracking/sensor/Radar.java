@@ -25,6 +25,14 @@ public final class Radar implements ErrorModel {
     /** In a crowd a plot goes to the nearest track, so residuals look smaller than the errors are. */
     private static final double SCATTER_STRETCH = 1.03;
 
+    // A tracker may get only some of a radar's plots, so its reach is taken with a wide margin.
+    private static final double REACH_SHARE = 1.5;
+    private static final double REACH_MARGIN_M = 20_000;
+    private static final double UNKNOWN_REACH_M = 100_000;
+
+    double turnMs;
+    double reachM;
+
     final Bias rangeM = new Bias(RANGE_PRIOR_M2, RANGE_DRIFT_M2, 2 * RANGE_JUMP_M);
     /** Clockwise. */
     final Bias bearingRad = new Bias(BEARING_PRIOR_RAD2, BEARING_DRIFT_RAD2, 2 * BEARING_JUMP_RAD);
@@ -40,7 +48,7 @@ public final class Radar implements ErrorModel {
     @Override
     public void correct(Report plot) {
         Offset toSite = plot.toSite;
-        double range = aim(plot);
+        double range = plot.rangeM;
         double outEast = -toSite.east / range;
         double outNorth = -toSite.north / range;
         if (!plot.statesError) {
@@ -60,7 +68,7 @@ public final class Radar implements ErrorModel {
     @Override
     public void learn(Report plot, Measurement residual, boolean fedByOthers) {
         Offset toSite = plot.toSite;
-        double range = aim(plot);
+        double range = plot.rangeM;
         double outEast = -toSite.east / range;
         double outNorth = -toSite.north / range;
         if (fedByOthers) {
@@ -77,7 +85,7 @@ public final class Radar implements ErrorModel {
     @Override
     public Axes axesAt(Report plot) {
         Offset toSite = plot.toSite;
-        double range = aim(plot);
+        double range = plot.rangeM;
         return new Axes(
                 new Axis(-toSite.east / range, -toSite.north / range, RANGE_JUMP_M),
                 new Axis(-toSite.north, toSite.east, BEARING_JUMP_RAD));
@@ -92,6 +100,23 @@ public final class Radar implements ErrorModel {
     public void shift(BiasJump.Shift shift, long awakeMs) {
         rangeM.jump(shift.first());
         bearingRad.jump(shift.second());
+    }
+
+    boolean reaches(Report plot) {
+        plot.toSite.between(plot.position.latE7, plot.position.lonE7, site.latE7, site.lonE7);
+        plot.rangeM = plot.toSite.length() + 1;
+        return plot.rangeM < reachM;
+    }
+
+    double distanceM(Position place) {
+        return new Offset()
+                .between(place.latE7, place.lonE7, site.latE7, site.lonE7)
+                .length();
+    }
+
+    /** Takes the range of the furthest plot of a turn that has borne the site out. */
+    void noteReach(double furthestM) {
+        reachM = Math.max(REACH_SHARE * furthestM + REACH_MARGIN_M, reachM / 2);
     }
 
     void settle() {
@@ -109,15 +134,6 @@ public final class Radar implements ErrorModel {
         bearingRad.age(seconds);
     }
 
-    /** Sets {@link Report#toSite}, once for each plot, and returns its length. */
-    private double aim(Report plot) {
-        if (plot.rangeM == 0) {
-            plot.toSite.between(plot.position.latE7, plot.position.lonE7, site.latE7, site.lonE7);
-            plot.rangeM = plot.toSite.length() + 1;
-        }
-        return plot.rangeM;
-    }
-
     /** By what share a variance along a vector was too small for one residual: expectation-maximisation. */
     private static double excess(double variance, Measurement residual, double east, double north) {
         double seen = square(SCATTER_STRETCH * residual.weigh(east, north, residual.east, residual.north));
@@ -130,16 +146,21 @@ public final class Radar implements ErrorModel {
         bearingRad.write(out);
         out.putFloat((float) rangeScatterM2)
                 .putFloat((float) bearingScatterRad2)
-                .putFloat((float) samples);
+                .putFloat((float) samples)
+                .putFloat((float) turnMs)
+                .putFloat((float) reachM);
     }
 
-    Radar read(ByteReader in) {
+    /** Releases before 0.6.0 wrote neither the turn nor the reach. */
+    Radar read(ByteReader in, boolean hasTurn) {
         site.set(in.getInt(), in.getInt());
         rangeM.read(in);
         bearingRad.read(in);
         rangeScatterM2 = in.getFloat();
         bearingScatterRad2 = in.getFloat();
         samples = in.getFloat();
+        turnMs = hasTurn ? in.getFloat() : 0;
+        reachM = hasTurn ? in.getFloat() : UNKNOWN_REACH_M;
         return this;
     }
 }

@@ -1,36 +1,92 @@
 package harborwatch.tracking.sensor;
 
+import harborwatch.tracking.geometry.Tiling;
 import harborwatch.tracking.state.AwakeClock;
+import harborwatch.tracking.state.Track;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
-/** Whether sensors other than transponders watch these waters, by our own tracks and our neighbours' ghosts. */
+/**
+ * Which waters sensors other than transponders watch, by our own plots and our neighbours' ghosts. A sensor says nothing
+ * of water that is more than a few kilometres from its plots.
+ */
 public final class RadarCover {
+    private static final Tiling TILING = new Tiling(19);
+    private static final double MARGIN_M = 3_000;
     private static final long MEMORY_MS = 75_000;
+    private static final long RENEWAL_MS = 5_000;
+    private static final int MOST_AREAS = 200_000;
     private static final int REMEMBERED_TRANSPONDERS = 100;
     private static final double NEARLY_ALL = 0.7;
 
     private final AwakeClock clock;
-    private long plottedMs = Long.MIN_VALUE;
-    private double seenShare;
-    private int transponders = 2;
+    private final Long2ObjectOpenHashMap<Area> areas = new Long2ObjectOpenHashMap<>();
+    private final LongArrayList tiles = new LongArrayList();
+    private long sweptAwakeMs;
+
+    private static final class Area {
+        long plottedAwakeMs;
+        double seenShare;
+        int transponders = 2;
+    }
 
     public RadarCover(AwakeClock clock) {
         this.clock = clock;
     }
 
-    public void notePlot() {
-        plottedMs = clock.awakeMs();
+    public void notePlot(Report plot) {
+        if (clock.awakeMs() >= plot.patch.coveredAwakeMs + RENEWAL_MS && !plot.isCoarse()) {
+            plot.patch.coveredAwakeMs = clock.awakeMs();
+            cover(plot.position.latE7, plot.position.lonE7);
+        }
     }
 
-    public void noteTransponder(boolean alsoSeen) {
-        transponders = Math.min(transponders + 1, REMEMBERED_TRANSPONDERS);
-        seenShare += ((alsoSeen ? 1 : 0) - seenShare) / transponders;
+    /** For a neighbour's track that plots feed. */
+    public void notePlotted(Track ghost) {
+        Area area = around(ghost);
+        if (area == null || clock.awakeMs() >= area.plottedAwakeMs + RENEWAL_MS) {
+            cover(ghost.latE7, ghost.lonE7);
+        }
     }
 
-    public boolean exists() {
-        return clock.awakeMs() < plottedMs + MEMORY_MS;
+    public void noteTransponder(Track track, boolean alsoSeen) {
+        Area area = around(track);
+        if (area != null) {
+            area.transponders = Math.min(area.transponders + 1, REMEMBERED_TRANSPONDERS);
+            area.seenShare += ((alsoSeen ? 1 : 0) - area.seenShare) / area.transponders;
+        }
     }
 
-    public boolean seesNearlyAll() {
-        return exists() && seenShare > NEARLY_ALL;
+    public boolean exists(Track track) {
+        return around(track) != null;
+    }
+
+    /** True if nearly all the ships with transponders around a track are plotted too. */
+    public boolean seesNearlyAll(Track track) {
+        Area area = around(track);
+        return area != null && area.seenShare > NEARLY_ALL;
+    }
+
+    private @Nullable Area around(Track track) {
+        Area area = areas.isEmpty() ? null : areas.get(TILING.tileAt(track.latE7, track.lonE7));
+        return area == null || hasLapsed(area) ? null : area;
+    }
+
+    private boolean hasLapsed(Area area) {
+        return clock.awakeMs() >= area.plottedAwakeMs + MEMORY_MS;
+    }
+
+    private void cover(int latE7, int lonE7) {
+        if (clock.awakeMs() - sweptAwakeMs > MEMORY_MS) {
+            sweptAwakeMs = clock.awakeMs();
+            areas.values().removeIf(this::hasLapsed);
+        }
+        TILING.cover(latE7, lonE7, MARGIN_M, MARGIN_M, tiles);
+        for (int i = 0; i < tiles.size(); i++) {
+            if (areas.size() < MOST_AREAS || areas.containsKey(tiles.getLong(i))) {
+                areas.computeIfAbsent(tiles.getLong(i), _ -> new Area()).plottedAwakeMs = clock.awakeMs();
+            }
+        }
     }
 }

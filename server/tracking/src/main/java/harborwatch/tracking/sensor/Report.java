@@ -79,7 +79,9 @@ public final class Report {
     /** Of its position as it was sent. */
     public int fingerprint;
 
-    /** The way to its radar, whose length is zero until that has been measured. */
+    /** True if it lies within the reach of its sensor's known site, and then the way there and its length. */
+    boolean isUnderRadar;
+
     final Offset toSite = new Offset();
 
     double rangeM;
@@ -93,7 +95,6 @@ public final class Report {
 
     void read(Observations batch, int batchRow, Sensor source, Patch sourcePatch, AwakeClock clock) {
         row = batchRow;
-        rangeM = 0;
         // Storing a reference in an old object costs G1 a memory fence.
         if (sensor != source) {
             sensor = source;
@@ -117,8 +118,9 @@ public final class Report {
         boolean bearingsHold = Math.abs(position.latE7) < BEARINGS_HOLD_E7;
         readError(batch, bearingsHold);
         readVelocity(batch.speedMps[row], bearingsHold ? batch.courseDeg[row] : Float.NaN);
+        isUnderRadar = false;
         if (!hasIdentity() && bearingsHold) {
-            sensor.survey(position.latE7, position.lonE7, sensorTimeMs);
+            isUnderRadar = sensor.siting.place(this);
             errorModel().correct(this);
         }
         findClutter();
@@ -132,7 +134,7 @@ public final class Report {
     }
 
     ErrorModel errorModel() {
-        return sensor.radar == null ? patch : sensor.radar;
+        return isUnderRadar && sensor.radar != null ? sensor.radar : patch;
     }
 
     public boolean hasIdentity() {

@@ -3,10 +3,12 @@ package harborwatch.tracking.sensor;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.tracking.geometry.Numbers;
+import java.util.Arrays;
 
 /**
  * A sensor's period: the commonest time between two of its plots on one track. It is the peak of a histogram, so
- * neither missed scans nor the one long interval that a silence gives every track can move it.
+ * neither missed scans nor the one long interval that a silence gives every track can move it. It is dropped once a
+ * whole scan's intervals, and some of the next one's, have not fitted it.
  */
 public final class Rhythm {
     /** Plots this close in time are of one scan, even if nothing is known of the sensor. */
@@ -25,6 +27,10 @@ public final class Rhythm {
     private static final double REMEMBERED_MS = 20_000;
     private static final double HEAVIEST_MISS = 3;
     private static final double LIGHTEST_MISS = 0.3;
+    private static final double FITTING_SHARE_OF_PERIOD = 0.2;
+    private static final double LEAST_FITTING = 0.15;
+    private static final int MISFITS_TO_DROP = 12;
+    private static final double PERIODS_TO_DROP = 1.3;
 
     private final float[] counts = new float[BINS];
     private final float[] sums = new float[BINS];
@@ -34,6 +40,12 @@ public final class Rhythm {
     private double scansPerMs;
     /** The share of intervals that are one period long: about the chance of detection. */
     private double regularity;
+
+    // Of the intervals since the period last held, and when the first of them came.
+    private int fits;
+    private int misfits;
+    private double misfitsMs;
+    private long misfitSinceMs;
 
     private double missWeight = LIGHTEST_MISS;
 
@@ -84,6 +96,12 @@ public final class Rhythm {
                     (int) (Numbers.roughLog((double) intervalMs / INSTANT_MS) * BINS_PER_E_FOLD) + 1, BINS - 2);
             counts[bin]++;
             sums[bin] += intervalMs;
+            if (Math.abs(intervalMs - periodMs) < FITTING_SHARE_OF_PERIOD * periodMs) {
+                fits++;
+            } else {
+                misfits++;
+                misfitsMs += intervalMs;
+            }
             if (Integer.bitCount(++intervals) == 1) {
                 findPeak();
             }
@@ -91,8 +109,12 @@ public final class Rhythm {
     }
 
     /** Nothing is forgotten while the sensor is silent. */
-    void upkeep(long elapsedMs) {
+    void upkeep(long elapsedMs, long progressMs) {
         if (intervals == intervalsAtUpkeep) {
+            return;
+        }
+        if (hasStoppedFitting(progressMs)) {
+            forget();
             return;
         }
         intervals = Math.min(intervals, 1 << 20);
@@ -103,6 +125,27 @@ public final class Rhythm {
             counts[bin] = counts[bin] < 1e-6 ? 0 : counts[bin] * kept;
             sums[bin] = counts[bin] == 0 ? 0 : sums[bin] * kept;
         }
+    }
+
+    void forget() {
+        Arrays.fill(counts, 0);
+        Arrays.fill(sums, 0);
+        intervals = intervalsAtUpkeep = fits = misfits = 0;
+        periodMs = scansPerMs = regularity = misfitsMs = 0;
+        misfitSinceMs = 0;
+        missWeight = LIGHTEST_MISS;
+    }
+
+    private boolean hasStoppedFitting(long progressMs) {
+        if (!isRegular() || fits > LEAST_FITTING * misfits) {
+            fits = misfits = 0;
+            misfitsMs = 0;
+            misfitSinceMs = 0;
+            return false;
+        }
+        misfitSinceMs = misfitSinceMs == 0 ? progressMs : misfitSinceMs;
+        return misfits >= MISFITS_TO_DROP
+                && progressMs - misfitSinceMs > PERIODS_TO_DROP * Math.max(periodMs, misfitsMs / misfits);
     }
 
     private void findPeak() {

@@ -33,6 +33,11 @@ public final class Scatter {
         return samples == memory;
     }
 
+    void forget() {
+        metres = assumedM = PRIOR_M;
+        samples = 0;
+    }
+
     /** Call it between scans. */
     void settle() {
         assumedM = metres;

@@ -6,7 +6,6 @@ import harborwatch.model.Correction;
 import harborwatch.tracking.SensorEstimate;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.geometry.Numbers;
-import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.state.Track;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +29,10 @@ public final class Sensor {
     private static final double DELAY_MEMORY_MS = 60_000;
     private static final long PATCH_WRITTEN_MS = 90_000;
     private static final int MOST_PATCHES_WRITTEN = 500;
+    private static final long DOUBTING_SILENCE_MS = 60_000;
     private static final int IS_RADAR = 1;
     private static final int HAS_CLUTTER = 2;
+    private static final int HAS_TURN = 4;
 
     public final String name;
     /** The same at every tracker, and never zero. */
@@ -73,8 +74,11 @@ public final class Sensor {
     /** True once it has reported a moving transponder at the same time as another sensor, which no late relay does. */
     public boolean isPrompt;
 
-    private final SiteFinder siteFinder = new SiteFinder();
-    private final Position site = new Position();
+    final Siting siting = new Siting(this);
+    /** The key of the sensor whose clock its own was last compared with. */
+    int comparedKey;
+
+    private Sensor clockGroup = this;
     private long progressMs;
     private long progressedAtMs;
     private double usualDelayMs = Double.NaN;
@@ -147,11 +151,47 @@ public final class Sensor {
         return clockS.variance() + CLOCK_JITTER_S2;
     }
 
-    void survey(int latE7, int lonE7, long timeMs) {
-        if (rhythm.isRegular() && siteFinder.offer(latE7, lonE7, timeMs, rhythm.periodMs(), site)) {
-            radar = radar == null ? new Radar() : radar;
-            radar.site.set(site.latE7, site.lonE7);
+    /** Its site and biases no longer fit its plots. */
+    void dropBiases() {
+        radar = null;
+        lastJump = null;
+        residuals = 0;
+        patches.values().forEach(Patch::dropBias);
+    }
+
+    /** It has moved or been replaced, so nothing that was learnt of its antenna holds. */
+    void forget() {
+        dropBiases();
+        rhythm.forget();
+        plotScatter.forget();
+        clockS.forget();
+        clockGroup = this;
+        watchedMs = 0;
+        plots = 0;
+    }
+
+    /** After a long silence it may have been repaired or moved. Its biases are kept, but as first guesses. */
+    void resumeAfter(long silentMs) {
+        siting.restart();
+        if (silentMs > DOUBTING_SILENCE_MS) {
+            clockS.reopen();
+            if (radar != null) {
+                radar.rangeM.reopen();
+                radar.bearingRad.reopen();
+            }
         }
+    }
+
+    /** The one sensor that stands for all whose clocks have been compared with this one's, directly or not. */
+    Sensor clockGroup() {
+        while (clockGroup.clockGroup != clockGroup) {
+            clockGroup = clockGroup.clockGroup;
+        }
+        return clockGroup;
+    }
+
+    void joinClockGroupOf(Sensor other) {
+        clockGroup().clockGroup = other.clockGroup();
     }
 
     /** Call it between scans. */
@@ -165,7 +205,7 @@ public final class Sensor {
     }
 
     void upkeep(long elapsedMs) {
-        rhythm.upkeep(elapsedMs);
+        rhythm.upkeep(elapsedMs, progressMs);
         clutterMap.upkeep(progressMs);
         clockS.age(elapsedMs * 1e-3);
         if (radar != null) {
@@ -197,7 +237,8 @@ public final class Sensor {
 
     /** Its progress is left out: it is as of now, and the reader will see for itself. */
     void write(ByteWriter out, long awakeMs) {
-        out.putVarint(residuals).putByte((radar == null ? 0 : IS_RADAR) | (hasHeavyClutter() ? HAS_CLUTTER : 0));
+        out.putVarint(residuals)
+                .putByte((radar == null ? 0 : IS_RADAR | HAS_TURN) | (hasHeavyClutter() ? HAS_CLUTTER : 0));
         if (radar != null) {
             radar.write(out);
         }
@@ -219,11 +260,14 @@ public final class Sensor {
         watchedMs += 2 * Patch.CLUTTER_MEMORY_MS;
         residuals = in.getVarint();
         int flags = in.getByte();
-        radar = (flags & IS_RADAR) == 0 ? null : new Radar().read(in);
+        radar = (flags & IS_RADAR) == 0 ? null : new Radar().read(in, (flags & HAS_TURN) != 0);
         if ((flags & HAS_CLUTTER) != 0) {
             clutterMap.inherit();
         }
         rhythm.read(in);
+        if (radar != null && radar.turnMs == 0) {
+            radar.turnMs = rhythm.periodMs();
+        }
         clockS.read(in);
         fixScatter.read(in);
         plotScatter.read(in);

@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -52,6 +53,7 @@ public final class Sensors {
         }
         if (clock.awakeMs() - sensor.heardAwakeMs > SILENCE_MS && sensor.rhythm.periodMs() > 0) {
             resumedTiles.addAll(sensor.patches.keySet());
+            sensor.resumeAfter(clock.awakeMs() - sensor.heardAwakeMs + clock.downtimeSince(sensor.heardAwakeMs));
         }
         sensor.heardAwakeMs = clock.awakeMs();
         return sensor;
@@ -74,7 +76,7 @@ public final class Sensors {
 
     /** Keeps the better known of two accounts of one sensor, with the patches of both. */
     void adopt(Sensor ours, Sensor theirs) {
-        Sensor kept = theirs.residuals > BETTER_KNOWN * ours.residuals ? theirs : ours;
+        Sensor kept = isBetterKnown(ours, theirs.residuals, theirs.radar) ? theirs : ours;
         (kept == ours ? theirs : ours)
                 .patches.forEach((tile, patch) -> kept.patches.putIfAbsent((long) tile, patch.passTo(kept)));
         if (ours.hasHeavyClutter() || theirs.hasHeavyClutter()) {
@@ -84,11 +86,15 @@ public final class Sensors {
         byKey.put(kept.key, kept);
     }
 
-    /** What is known of the rotating radars, which is little enough to go with the ghosts. */
+    private static boolean isBetterKnown(Sensor ours, long theirResiduals, @Nullable Radar theirRadar) {
+        return theirResiduals > BETTER_KNOWN * ours.residuals && (theirRadar == null || ours.siting.allows(theirRadar));
+    }
+
+    /** What is known of the rotating radars that are being heard, which is little enough to go with the ghosts. */
     public byte[] writeRadars() {
         var out = new ByteWriter();
         for (Sensor sensor : byName.values()) {
-            if (sensor.radar != null) {
+            if (sensor.radar != null && clock.awakeMs() - sensor.heardAwakeMs < SILENCE_MS) {
                 sensor.radar.write(out.putInt(sensor.key).putVarint(sensor.residuals));
             }
         }
@@ -100,8 +106,8 @@ public final class Sensors {
         for (var in = new ByteReader(radars); in.remaining() > 0; ) {
             Sensor ours = withKey(in.getInt());
             long residuals = in.getVarint();
-            Radar theirs = new Radar().read(in);
-            if (ours != null && residuals > BETTER_KNOWN * ours.residuals) {
+            Radar theirs = new Radar().read(in, true);
+            if (ours != null && isBetterKnown(ours, residuals, theirs)) {
                 ours.radar = theirs;
             }
         }
@@ -133,16 +139,25 @@ public final class Sensors {
             forgetUnused();
         }
         byName.values().forEach(sensor -> sensor.upkeep(elapsedMs));
-        anchorClocks();
+        var groups = new LinkedHashMap<Sensor, List<Bias>>();
+        for (Sensor sensor : byName.values()) {
+            Sensor compared = withKey(sensor.comparedKey);
+            if (compared != null) {
+                sensor.joinClockGroupOf(compared);
+            }
+        }
+        for (Sensor sensor : byName.values()) {
+            if (sensor.clockS.isSettled()) {
+                groups.computeIfAbsent(sensor.clockGroup(), _ -> new ArrayList<>())
+                        .add(sensor.clockS);
+            }
+        }
+        groups.values().forEach(Sensors::anchorClocks);
     }
 
-    /** Reports show only how clocks differ. Most are right, so the weighted median is taken as true. */
-    private void anchorClocks() {
-        List<Bias> settled = byName.values().stream()
-                .map(sensor -> sensor.clockS)
-                .filter(Bias::isSettled)
-                .sorted(Comparator.comparingDouble(Bias::value))
-                .toList();
+    /** Reports show only how the clocks of a group differ. Most are right, so the weighted median is taken as true. */
+    private static void anchorClocks(List<Bias> settled) {
+        settled.sort(Comparator.comparingDouble(Bias::value));
         double half =
                 settled.stream().mapToDouble(offset -> 1 / offset.variance()).sum() / 2;
         for (Bias offset : settled) {

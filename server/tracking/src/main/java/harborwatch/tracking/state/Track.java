@@ -228,6 +228,11 @@ public final class Track extends Estimate {
         return isLive() && !isUnconfirmed;
     }
 
+    /** True for a track that is kept off the screen however well it is reported, since its object is shown or removed. */
+    public boolean isWithheld() {
+        return isSuppressed;
+    }
+
     public boolean isCandidate() {
         return id == 0;
     }
