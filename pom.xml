@@ -18,6 +18,7 @@
     <module>server/model</module>
     <module>server/tracking</module>
     <module>server/stream</module>
+    <module>server/raft</module>
     <module>server/storage</module>
     <module>server/picture</module>
     <module>server/history</module>

@@ -1,0 +1,102 @@
+package harborwatch.raft;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+
+/**
+ * A pre-vote (thesis, 9.6): finds out whether an election could be won, before a term is spent on it.
+ *
+ * <p>Followers lose a leader at the same moment, so they also settle here who goes first: the longest log, and then
+ * the lowest rank. Votes then seldom split, and nobody waits for a random time. A rival is given way to only for a
+ * while, since it may be unable to win.
+ *
+ * <p>Only answers of the asker's own term count. So a majority is in a term before anyone stands for the next, which
+ * the {@link VoteGate} relies on.
+ */
+final class Canvass {
+    private static final long ASK_EVERY_MS = 100;
+    private static final long WAIT_FOR_ALL_MS = 50;
+    private static final long GIVE_WAY_FOR_MS = 400;
+    private static final long ANSWER_HOLDS_FOR_MS = 1000;
+
+    private record Answer(Message.PreVote said, long atMs) {}
+
+    private final Raft raft;
+    private final int lost;
+    private final long begunMs;
+    private final long insistFromMs;
+    private final Map<Integer, Answer> answers = new HashMap<>();
+    private long askAtMs;
+
+    /** The {@code lost} leader, or 0, is not waited for. */
+    Canvass(Raft raft, int lost) {
+        this.raft = raft;
+        this.lost = lost;
+        begunMs = raft.nowMs;
+        askAtMs = begunMs;
+        insistFromMs = begunMs + GIVE_WAY_FOR_MS + randomWaitMs(raft);
+    }
+
+    static long randomWaitMs(Raft raft) {
+        return raft.random.nextLong(150, 400);
+    }
+
+    /** Answers for a replica that has no leader. True if its own claim is the better, so that it should now ask. */
+    static boolean answer(Raft raft, int from, Message.PreVoteRequest request, int lost) {
+        LogEnd own = raft.log.end();
+        boolean rival = raft.mayStand()
+                && (request.end().isBefore(own) || (request.end().equals(own) && rank(raft, lost) < request.rank()));
+        raft.send(from, new Message.PreVote(raft.term(), raft.wouldVoteFor(request.end()), rival));
+        return rival;
+    }
+
+    /** Nodes that host different logs can each think itself the heir, so a draw breaks ties. */
+    private static long rank(Raft raft, int lost) {
+        if (raft.term() == 0 && raft.self == raft.founder) {
+            return Long.MIN_VALUE;
+        }
+        long place = raft.node
+                .succession
+                .heirs(raft.group, lost, raft.log.voters(), raft.nowMs)
+                .indexOf(raft.self);
+        int drawn = new SplittableRandom((long) raft.group << 32 | raft.self).nextInt(Integer.MAX_VALUE);
+        return (raft.isFit() ? Long.MIN_VALUE / 2 : 0) + (Math.max(0, place) << Integer.SIZE) + drawn;
+    }
+
+    /** Soon, but not at once for every request: two replicas can each take itself for the better for a moment. */
+    void askAgain() {
+        askAtMs = Math.min(askAtMs, Math.max(raft.nowMs, askAtMs - ASK_EVERY_MS + 2));
+    }
+
+    void onAnswer(int from, Message.PreVote answer) {
+        answers.put(from, new Answer(answer, raft.nowMs));
+    }
+
+    long poll() {
+        if (raft.nowMs >= askAtMs) {
+            askAtMs = raft.nowMs + ASK_EVERY_MS;
+            if (raft.mayStand()) {
+                raft.sendToVoters(new Message.PreVoteRequest(raft.term(), raft.log.end(), rank(raft, lost)));
+            }
+        }
+        long dueMs = raft.nowMs < insistFromMs ? Math.min(askAtMs, insistFromMs) : askAtMs;
+        return raft.nowMs < begunMs + WAIT_FOR_ALL_MS ? Math.min(dueMs, begunMs + WAIT_FOR_ALL_MS) : dueMs;
+    }
+
+    boolean isWon() {
+        int backers = 1;
+        for (int voter : raft.log.voters()) {
+            Answer answer = answers.get(voter);
+            if (answer != null && raft.nowMs - answer.atMs < ANSWER_HOLDS_FOR_MS) {
+                if (answer.said.rival() && raft.nowMs < insistFromMs) {
+                    return false;
+                }
+                backers += answer.said.granted() ? 1 : 0;
+            } else if (voter != raft.self && voter != lost && raft.nowMs < begunMs + WAIT_FOR_ALL_MS) {
+                return false;
+            }
+        }
+        return backers >= raft.log.majority() && raft.mayStand();
+    }
+}

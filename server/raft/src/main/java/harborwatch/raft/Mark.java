@@ -1,0 +1,11 @@
+package harborwatch.raft;
+
+import java.util.List;
+
+/**
+ * All that a replica may have promised, kept where it outlives a kill but not a reboot. It shows at the next start
+ * whether the disk is current.
+ *
+ * @param voters the log's members, or none while the vote gate has not opened since the reboot
+ */
+public record Mark(Progress progress, List<Integer> voters) {}

@@ -1,0 +1,21 @@
+package harborwatch.raft;
+
+import java.util.List;
+
+/**
+ * One replica, as it sees itself.
+ *
+ * @param leader 0 if none is known
+ * @param caughtUp on a leader, the other voters that answer and are close behind
+ * @param changingMembers on a leader, whether a change has yet to be finished or given up
+ * @param waitingFor why the vote gate is shut; empty if it is open
+ */
+public record Status(
+        boolean leads,
+        int leader,
+        long term,
+        long commitIndex,
+        List<Integer> voters,
+        List<Integer> caughtUp,
+        boolean changingMembers,
+        String waitingFor) {}

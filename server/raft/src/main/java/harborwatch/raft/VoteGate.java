@@ -1,0 +1,262 @@
+package harborwatch.raft;
+
+import harborwatch.raft.Message.Report;
+import harborwatch.raft.Message.Trust;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when a replica that has just started may take part. Its disk may be empty, old or damaged, so it may have
+ * forgotten entries that it confirmed and votes that it gave.
+ *
+ * <p>The <i>catch-up target</i> is a progress that covers all it may have forgotten. It comes from the mark, from the
+ * peers' reports or from an operator's word, whichever gives the lowest.
+ *
+ * <ul>
+ *   <li>Until the target is known, the replica only reports.
+ *   <li>It then enters the target's term with its vote spent, and votes only for a log that reaches the target.
+ *   <li>The gate opens, and the replica may stand, once its own disk does.
+ * </ul>
+ *
+ * <p>A forgotten promise may still be on its way, or lie with a silent peer, and complete a majority after the reports
+ * were made. Nobody stands for a term before a majority is in the one before, so that promise is of the reports' term
+ * or the next. Unless a leader's report rules this out, the witnesses are first made to enter that next term, the
+ * <i>fence</i>, and report again.
+ */
+final class VoteGate {
+    private static final Logger logger = LoggerFactory.getLogger(VoteGate.class);
+    private static final long ASK_EVERY_MS = 100;
+    private static final long REPORT_HOLDS_FOR_MS = 2000;
+    private static final long LISTEN_IF_ALONE_MS = 1500;
+    private static final long LISTEN_BEFORE_WORD_MS = 1000;
+
+    /** A fence costs an election, so slow peers and an election that is under way get this long. */
+    private static final long FENCE_AFTER_MS = 300;
+
+    private static final String UNLESS_VOUCHED = "; put the lost disks back, or vouch to go on with what is left";
+
+    private record Heard(Report report, long atMs) {}
+
+    private final Raft raft;
+    private final RaftLog log;
+    private final long run;
+    private final Set<Integer> nodesToAsk;
+    private final Set<Integer> callers = new TreeSet<>();
+    private final Map<Integer, Heard> heard = new TreeMap<>();
+    private @Nullable Mark mark;
+    private @Nullable Progress target;
+    private boolean takesPart;
+    private boolean open;
+    private boolean vouched;
+    private long askAtMs;
+    private long fenceAtMs = Raft.NEVER;
+    private long fence;
+
+    VoteGate(Raft raft, List<Integer> members, @Nullable Mark mark) {
+        this.raft = raft;
+        this.mark = mark;
+        log = raft.log;
+        run = raft.random.nextLong();
+        nodesToAsk = new TreeSet<>(members);
+        askAtMs = raft.nowMs;
+        target = mark == null ? null : mark.progress();
+        if (isBehindItsMark() && raft.writer.incomplete().isEmpty()) {
+            raft.writer.saveIncomplete("its disk is older than what it acknowledged");
+        }
+    }
+
+    private boolean isBehindItsMark() {
+        return !open && mark != null && !mark.voters().isEmpty() && !admits(log.end());
+    }
+
+    boolean takesPart() {
+        return takesPart;
+    }
+
+    boolean isOpen() {
+        return open;
+    }
+
+    /** Whether the replica may vote for such a log. */
+    boolean admits(LogEnd candidate) {
+        return open || (target != null && !candidate.isBefore(target.end()));
+    }
+
+    boolean vouch() {
+        vouched = !open;
+        return vouched;
+    }
+
+    /** Another node holds a replica of this log, whatever this disk says of the members. */
+    void onCallFrom(int node) {
+        if (!open) {
+            callers.add(node);
+        }
+    }
+
+    void onReport(int from, Report report) {
+        if (!open && report.run() == run) {
+            heard.put(from, new Heard(report, raft.nowMs));
+        }
+    }
+
+    /** It counts entries that are not yet durable, since a peer may have confirmed those. */
+    Report report(long askersRun) {
+        Trust trust = open ? Trust.CURRENT : raft.writer.incomplete().isEmpty() ? Trust.UNPROVEN : Trust.INCOMPLETE;
+        // A disk that has lost entries may name the wrong members.
+        List<Integer> voters = mark != null && isBehindItsMark() ? mark.voters() : log.voters();
+        return new Report(raft.term(), askersRun, log.end(), trust, voters, raft.isSettledLeader());
+    }
+
+    long poll() {
+        if (open) {
+            return Raft.NEVER;
+        }
+        if (!admits(log.end())) {
+            seekTarget();
+        }
+        // Taking part writes the target's term to the disk. If all copies were wiped, none would then pass for blank.
+        if (target != null && (admits(LogEnd.EMPTY) || !witnesses(Raft.NEVER).areAllBlank())) {
+            takesPart = true;
+            raft.enterWithoutVote(target.term());
+        }
+        if (takesPart && admits(log.at(log.durableIndex())) && !raft.writer.isAbandoning()) {
+            open = true;
+            raft.writer.saveIncomplete("");
+            logger.info("gate open group={}", raft.group);
+            return Raft.NEVER;
+        }
+        if (raft.nowMs >= askAtMs) {
+            askAtMs = raft.nowMs + ASK_EVERY_MS;
+            nodesToAsk.addAll(witnesses(Raft.NEVER).voters());
+            nodesToAsk.addAll(callers);
+            nodesToAsk.remove(raft.self);
+            nodesToAsk.forEach(node -> raft.send(node, new Message.ReportRequest(fence, run)));
+        }
+        return askAtMs;
+    }
+
+    private void seekTarget() {
+        Witnesses fresh = witnesses(REPORT_HOLDS_FOR_MS);
+        if (vouched && (silent(fresh).isEmpty() || raft.nowMs - raft.startedMs >= LISTEN_BEFORE_WORD_MS)) {
+            vouched = false;
+            lowerTarget(fresh.highest(), true);
+            return;
+        }
+        if (!fresh.areEnough() || mayHaveGrown(fresh) || !isLower(fresh.highest())) {
+            return;
+        }
+        if (fresh.leaveNoPromiseOpen()) {
+            lowerTarget(fresh.highest(), fresh.highest().end().equals(LogEnd.EMPTY));
+        } else if (fence > 0) {
+            Witnesses fenced = fresh.only(report -> report.term() >= fence);
+            if (fenced.areEnough()) {
+                Progress found = fenced.highest().max(new Progress(fence, LogEnd.EMPTY));
+                lowerTarget(found, found.end().equals(LogEnd.EMPTY));
+            }
+        } else if (raft.nowMs >= fenceAtMs) {
+            fence = fresh.highest().term() + 1;
+            askAtMs = raft.nowMs;
+        } else {
+            fenceAtMs = Math.min(fenceAtMs, raft.nowMs + FENCE_AFTER_MS);
+        }
+    }
+
+    /** A log that was founded with one member may have grown since. Its other members soon call, if so. */
+    private boolean mayHaveGrown(Witnesses fresh) {
+        return fresh.voters().equals(List.of(raft.self))
+                && (raft.nowMs - raft.startedMs <= LISTEN_IF_ALONE_MS
+                        || !silent(fresh).isEmpty());
+    }
+
+    private boolean isLower(Progress found) {
+        return target == null || found.end().isBefore(target.end());
+    }
+
+    private void lowerTarget(Progress found, boolean unproven) {
+        if (isLower(found)) {
+            if (target != null && found.end().equals(LogEnd.EMPTY)) {
+                logger.error("no replica has this log any more, so it starts again empty group={}", raft.group);
+            }
+            if (unproven) {
+                raft.writer.abandonDamagedFiles();
+            }
+            target = found;
+        }
+    }
+
+    private Witnesses witnesses(long maxAgeMs) {
+        Map<Integer, Report> reports = new TreeMap<>();
+        heard.forEach((node, last) -> {
+            if (raft.nowMs - last.atMs < maxAgeMs) {
+                reports.put(node, last.report);
+            }
+        });
+        reports.put(raft.self, report(run));
+        return new Witnesses(raft.self, reports);
+    }
+
+    private Set<Integer> silent(Witnesses fresh) {
+        Set<Integer> silent = new TreeSet<>(witnesses(Raft.NEVER).voters());
+        silent.addAll(callers);
+        silent.removeAll(fresh.reports().keySet());
+        return silent;
+    }
+
+    /**
+     * The mark follows the disk: raised sooner, it would make a plain kill look like a loss. It falls before a
+     * truncation for the same reason.
+     */
+    void updateMark() {
+        if (target == null || !takesPart || raft.writer.isAbandoning()) {
+            return;
+        }
+        LogEnd durable = log.at(log.durableIndex());
+        var promised = new Progress(
+                Math.max(raft.writer.savedTerm(), target.term()), open ? durable : durable.max(target.end()));
+        var next = new Mark(promised, open ? log.voters() : mark == null ? List.of() : mark.voters());
+        if (!next.equals(mark)) {
+            mark = next;
+            raft.effects.mark(next);
+        }
+    }
+
+    /** Empty once the gate is open. */
+    String waitingFor() {
+        if (open) {
+            return "";
+        }
+        String incomplete = raft.writer.incomplete();
+        return (incomplete.isEmpty() ? "its disk may be an old copy" : incomplete) + ": " + need();
+    }
+
+    private String need() {
+        Witnesses fresh = witnesses(REPORT_HOLDS_FOR_MS);
+        Set<Integer> silent = silent(fresh);
+        if (target == null) {
+            if (fresh.areEnough() && silent.isEmpty()) {
+                return "it must hear once more from the other replicas";
+            }
+            return silent.isEmpty()
+                    ? "too few replicas have an intact disk to show that nothing is lost" + UNLESS_VOUCHED
+                    : "it must hear from nodes " + silent + " what it may have missed";
+        }
+        long index = target.end().index();
+        LogEnd bestHeard = fresh.highest().end();
+        if (admits(bestHeard)) {
+            return "it must catch up to entry " + index;
+        }
+        if (silent.isEmpty()) {
+            return "no replica has entry " + index + " any more" + UNLESS_VOUCHED;
+        }
+        // Nodes that joined later run no replica until the controller is back, which may be waiting for them.
+        String ifWiped = bestHeard.equals(LogEnd.EMPTY) ? ", or make a new cluster if their disks are empty too" : "";
+        return "it must catch up to entry " + index + ", which no running replica has; start nodes " + silent + ifWiped;
+    }
+}

@@ -1,0 +1,64 @@
+package harborwatch.raft;
+
+import harborwatch.raft.Message.Report;
+import harborwatch.raft.Message.Trust;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/**
+ * What some replicas' reports prove, if fewer than half of a log's disks are bad at a time.
+ *
+ * @param reports by node, the asker's own among them. All were made after the asker started.
+ */
+record Witnesses(int self, Map<Integer, Report> reports) {
+    Witnesses only(Predicate<Report> test) {
+        var kept = new TreeMap<>(reports);
+        kept.entrySet().removeIf(report -> report.getKey() != self && !test.test(report.getValue()));
+        return new Witnesses(self, kept);
+    }
+
+    Progress highest() {
+        return reports.values().stream().map(Report::progress).reduce(Progress.NONE, Progress::max);
+    }
+
+    /** The members according to the most complete log. Of equal logs, the asker's own counts. */
+    List<Integer> voters() {
+        Report best = Objects.requireNonNull(reports.get(self));
+        for (Report report : reports.values()) {
+            best = best.end().isBefore(report.end()) ? report : best;
+        }
+        return best.voters();
+    }
+
+    /** Whether every majority, of these members or of the next ones, has a witness that has forgotten nothing. */
+    boolean areEnough() {
+        List<Integer> voters = voters();
+        boolean allHeard = reports.keySet().containsAll(voters);
+        // An unproven disk may be an old copy, so it counts only when no better witness can exist.
+        long sound = voters.stream()
+                .map(reports::get)
+                .filter(Objects::nonNull)
+                .filter(report -> report.trust() == Trust.CURRENT || (allHeard && report.trust() == Trust.UNPROVEN))
+                .count();
+        return allHeard ? 2 * sound >= voters.size() || areAllBlank() : 2 * sound > voters.size();
+    }
+
+    /** Whether nobody can still be holding a vote or a confirmation of the asker's that these reports do not cover. */
+    boolean leaveNoPromiseOpen() {
+        long term = highest().term();
+        return areAllBlank()
+                || reports.size() == 1
+                || reports.values().stream()
+                        .filter(report -> report.settledLeader() && report.term() == term)
+                        .map(Report::voters)
+                        .anyMatch(voters ->
+                                !voters.contains(self) || reports.keySet().containsAll(voters));
+    }
+
+    boolean areAllBlank() {
+        return highest().equals(Progress.NONE);
+    }
+}

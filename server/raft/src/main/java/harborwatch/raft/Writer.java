@@ -1,0 +1,97 @@
+package harborwatch.raft;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings the disk up to date, one write at a time. What comes in meanwhile goes into the next write together.
+ *
+ * <p>An entry counts as durable only if it was not truncated while it was being written.
+ */
+final class Writer {
+    /** A write that takes this long has stalled. */
+    static final long STALL_MS = 600;
+
+    private static final long QUICK_AS_A_RULE_MS = 8;
+    private static final long QUICK_NOW_MS = 25;
+
+    private final RaftLog log;
+    private final Effects effects;
+    private Write.State saved;
+    private Write.State wanted;
+    private @Nullable Write underWay;
+    private long underWayUpTo;
+    private long begunMs;
+    private double usualMs;
+
+    Writer(Saved disk, RaftLog log, Effects effects) {
+        this.log = log;
+        this.effects = effects;
+        saved = new Write.State(disk.term(), disk.incomplete(), false);
+        wanted = saved;
+    }
+
+    void saveTerm(long term) {
+        wanted = new Write.State(term, wanted.incomplete(), wanted.abandon());
+    }
+
+    void saveIncomplete(String why) {
+        wanted = new Write.State(wanted.term(), why, wanted.abandon());
+    }
+
+    void abandonDamagedFiles() {
+        wanted = new Write.State(wanted.term(), wanted.incomplete(), true);
+    }
+
+    String incomplete() {
+        return wanted.incomplete();
+    }
+
+    boolean isAbandoning() {
+        return wanted.abandon();
+    }
+
+    long savedTerm() {
+        return saved.term();
+    }
+
+    boolean isStateSaved() {
+        return saved.equals(wanted);
+    }
+
+    void onTruncated(long fromIndex) {
+        underWayUpTo = Math.min(underWayUpTo, fromIndex - 1);
+    }
+
+    void beginIfDue(long nowMs) {
+        if (underWay == null && (log.durableIndex() < log.end().index() || !isStateSaved())) {
+            underWayUpTo = log.end().index();
+            begunMs = nowMs;
+            underWay = new Write(
+                    isStateSaved() ? null : wanted, log.slice(log.durableIndex() + 1, underWayUpTo, Long.MAX_VALUE));
+            effects.write(underWay);
+        }
+    }
+
+    void onWritten(long nowMs) {
+        Write.State state =
+                Objects.requireNonNull(underWay, "no write is under way").state();
+        underWay = null;
+        log.onDurable(underWayUpTo);
+        if (state == null) {
+            usualMs += (nowMs - begunMs - usualMs) / 8;
+        } else {
+            saved = new Write.State(state.term(), state.incomplete(), false);
+            wanted = new Write.State(wanted.term(), wanted.incomplete(), wanted.abandon() && !state.abandon());
+        }
+    }
+
+    boolean isStalled(long nowMs) {
+        return underWay != null && nowMs - begunMs >= STALL_MS;
+    }
+
+    /** Until when the write under way, or the next one, counts as soon over. */
+    long quickUntilMs(long nowMs) {
+        return usualMs >= QUICK_AS_A_RULE_MS ? nowMs : (underWay == null ? nowMs : begunMs) + QUICK_NOW_MS;
+    }
+}
