@@ -16,11 +16,18 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** The {@link Cluster} as this node's parts know it between them. */
-record ClusterView(Peers peers, StateCopy copy, Gossip gossip, ControllerClient controller, Workers workers)
+record ClusterView(
+        Peers peers,
+        IntFunction<Optional<String>> mismatches,
+        StateCopy copy,
+        Gossip gossip,
+        ControllerClient controller,
+        Workers workers)
         implements Cluster {
     private static final String VOUCH = "vouch";
     private static final int VERSION = 1;
@@ -67,7 +74,8 @@ record ClusterView(Peers peers, StateCopy copy, Gossip gossip, ControllerClient 
     public Optional<String> waiting(int node) {
         return gossip.current(node)
                 .map(heartbeat -> heartbeat.condition().waiting())
-                .filter(reason -> !reason.isEmpty());
+                .filter(reason -> !reason.isEmpty())
+                .or(() -> mismatches.apply(node));
     }
 
     @Override

@@ -42,7 +42,6 @@ import org.slf4j.LoggerFactory;
 /** One running node: makes its parts, joins them up, and stops them in order. */
 public final class Node implements Closeable {
     private static final Logger log = LoggerFactory.getLogger(Node.class);
-    private static final int LINK_THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 2);
     private static final int DISK_READ_THREADS = 4;
     private static final long RECONCILE_WITHIN_MS = 100;
     private static final long RECONCILE_EVERY_MS = 1000;
@@ -77,7 +76,7 @@ public final class Node implements Closeable {
         reconciler = new Timers(onFatal);
         reconcileSoon = reconciler.onDemand(RECONCILE_WITHIN_MS, "reconcile", this::reconcile);
         // The port is taken first, so that a second start of a running node touches none of its files.
-        links = new PeerLinks(config.credentials(), Address.parse(config.self().peers()), LINK_THREADS);
+        links = new PeerLinks(config.credentials(), Address.parse(config.self().peers()));
         links.bind(config.listen().peers());
         warnIfOnlyOnLoopback(config);
         peers = new Detours(links, links::isConnected, Timers::monotonicMs);
@@ -136,7 +135,12 @@ public final class Node implements Closeable {
         ClusterView.serveVouching(peers, logs::vouch);
         startTimers(workers);
         http = new HttpFront(
-                config, new ClusterView(peers, copy, gossip, controller, workers), data, metrics, contact, warmUp);
+                config,
+                new ClusterView(peers, links::mismatch, copy, gossip, controller, workers),
+                data,
+                metrics,
+                contact,
+                warmUp);
     }
 
     /**

@@ -1,126 +1,136 @@
 package harborwatch.node.link;
 
 import harborwatch.node.tls.Credentials;
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.ssl.SslHandshakeCompletionEvent;
-import io.netty.handler.timeout.IdleState;
-import io.netty.handler.timeout.IdleStateEvent;
-import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
+import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
-import java.security.cert.X509Certificate;
-import java.util.ArrayList;
-import java.util.List;
+import java.nio.channels.CancelledKeyException;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.SocketChannel;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One mutually authenticated connection to a peer. It closes itself when the peer goes silent. */
-final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
+/** One mutually authenticated connection to a peer. It closes itself when the peer goes silent. No call blocks. */
+final class Connection implements Loop.Handler {
     private static final Logger log = LoggerFactory.getLogger(Connection.class);
     private static final int MAX_QUEUED_BYTES = 32 << 20;
-    private static final int PING_AFTER_S = 1;
-    private static final long SUSPECT_AFTER_NS = TimeUnit.MILLISECONDS.toNanos(1300);
+    private static final int FRAME_OVERHEAD_BYTES = 128;
+    private static final Duration PING_AFTER = Duration.ofMillis(700);
+    private static final Duration SUSPECT_AFTER = Duration.ofMillis(1300);
     // After a partition TCP's own retries can be minutes apart, whereas a new connection is up at once.
-    private static final int CLOSE_AFTER_S = 4;
+    private static final Duration CLOSE_AFTER = Duration.ofSeconds(4);
+    private static final Duration HANDSHAKE_WITHIN = Duration.ofSeconds(10);
 
-    /** Called on the connection's thread. */
+    /** Called on the connection's loop. */
     interface Owner {
         /** The peer has shown a certificate of this cluster. */
-        void onOpen(Connection connection);
+        default void onSecured(Connection connection) {}
 
         void onFrame(Connection connection, Frame frame);
     }
 
-    private final Channel channel;
-    private final SslHandler tls;
+    private final SocketChannel socket;
+    private final TlsChannel tls;
     private final Owner owner;
+    private final CompletableFuture<Void> closed = new CompletableFuture<>();
+    private final AtomicBoolean closing = new AtomicBoolean();
     private final AtomicLong lastRequest = new AtomicLong();
     private final Map<Long, CompletableFuture<ByteBuffer>> awaited = new ConcurrentHashMap<>();
+    private volatile Loop loop;
+    private volatile @Nullable SelectionKey key;
+    private volatile int peer;
+    private volatile long heardAtNs = System.nanoTime();
+    private volatile long wroteAtNs = System.nanoTime();
+
+    private final Queue<Frame> queued = new ConcurrentLinkedQueue<>();
+    private final AtomicLong queuedBytes = new AtomicLong();
+    private final AtomicBoolean flushIsDue = new AtomicBoolean();
+    private final ReentrantLock writing = new ReentrantLock();
+    private final Queue<ByteBuffer> leaving = new ArrayDeque<>();
+    private volatile boolean leftToTheLoop;
+
     private final byte[] length = new byte[Integer.BYTES];
-    private List<Frame> unsent = new ArrayList<>();
-    private volatile int unsentBytes;
     private byte @Nullable [] arriving;
     private int arrived;
-    private volatile int peer;
-    private volatile long heardAtNs;
 
-    private Connection(Channel channel, SslHandler tls, Owner owner) {
-        this.channel = channel;
-        this.tls = tls;
+    Connection(SocketChannel socket, SslContext side, Loop loop, Owner owner) throws IOException {
+        this.socket = socket.setOption(StandardSocketOptions.TCP_NODELAY, true);
+        this.loop = loop;
         this.owner = owner;
+        tls = new TlsChannel(socket, side);
     }
 
-    static void attach(Channel channel, SslContext context, Owner owner) {
-        SslHandler tls = context.newHandler(channel.alloc());
-        tls.setCloseNotifyFlushTimeoutMillis(100);
-        channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_QUEUED_BYTES / 2, MAX_QUEUED_BYTES));
-        channel.pipeline()
-                .addLast(
-                        new IdleStateHandler(CLOSE_AFTER_S, PING_AFTER_S, 0), tls, new Connection(channel, tls, owner));
+    /** From now on that loop reads. Both sides must be at rest: in the handshake's first step, or in the greeting. */
+    synchronized void runOn(Loop next) {
+        SelectionKey old = key;
+        try {
+            if (old == null || !next.equals(loop)) {
+                loop = next;
+                key = next.register(socket, SelectionKey.OP_READ, this);
+                if (old != null) {
+                    old.cancel();
+                }
+                flushSoon();
+            }
+        } catch (IOException | IllegalStateException e) {
+            close();
+        }
     }
 
-    /** The node that the peer's certificate names. */
+    /** The node that the peer's certificate names, or 0 during the handshake. */
     int peer() {
         return peer;
     }
 
     /** Whether the peer has been heard here lately, as it is on any connection that works. */
     boolean isLive() {
-        return channel.isActive() && System.nanoTime() - heardAtNs < SUSPECT_AFTER_NS;
+        return isOpen() && System.nanoTime() - heardAtNs < SUSPECT_AFTER.toNanos();
+    }
+
+    boolean isOpen() {
+        return !closing.get();
+    }
+
+    CompletableFuture<Void> closed() {
+        return closed;
+    }
+
+    long bytes() {
+        return tls.bytes();
     }
 
     /** False if the frame was dropped, because the connection is closed or its queue is full. */
     boolean send(Frame frame) {
-        if (!channel.isWritable() || unsentBytes > MAX_QUEUED_BYTES) {
+        if (!isOpen() || queuedBytes.get() > MAX_QUEUED_BYTES) {
             return false;
         }
-        if (enqueue(frame)) {
-            try {
-                channel.eventLoop().execute(this::flush);
-            } catch (RejectedExecutionException stopped) {
-                return false;
-            }
-        }
+        queuedBytes.addAndGet(FRAME_OVERHEAD_BYTES + frame.bodyBytes());
+        queued.add(frame);
+        flushSoon();
         return true;
     }
 
-    /** True for the first frame since the last flush. */
-    private synchronized boolean enqueue(Frame frame) {
-        unsent.add(frame);
-        int before = unsentBytes;
-        unsentBytes = before + frame.roughBytes();
-        return before == 0;
-    }
-
-    /** All that waits goes in one buffer, and so shares its TLS records and its system call. */
-    private void flush() {
-        List<Frame> frames;
-        int bytes;
-        synchronized (this) {
-            frames = unsent;
-            bytes = unsentBytes;
-            unsent = new ArrayList<>();
-            unsentBytes = 0;
+    private void flushSoon() {
+        if (!Burst.takeOn(this) && !flushIsDue.getAndSet(true)) {
+            loop.execute(() -> {
+                flushIsDue.set(false);
+                flush();
+            });
         }
-        ByteBuf out = channel.alloc().directBuffer(bytes);
-        for (Frame frame : frames) {
-            frame.writeTo(out);
-        }
-        var _ = channel.writeAndFlush(out);
     }
 
     CompletableFuture<ByteBuffer> request(String name, ByteBuffer body, long timeoutMs) {
@@ -134,17 +144,106 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         return reply;
     }
 
-    void close() {
-        var _ = channel.close();
+    /** Writes a buffer's worth, and leaves any more to the loop. A thread that is writing already takes on the rest. */
+    void flush() {
+        while (!leftToTheLoop && (!queued.isEmpty() || tls.engineWantsToWrite()) && isOpen() && tryToWrite()) {
+            // Frames may have been queued by a thread that found the lock held.
+        }
     }
 
-    /** Each frame is copied straight into an array of its own. Netty's decoder would first gather it in another. */
+    private boolean tryToWrite() {
+        if (!writing.tryLock()) {
+            return false;
+        }
+        try {
+            writeOnce();
+            return true;
+        } catch (IOException | RuntimeException e) {
+            log.debug("a write failed node={}", peer, e);
+        } finally {
+            writing.unlock();
+        }
+        close();
+        return false;
+    }
+
+    private void writeOnce() throws IOException {
+        if (leaving.isEmpty()) {
+            for (Frame frame = queued.poll(); frame != null; frame = queued.poll()) {
+                queuedBytes.addAndGet(-FRAME_OVERHEAD_BYTES - frame.bodyBytes());
+                frame.moveTo(leaving);
+            }
+        }
+        boolean wasLeft = leftToTheLoop;
+        leftToTheLoop = !tls.write(leaving);
+        wroteAtNs = System.nanoTime();
+        if (leftToTheLoop != wasLeft) {
+            Objects.requireNonNull(key).interestOps(SelectionKey.OP_READ | (wasLeft ? 0 : SelectionKey.OP_WRITE));
+            loop.wake();
+        }
+    }
+
     @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
-        while (bytes.isReadable()) {
+    public synchronized void onReady(SelectionKey ready) {
+        try {
+            if (ready.isWritable()) {
+                tryToWrite();
+                flush();
+            }
+            if (ready.isValid() && ready.isReadable()) {
+                read();
+            }
+        } catch (IOException | CancelledKeyException e) {
+            log.debug("a read failed node={}", peer, e);
+            close();
+        } catch (RuntimeException e) {
+            if (isOpen()) {
+                log.warn(
+                        "link-refused remote={} reason=\"{}\"",
+                        socket.socket().getRemoteSocketAddress(),
+                        e.getMessage());
+            }
+            close();
+        }
+    }
+
+    private void read() throws IOException {
+        boolean again;
+        do {
+            tls.read(this::take);
+            again = tls.engineWantsToWrite() && tls.hasUnreadBytes() && !leftToTheLoop;
+            if (tls.engineWantsToWrite()) {
+                flush();
+            }
+        } while (again && isOpen());
+        identify();
+        if (peer != 0) {
+            heardAtNs = System.nanoTime();
+        }
+    }
+
+    private void identify() throws IOException {
+        if (peer == 0 && tls.isEstablished()) {
+            peer = Credentials.nodeOf(tls.peer());
+            heardAtNs = System.nanoTime();
+            owner.onSecured(this);
+        }
+    }
+
+    /** Each frame is copied straight into an array of its own. */
+    private void take(ByteBuffer bytes) {
+        try {
+            identify();
+        } catch (IOException e) {
+            throw new IllegalStateException("the peer has no certificate", e);
+        }
+        if (peer == 0) {
+            throw new IllegalStateException("the peer spoke before the handshake was over");
+        }
+        while (bytes.hasRemaining()) {
             byte[] into = arriving == null ? length : arriving;
-            int count = Math.min(bytes.readableBytes(), into.length - arrived);
-            bytes.readBytes(into, arrived, count);
+            int count = Math.min(bytes.remaining(), into.length - arrived);
+            bytes.get(into, arrived, count);
             arrived += count;
             if (arrived < into.length) {
                 return;
@@ -167,41 +266,6 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         }
     }
 
-    @Override
-    public void channelReadComplete(ChannelHandlerContext context) {
-        heardAtNs = System.nanoTime();
-    }
-
-    @Override
-    public void userEventTriggered(ChannelHandlerContext context, Object event) throws IOException {
-        if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
-            peer = Credentials.nodeOf(
-                    (X509Certificate) tls.engine().getSession().getPeerCertificates()[0]);
-            heardAtNs = System.nanoTime();
-            owner.onOpen(this);
-        } else if (event instanceof IdleStateEvent idle && peer != 0) {
-            if (idle.state() == IdleState.READER_IDLE) {
-                close();
-            } else {
-                send(Frame.PING);
-            }
-        }
-    }
-
-    @Override
-    public void channelInactive(ChannelHandlerContext context) {
-        var closed = new IOException("the link to node " + peer + " closed");
-        awaited.values().forEach(reply -> reply.completeExceptionally(closed));
-    }
-
-    @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        if (!(cause instanceof IOException)) {
-            log.warn("link-refused remote={} reason=\"{}\"", channel.remoteAddress(), cause.getMessage());
-        }
-        close();
-    }
-
     private void answer(Frame frame) {
         CompletableFuture<ByteBuffer> reply = awaited.get(frame.request());
         if (reply == null) {
@@ -211,6 +275,25 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
             reply.complete(frame.body());
         } else {
             reply.completeExceptionally(new IOException("node " + peer + ": " + frame.channel()));
+        }
+    }
+
+    /** To be called a few times a second. */
+    void watch(long nowNs) {
+        if (nowNs - heardAtNs > (peer == 0 ? HANDSHAKE_WITHIN : CLOSE_AFTER).toNanos()) {
+            close();
+        } else if (peer != 0 && nowNs - wroteAtNs > PING_AFTER.toNanos()) {
+            send(Frame.PING);
+        }
+    }
+
+    void close() {
+        if (!closing.getAndSet(true)) {
+            tls.close();
+            loop.wake();
+            var failure = new IOException("the link to node " + peer + " closed");
+            awaited.values().forEach(reply -> reply.completeExceptionally(failure));
+            closed.complete(null);
         }
     }
 }

@@ -2,26 +2,28 @@ package harborwatch.node.link;
 
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
-import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 
 /**
- * One unit on a link, after its length.
+ * One unit on a link. Its length and its version come first in every release, so that each can name a mismatch.
  *
  * @param request pairs a reply or a failure with its request
+ * @param parts of the body, which arrive joined
  */
-record Frame(Kind kind, long request, String channel, ByteBuffer body) {
+record Frame(int version, Kind kind, long request, String channel, List<ByteBuffer> parts) {
+    /** Of all that nodes say to each other. Raise it when an older node would misread any message. */
+    static final int VERSION = 2;
+
     static final int MAX_BYTES = 128 << 20;
-    static final Frame PING = new Frame(Kind.PING, 0, "", ByteBuffer.allocate(0));
-
-    static final Frame SHUT_OUT = new Frame(Kind.SHUT_OUT, 0, "", ByteBuffer.allocate(0));
-
-    private static final int VERSION = 1;
+    static final Frame PING = new Frame(Kind.PING, 0, "");
+    static final Frame SHUT_OUT = new Frame(Kind.SHUT_OUT, 0, "");
 
     /** The ordinals are sent. */
     enum Kind {
-        /** Opens a link. The channel is the dialler's own address, and the request is the lane. */
+        /** Opens a link, and is answered in kind. The channel is the sender's own address, and the request the lane. */
         HELLO,
         PING,
         MESSAGE,
@@ -33,34 +35,56 @@ record Frame(Kind kind, long request, String channel, ByteBuffer body) {
         SHUT_OUT
     }
 
-    /** The body's position is the frame's own, since it is read later, on another thread. */
+    /** The positions are the frame's own, since the parts are read later, perhaps on another thread. */
     Frame {
-        body = body.slice();
+        var slices = new ByteBuffer[parts.size()];
+        for (int i = 0; i < slices.length; i++) {
+            slices[i] = parts.get(i).slice();
+        }
+        parts = List.of(slices);
+    }
+
+    Frame(Kind kind, long request, String channel, ByteBuffer... body) {
+        this(VERSION, kind, request, channel, List.of(body));
     }
 
     static Frame failure(long request, Throwable failure) {
         Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
-        String reason = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
-        return new Frame(Kind.FAILURE, request, reason, ByteBuffer.allocate(0));
+        return new Frame(Kind.FAILURE, request, Objects.requireNonNullElse(cause.getMessage(), cause.toString()));
     }
 
-    /** A little more than {@link #writeTo} writes, as a rule. */
-    int roughBytes() {
-        return 32 + channel.length() + body.remaining();
+    /** Of a frame that has arrived. */
+    ByteBuffer body() {
+        return parts.getFirst();
     }
 
-    void writeTo(ByteBuf out) {
-        byte[] header = new ByteWriter(48)
-                .putByte(VERSION)
+    int bodyBytes() {
+        int bytes = 0;
+        for (ByteBuffer part : parts) {
+            bytes += part.remaining();
+        }
+        return bytes;
+    }
+
+    /** Uses up the parts. */
+    void moveTo(Queue<ByteBuffer> out) {
+        ByteBuffer header = new ByteWriter(48)
+                .putInt(0)
+                .putByte(version)
                 .putByte(kind.ordinal())
                 .putVarint(request)
                 .putString(channel)
-                .toBytes();
-        out.writeInt(header.length + body.remaining()).writeBytes(header).writeBytes(body.duplicate());
+                .view();
+        out.add(header.duplicate().putInt(0, header.remaining() - Integer.BYTES + bodyBytes()));
+        out.addAll(parts);
     }
 
+    /** Any frame of another version is taken for a greeting, and read no further. */
     static Frame decode(byte[] bytes) {
-        var in = new ByteReader(bytes).expectVersion("a peer's frame", VERSION);
-        return new Frame(Kind.values()[in.getByte()], in.getVarint(), in.getString(), in.take(in.remaining()));
+        var in = new ByteReader(bytes);
+        int version = in.getByte();
+        return version == VERSION
+                ? new Frame(Kind.values()[in.getByte()], in.getVarint(), in.getString(), in.take(in.remaining()))
+                : new Frame(version, Kind.HELLO, 0, "", List.of());
     }
 }

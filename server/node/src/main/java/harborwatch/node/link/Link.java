@@ -1,44 +1,44 @@
 package harborwatch.node.link;
 
-import io.netty.bootstrap.Bootstrap;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.handler.ssl.SslContext;
-import java.util.function.BiConsumer;
+import java.io.IOException;
+import java.nio.channels.SocketChannel;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps one outgoing connection to a peer open, by dialling again whenever it closes. */
+/** Keeps one outgoing connection to a peer open, by dialling again whenever it closes or its keys are worn. */
 final class Link implements Connection.Owner {
+    private static final int CONNECT_TIMEOUT_MS = 1000;
     private static final long REDIAL_MS = 100;
     // A peer that accepts and then refuses us costs both sides a handshake each time.
     private static final long REDIAL_AFTER_REFUSAL_MS = 1000;
+    /** How long a connection stays beside the one that has replaced it, for the answers that are still to come. */
+    private static final Duration OVERLAP = Duration.ofMinutes(2);
+
+    /** What all of a node's links share. */
+    interface Dialler extends Connection.Owner {
+        Connection begin(SocketChannel socket, Lane lane, Connection.Owner owner) throws IOException;
+
+        /** Whether a peer's greeting shows that it can be talked to. */
+        boolean understands(Connection connection, Frame hello);
+    }
 
     private final int node;
     private final Address address;
     private final Frame hello;
-    private final BiConsumer<Connection, Frame> frames;
-    private final Bootstrap dialler;
+    private final Dialler dialler;
     private final Thread thread;
     private volatile @Nullable Connection connection;
+    private volatile CompletableFuture<Void> greeted = new CompletableFuture<>();
+    private volatile CompletableFuture<Void> worn = new CompletableFuture<>();
 
-    Link(
-            int node,
-            Address address,
-            Frame hello,
-            Bootstrap template,
-            SslContext tls,
-            BiConsumer<Connection, Frame> frames) {
-        this.frames = frames;
+    Link(int node, Address address, Frame hello, Dialler dialler) {
         this.node = node;
         this.address = address;
         this.hello = hello;
-        dialler = template.clone().handler(new ChannelInitializer<>() {
-            @Override
-            protected void initChannel(Channel channel) {
-                Connection.attach(channel, tls, Link.this);
-            }
-        });
+        this.dialler = dialler;
         thread = Thread.ofVirtual().name("link-" + node).start(this::keepOpen);
     }
 
@@ -46,9 +46,18 @@ final class Link implements Connection.Owner {
         return address;
     }
 
+    /** The last one whose greeting was answered. It may have closed since. */
     @Nullable
     Connection connection() {
         return connection;
+    }
+
+    /** BoringSSL never renews a connection's keys, so a new connection takes its place. */
+    void renewAfter(long bytes) {
+        Connection current = connection;
+        if (current != null && current.bytes() > bytes) {
+            worn.complete(null);
+        }
     }
 
     void close() {
@@ -56,43 +65,78 @@ final class Link implements Connection.Owner {
     }
 
     @Override
-    public void onOpen(Connection opened) {
-        if (opened.peer() != node) {
-            throw new IllegalStateException("expected node " + node + " here, but found node " + opened.peer());
+    public void onSecured(Connection secured) {
+        if (secured.peer() != node) {
+            throw new IllegalStateException("expected node " + node + " here, but found node " + secured.peer());
         }
-        opened.send(hello);
-        connection = opened;
+        secured.send(hello);
     }
 
     @Override
     public void onFrame(Connection from, Frame frame) {
-        frames.accept(from, frame);
+        if (frame.kind() != Frame.Kind.HELLO) {
+            dialler.onFrame(from, frame);
+        } else if (dialler.understands(from, frame)) {
+            Connection old = connection;
+            connection = from;
+            worn = new CompletableFuture<>();
+            greeted.complete(null);
+            if (old != null && old.isOpen()) {
+                CompletableFuture.delayedExecutor(OVERLAP.toSeconds(), TimeUnit.SECONDS)
+                        .execute(old::close);
+            }
+        } else {
+            from.close();
+        }
     }
 
     private void keepOpen() {
         try {
             while (true) {
-                long started = System.nanoTime();
-                boolean accepted = holdOneConnection();
-                boolean brief = (System.nanoTime() - started) / 1_000_000 < REDIAL_AFTER_REFUSAL_MS;
-                Thread.sleep(accepted && brief ? REDIAL_AFTER_REFUSAL_MS : REDIAL_MS);
+                Thread.sleep(holdOneConnection());
             }
         } catch (InterruptedException closed) {
-            Thread.currentThread().interrupt();
+            Connection last = connection;
+            if (last != null) {
+                last.close();
+            }
         }
     }
 
-    private boolean holdOneConnection() throws InterruptedException {
-        ChannelFuture attempt = dialler.connect(address.resolve());
+    /** Returns how long to wait before the next. */
+    private long holdOneConnection() throws InterruptedException {
+        greeted = new CompletableFuture<>();
+        Connection attempt = dial();
+        if (attempt == null) {
+            return REDIAL_MS;
+        }
         try {
-            if (!attempt.await().isSuccess()) {
-                return false;
+            CompletableFuture.anyOf(greeted, attempt.closed()).get();
+            if (!greeted.isDone()) {
+                return REDIAL_AFTER_REFUSAL_MS;
             }
-            var _ = attempt.channel().closeFuture().await();
-            return true;
-        } finally {
-            connection = null;
-            var _ = attempt.channel().close();
+            CompletableFuture.anyOf(worn, attempt.closed()).get();
+            return REDIAL_MS;
+        } catch (InterruptedException e) {
+            attempt.close();
+            throw e;
+        } catch (ExecutionException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private @Nullable Connection dial() {
+        try {
+            SocketChannel socket = SocketChannel.open();
+            try {
+                socket.socket().connect(address.resolve(), CONNECT_TIMEOUT_MS);
+                return dialler.begin(socket, Lane.values()[(int) hello.request()], this);
+            } catch (IOException e) {
+                socket.close();
+                throw e;
+            }
+        } catch (IOException unreachable) {
+            return null;
         }
     }
 }

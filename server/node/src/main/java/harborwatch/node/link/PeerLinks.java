@@ -3,35 +3,30 @@ package harborwatch.node.link;
 import harborwatch.node.tls.Credentials;
 import harborwatch.storage.link.MutualTls;
 import harborwatch.stream.cluster.Peers;
-import io.netty.bootstrap.Bootstrap;
-import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.handler.ssl.SslContext;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
+import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.nio.channels.UnresolvedAddressException;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,44 +34,48 @@ import org.slf4j.LoggerFactory;
 /**
  * {@link Peers} over TCP with mutual TLS. A node sends on the connections that it dialled, or, if those fail, on the
  * ones that the peer did. It dials back any node of the cluster that it has not heard of, which lets newcomers in.
+ * A peer is the node that its certificate names, whoever dialled. Each {@link Lane} has one thread.
  */
 public final class PeerLinks implements Peers, AutoCloseable {
     private static final Logger log = LoggerFactory.getLogger(PeerLinks.class);
-    private static final int CONNECT_TIMEOUT_MS = 1000;
-    // The same transport as the HTTP server's, so that only one is compiled.
-    private static final boolean EPOLL = Epoll.isAvailable();
+    private static final Duration WATCH_EVERY = Duration.ofMillis(250);
+    private static final int MAX_CONNECTIONS = 8000;
+    // RFC 8446 (5.5) allows AES-GCM 2^24.5 full records under one key, which is about 390 GB.
+    private static final long BYTES_UNDER_ONE_KEY = 64L << 30;
 
     private record Way(int node, Lane lane) {}
 
     private final int self;
     private final Address advertised;
     private final MutualTls tls;
-    private final EventLoopGroup threads;
-    private final Executor localDelivery;
-    private final Bootstrap dialler;
+    private final long bytesUnderOneKey;
+    private final Map<Lane, Loop> loops = new EnumMap<>(Lane.class);
+    private final ServerSocketChannel port = ServerSocketChannel.open();
+    private final Set<Connection> open = ConcurrentHashMap.newKeySet();
     private final Map<Integer, List<Link>> links = new ConcurrentHashMap<>();
     private final Map<Way, Connection> accepted = new ConcurrentHashMap<>();
     private final Inbound inbound = new Inbound();
     private final Set<Integer> shutOut = ConcurrentHashMap.newKeySet();
+    private final Map<Integer, String> mismatches = new ConcurrentHashMap<>();
     private final Map<String, Listener> listeners = new ConcurrentHashMap<>();
     private final Map<String, Responder> responders = new ConcurrentHashMap<>();
     private final LongAdder dropped = new LongAdder();
     private volatile boolean unwelcome;
-    private boolean closed;
+    private volatile boolean closed;
 
-    public PeerLinks(Credentials credentials, Address advertised, int threadCount) throws IOException {
+    public PeerLinks(Credentials credentials, Address advertised) throws IOException {
+        this(credentials, advertised, BYTES_UNDER_ONE_KEY);
+    }
+
+    PeerLinks(Credentials credentials, Address advertised, long bytesUnderOneKey) throws IOException {
         self = Credentials.nodeOf(credentials.certificate());
         this.advertised = advertised;
+        this.bytesUnderOneKey = bytesUnderOneKey;
         tls = MutualTls.of(credentials.key(), credentials.certificate(), credentials.authority());
-        threads = new MultiThreadIoEventLoopGroup(
-                threadCount,
-                new DefaultThreadFactory("peers", true),
-                EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
-        localDelivery = threads.next();
-        dialler = new Bootstrap()
-                .group(threads)
-                .channel(EPOLL ? EpollSocketChannel.class : NioSocketChannel.class)
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS);
+        for (Lane lane : Lane.values()) {
+            loops.put(lane, new Loop("peers-" + lane.name().toLowerCase(Locale.ROOT)));
+        }
+        Thread.ofPlatform().name("peers-watch").daemon().start(this::watch);
     }
 
     /** For the logs, whose threads wait on connections of their own. */
@@ -85,23 +84,63 @@ public final class PeerLinks implements Peers, AutoCloseable {
     }
 
     public void bind(Address address) throws IOException {
-        ChannelFuture bound = new ServerBootstrap()
-                .group(threads)
-                .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
-                .childHandler(new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        Connection.attach(channel, tls.server(), inbound);
-                    }
-                })
-                .bind(address.resolve())
-                .awaitUninterruptibly();
-        if (!bound.isSuccess()) {
-            throw new IOException(
-                    "cannot listen for peers on " + address + ": "
-                            + bound.cause().getMessage(),
-                    bound.cause());
+        try {
+            port.setOption(StandardSocketOptions.SO_REUSEADDR, true).bind(address.resolve(), 1024);
+        } catch (IOException | UnresolvedAddressException e) {
+            throw new IOException("cannot listen for peers on " + address + ": " + e.getMessage(), e);
         }
+        loop(Lane.BULK).register(port, SelectionKey.OP_ACCEPT, _ -> accept());
+    }
+
+    /** Handshakes, a stranger's too, stay off the urgent lanes' threads. */
+    private void accept() {
+        try {
+            SocketChannel socket = port.accept();
+            if (socket != null) {
+                begin(socket, tls.server(), Lane.BULK, inbound);
+            }
+        } catch (IOException e) {
+            log.debug("no link accepted", e);
+            LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
+        }
+    }
+
+    private Connection begin(SocketChannel socket, SslContext side, Lane lane, Connection.Owner owner)
+            throws IOException {
+        Connection connection;
+        try {
+            connection = new Connection(socket, side, loop(lane), owner);
+        } catch (IOException e) {
+            socket.close();
+            throw e;
+        }
+        open.add(connection);
+        var _ = connection.closed().thenRun(() -> open.remove(connection));
+        if (closed || open.size() > MAX_CONNECTIONS) {
+            connection.close();
+        } else {
+            connection.runOn(loop(lane));
+        }
+        return connection;
+    }
+
+    private Loop loop(Lane lane) {
+        return Objects.requireNonNull(loops.get(lane));
+    }
+
+    private void watch() {
+        while (!closed) {
+            LockSupport.parkNanos(WATCH_EVERY.toNanos());
+            try (var _ = Burst.begin()) {
+                long nowNs = System.nanoTime();
+                open.forEach(connection -> connection.watch(nowNs));
+            }
+            links.values().forEach(lanes -> lanes.forEach(link -> link.renewAfter(bytesUnderOneKey)));
+        }
+    }
+
+    private Frame hello(Lane lane) {
+        return new Frame(Frame.Kind.HELLO, lane.ordinal(), advertised.toString());
     }
 
     /** Keeps links to a node open from now on, in place of any to another address. */
@@ -115,9 +154,7 @@ public final class PeerLinks implements Peers, AutoCloseable {
         links.put(
                 node,
                 Arrays.stream(Lane.values())
-                        .map(lane -> new Frame(
-                                Frame.Kind.HELLO, lane.ordinal(), advertised.toString(), ByteBuffer.allocate(0)))
-                        .map(hello -> new Link(node, address, hello, dialler, tls.client(), inbound::onFrame))
+                        .map(lane -> new Link(node, address, hello(lane), inbound))
                         .toList());
     }
 
@@ -130,6 +167,11 @@ public final class PeerLinks implements Peers, AutoCloseable {
     /** Whether a peer has shut this node out. */
     public boolean isShutOut() {
         return unwelcome;
+    }
+
+    /** Why this node cannot talk to that one, if their releases differ. */
+    public Optional<String> mismatch(int node) {
+        return Optional.ofNullable(mismatches.get(node));
     }
 
     /** The other nodes that this one keeps links to. */
@@ -160,7 +202,7 @@ public final class PeerLinks implements Peers, AutoCloseable {
     @Override
     public void send(int node, String channel, ByteBuffer message) {
         if (node == self) {
-            localDelivery.execute(() -> deliver(self, channel, message.slice()));
+            loop(Lane.of(channel)).execute(() -> deliver(self, channel, message.slice()));
             return;
         }
         Connection connection = connection(node, Lane.of(channel));
@@ -177,7 +219,7 @@ public final class PeerLinks implements Peers, AutoCloseable {
     @Override
     public CompletableFuture<ByteBuffer> request(int node, String channel, ByteBuffer request, long timeoutMs) {
         if (node == self) {
-            return CompletableFuture.supplyAsync(request::slice, localDelivery)
+            return CompletableFuture.supplyAsync(request::slice, loop(Lane.of(channel)))
                     .thenCompose(body -> answer(self, channel, body))
                     .orTimeout(timeoutMs, TimeUnit.MILLISECONDS);
         }
@@ -193,11 +235,16 @@ public final class PeerLinks implements Peers, AutoCloseable {
     }
 
     @Override
-    public synchronized void close() {
-        closed = true;
-        nodes().forEach(this::disconnect);
-        // With no quiet period, a thread that is busy at this moment ends without closing its sockets.
-        var _ = threads.shutdownGracefully(100, 1000, TimeUnit.MILLISECONDS);
+    public void close() throws IOException {
+        synchronized (this) {
+            closed = true;
+            nodes().forEach(this::disconnect);
+        }
+        try (port) {
+            open.forEach(Connection::close);
+        } finally {
+            loops.values().forEach(Loop::stop);
+        }
     }
 
     private void disconnect(int node) {
@@ -207,7 +254,8 @@ public final class PeerLinks implements Peers, AutoCloseable {
         }
     }
 
-    private @Nullable Connection connection(int node, Lane lane) {
+    @Nullable
+    Connection connection(int node, Lane lane) {
         List<Link> lanes = links.get(node);
         if (lanes == null) {
             return null;
@@ -239,9 +287,29 @@ public final class PeerLinks implements Peers, AutoCloseable {
         return CompletableFuture.completedFuture(request).thenCompose(body -> responder.onRequest(from, body));
     }
 
-    private final class Inbound implements Connection.Owner {
+    private final class Inbound implements Link.Dialler {
         @Override
-        public void onOpen(Connection connection) {}
+        public Connection begin(SocketChannel socket, Lane lane, Connection.Owner owner) throws IOException {
+            return PeerLinks.this.begin(socket, tls.client(), lane, owner);
+        }
+
+        @Override
+        public boolean understands(Connection connection, Frame hello) {
+            if (hello.version() == Frame.VERSION) {
+                mismatches.remove(connection.peer());
+                return true;
+            }
+            String why = "it runs %s release than node %d (links of version %d, not %d); run one release on all nodes"
+                    .formatted(
+                            hello.version() < Frame.VERSION ? "an older" : "a newer",
+                            self,
+                            hello.version(),
+                            Frame.VERSION);
+            if (!why.equals(mismatches.put(connection.peer(), why))) {
+                log.error("link-refused node={} reason=\"{}\"", connection.peer(), why);
+            }
+            return false;
+        }
 
         @Override
         public void onFrame(Connection connection, Frame frame) {
@@ -256,14 +324,26 @@ public final class PeerLinks implements Peers, AutoCloseable {
             switch (frame.kind()) {
                 case MESSAGE -> deliver(from, frame.channel(), frame.body());
                 case REQUEST -> reply(connection, frame);
-                case HELLO -> {
-                    accepted.put(new Way(from, Lane.values()[(int) frame.request()]), connection);
-                    if (!links.containsKey(from)) {
-                        connect(from, Address.parse(frame.channel()));
-                    }
-                }
+                case HELLO -> greet(connection, frame);
                 case SHUT_OUT -> unwelcome = true;
                 default -> throw new IllegalStateException("a connection passed on a " + frame.kind());
+            }
+        }
+
+        private void greet(Connection connection, Frame hello) {
+            int from = connection.peer();
+            if (!understands(connection, hello)) {
+                connection.send(hello(Lane.BULK));
+                connection.flush();
+                connection.close();
+                return;
+            }
+            Lane lane = Lane.values()[(int) hello.request()];
+            connection.runOn(loop(lane));
+            connection.send(hello(lane));
+            accepted.put(new Way(from, lane), connection);
+            if (!links.containsKey(from)) {
+                connect(from, Address.parse(hello.channel()));
             }
         }
 

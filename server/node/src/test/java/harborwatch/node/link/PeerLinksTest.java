@@ -7,27 +7,31 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harborwatch.node.tls.Authority;
 import harborwatch.node.tls.Credentials;
-import io.netty.bootstrap.Bootstrap;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.Channels;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -43,8 +47,10 @@ final class PeerLinksTest {
     private final List<PeerLinks> started = new ArrayList<>();
 
     @AfterEach
-    void stop() {
-        started.forEach(PeerLinks::close);
+    void stop() throws IOException {
+        for (PeerLinks links : started) {
+            links.close();
+        }
     }
 
     @Test
@@ -90,7 +96,7 @@ final class PeerLinksTest {
     void aNodeThatCannotBeDialledIsReachedOnItsOwnConnections() throws Exception {
         Address address = freeAddress();
         PeerLinks open = start(credentials(1), address);
-        var walledIn = new PeerLinks(credentials(2), freeAddress(), 1);
+        var walledIn = new PeerLinks(credentials(2), freeAddress());
         started.add(walledIn);
         BlockingQueue<String> heard = listen(walledIn);
         walledIn.connect(1, address);
@@ -131,27 +137,127 @@ final class PeerLinksTest {
         Address address = freeAddress();
         PeerLinks member = start(credentials(1), address);
         member.shutOut(3);
-        Credentials removed = credentials(3);
-        SslContext tls = SslContextBuilder.forClient()
-                .keyManager(removed.key(), removed.certificate())
-                .trustManager(removed.authority())
-                .endpointIdentificationAlgorithm(null)
-                .build();
-        var threads = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
-        var dialler = new Bootstrap().group(threads).channel(NioSocketChannel.class);
-        var answer = new CompletableFuture<Frame.Kind>();
-        var link = new Link(1, address, Frame.SHUT_OUT, dialler, tls, (_, frame) -> answer.complete(frame.kind()));
-        try {
-            await(() -> link.connection() != null);
+        try (SSLSocket removed = dial(credentials(3), address)) {
+            write(removed, Frame.SHUT_OUT);
             // Frames are read in order, so the answer to this one shows that the first has been read.
-            Objects.requireNonNull(link.connection()).send(new Frame(Frame.Kind.MESSAGE, 0, CHANNEL, text("hello")));
+            write(removed, new Frame(Frame.Kind.MESSAGE, 0, CHANNEL, text("hello")));
 
-            assertThat(answer.get()).isEqualTo(Frame.Kind.SHUT_OUT);
+            assertThat(read(removed).kind()).isEqualTo(Frame.Kind.SHUT_OUT);
             assertThat(member.isShutOut()).isFalse();
-        } finally {
-            link.close();
-            var _ = threads.shutdownGracefully(0, 1, SECONDS);
         }
+    }
+
+    @Test
+    void aNodeOfAnotherReleaseIsNamedAndToldOurVersion() throws Exception {
+        Address address = freeAddress();
+        PeerLinks node = start(credentials(1), address);
+
+        try (SSLSocket older = dial(credentials(2), address)) {
+            write(older, new Frame(1, Frame.Kind.HELLO, 0, "somewhere:1", List.of()));
+
+            assertThat(read(older).version()).isEqualTo(Frame.VERSION);
+            assertThat(older.getInputStream().read()).isEqualTo(-1);
+        }
+        assertThat(node.mismatch(2).orElseThrow()).contains("older release than node 1");
+        assertThat(node.nodes()).isEmpty();
+
+        start(credentials(2), freeAddress()).connect(1, address);
+        await(() -> node.isConnected(2) && node.mismatch(2).isEmpty());
+    }
+
+    @Test
+    void aBusyLinkMovesToNewKeysAndLosesNoAnswer() throws Exception {
+        Address address = freeAddress();
+        PeerLinks responder = start(credentials(2), address);
+        var late = new CompletableFuture<ByteBuffer>();
+        responder.respond("late", (_, _) -> late);
+        responder.respond(CHANNEL, (_, request) -> CompletableFuture.completedFuture(request));
+        var asker = new PeerLinks(credentials(1), freeAddress(), 1 << 20);
+        started.add(asker);
+        asker.connect(2, address);
+        await(() -> asker.isConnected(2));
+        CompletableFuture<ByteBuffer> askedFirst = asker.request(2, "late", text(""), TIMEOUT_MS);
+
+        for (var used = new HashSet<Connection>(); used.size() < 3; used.add(asker.connection(2, Lane.BULK))) {
+            asker.request(2, CHANNEL, ByteBuffer.allocate(100_000), TIMEOUT_MS).get();
+        }
+
+        late.complete(text("at last"));
+        assertThat(askedFirst.get()).isEqualTo(text("at last"));
+    }
+
+    @Test
+    void aHeartbeatPassesBulkDataThatIsNotBeingRead() throws Exception {
+        Address address = freeAddress();
+        PeerLinks receiver = start(credentials(2), address);
+        var freed = new CompletableFuture<Void>();
+        List<String> jammed = List.of(Lane.BULK.channel("jam"), Lane.STREAM.channel("jam"));
+        jammed.forEach(channel -> receiver.listen(channel, (_, _) -> freed.join()));
+        receiver.respond(Lane.HEARTBEAT.channel(CHANNEL), (_, request) -> CompletableFuture.completedFuture(request));
+        PeerLinks sender = start(credentials(1), freeAddress());
+        sender.connect(2, address);
+        await(() -> sender.isConnected(2));
+
+        try {
+            for (int sent = 0; sent < 100; sent++) {
+                jammed.forEach(channel -> sender.send(2, channel, ByteBuffer.allocate(1 << 20)));
+            }
+            assertThat(sender.request(2, Lane.HEARTBEAT.channel(CHANNEL), text("alive"), TIMEOUT_MS)
+                            .get())
+                    .isEqualTo(text("alive"));
+        } finally {
+            freed.complete(null);
+        }
+    }
+
+    @Test
+    void whatManyThreadsSendAtOnceArrivesWholeAndInEachOnesOrder() throws Exception {
+        Address address = freeAddress();
+        var next = new AtomicIntegerArray(4);
+        start(credentials(2), address).listen(CHANNEL, (_, message) -> {
+            int number = message.order(ByteOrder.BIG_ENDIAN).getInt(message.limit() - Integer.BYTES);
+            next.compareAndSet(message.get(0), number, number + 1);
+        });
+        PeerLinks sender = start(credentials(1), freeAddress());
+        sender.connect(2, address);
+        await(() -> sender.isConnected(2));
+
+        IntStream.range(0, 4).parallel().forEach(thread -> {
+            var random = new Random(thread);
+            for (int number = 0; number < 500; number++) {
+                int size = 5 + random.nextInt(random.nextInt(50) == 0 ? 600_000 : 3000);
+                try (var _ = thread % 2 == 0 ? Burst.begin() : null) {
+                    sender.send(
+                            2,
+                            CHANNEL,
+                            ByteBuffer.allocate(size).put(0, (byte) thread).putInt(size - Integer.BYTES, number));
+                }
+            }
+        });
+
+        await(() -> next.toString().equals("[500, 500, 500, 500]"));
+    }
+
+    private static SSLSocket dial(Credentials caller, Address address) throws IOException {
+        var tls = (JdkSslContext) SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .keyManager(caller.key(), caller.certificate())
+                .trustManager(caller.authority())
+                .build();
+        return (SSLSocket) tls.context().getSocketFactory().createSocket(address.host(), address.port());
+    }
+
+    private static void write(SSLSocket socket, Frame frame) throws IOException {
+        var parts = new ArrayDeque<ByteBuffer>();
+        frame.moveTo(parts);
+        for (ByteBuffer part : parts) {
+            Channels.newChannel(socket.getOutputStream()).write(part);
+        }
+    }
+
+    private static Frame read(SSLSocket socket) throws IOException {
+        var in = new DataInputStream(socket.getInputStream());
+        return Frame.decode(in.readNBytes(in.readInt()));
     }
 
     @Test
@@ -176,7 +282,7 @@ final class PeerLinksTest {
     }
 
     private PeerLinks start(Credentials credentials, Address address) throws IOException {
-        var links = new PeerLinks(credentials, address, 1);
+        var links = new PeerLinks(credentials, address);
         started.add(links);
         links.bind(address);
         return links;

@@ -29,8 +29,8 @@ public final class LinkBenchmark {
     public static void main(String[] args) throws Exception {
         ByteBuffer body = ByteBuffer.allocate(Integer.parseInt(args[0]));
         Authority authority = Authority.create(Instant.now());
-        try (PeerLinks caller = new PeerLinks(authority.issue(1, "localhost", Instant.now()), address(1), 1);
-                PeerLinks called = new PeerLinks(authority.issue(2, "localhost", Instant.now()), address(2), 1);
+        try (PeerLinks caller = new PeerLinks(authority.issue(1, "localhost", Instant.now()), address(1));
+                PeerLinks called = new PeerLinks(authority.issue(2, "localhost", Instant.now()), address(2));
                 Links callingLog =
                         new Links(1, address(3).resolve(), _ -> address(4).resolve(), caller.tls(), _ -> true);
                 Links calledLog = new Links(2, address(4).resolve(), _ -> null, called.tls(), _ -> true);
