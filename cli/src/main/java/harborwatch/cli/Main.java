@@ -6,6 +6,7 @@ import harborwatch.cli.backup.RestoreCommand;
 import harborwatch.cli.cluster.ClusterCommands;
 import harborwatch.cli.feed.FeedCommands;
 import harborwatch.cli.quality.QualityCommand;
+import harborwatch.cli.quality.ScoreCommand;
 import harborwatch.cli.quality.WorldsCommand;
 import harborwatch.cli.trial.TrialCommands;
 import harborwatch.model.FormatException;
@@ -52,7 +53,12 @@ public final class Main {
                         FeedCommands.all(),
                         AccessCommands.all(),
                         TrialCommands.all(),
-                        List.of(BackupCommand.class, RestoreCommand.class, QualityCommand.class, WorldsCommand.class))
+                        List.of(
+                                BackupCommand.class,
+                                RestoreCommand.class,
+                                QualityCommand.class,
+                                WorldsCommand.class,
+                                ScoreCommand.class))
                 .flatMap(List::stream)
                 .forEach(commandLine::addSubcommand);
         return commandLine.setCaseInsensitiveEnumValuesAllowed(true).setExecutionExceptionHandler(Main::report);
