@@ -43,7 +43,7 @@ final class LoadOptions {
             paramLabel = "LAT,LON",
             split = ",",
             hideParamSyntax = true,
-            description = "Where the harbor mouth lies.")
+            description = "Where the harbor mouth lies. Each place has its own sensor names.")
     private @Nullable List<Double> at;
 
     @Option(names = "--format", paramLabel = "FORMAT", description = "binary or json. Default: binary.")
@@ -70,7 +70,8 @@ final class LoadOptions {
             Scenario paced = rate == null ? named : named.withRate(rate);
             Scenario placed = at == null
                     ? paced
-                    : paced.with(new Site(at.get(0), at.get(1), named.site().shoreBearingDeg()));
+                    : paced.with(new Site(at.get(0), at.get(1), named.site().shoreBearingDeg()))
+                            .with(paced.sensors().withPrefix(Integer.toUnsignedString(at.hashCode(), 36) + "-"));
             return IntStream.range(0, coasts).mapToObj(placed::withCoast).toList();
         } catch (IllegalArgumentException e) {
             throw new UserError(String.valueOf(e.getMessage()), e);

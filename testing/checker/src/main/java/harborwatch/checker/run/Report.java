@@ -33,6 +33,15 @@ public record Report(
         List<Score> scores,
         long senderLagMs) {
 
+    /** Beyond this a run measures the checker's machine, and its figures are void. */
+    public static final long LONGEST_SENDER_LAG_MS = 1_000;
+
+    public static String senderText(long lagMs) {
+        return format(
+                "The sender ran %,d ms late at worst%s.\n",
+                lagMs, lagMs > LONGEST_SENDER_LAG_MS ? ", so these figures are void" : "");
+    }
+
     public boolean passed() {
         return findings.breaches().isEmpty();
     }
@@ -50,9 +59,9 @@ public record Report(
     public String text(int fromSecond) {
         var text = new StringBuilder(tally + "\n");
         text.append(format(
-                "%,.0f saved a second for %d s; %,d reads checked; %,d observations read back;"
-                        + " the sender ran %,d ms late at worst\n\n",
-                savedPerSecond(), lengthMs / 1000, reads, readBack, senderLagMs));
+                "%,.0f saved a second for %d s; %,d reads checked; %,d observations read back\n",
+                savedPerSecond(), lengthMs / 1000, reads, readBack));
+        text.append(senderText(senderLagMs)).append('\n');
         text.append(format("First send to seen, in ms, from second %d on\n", fromSecond));
         text.append(format(
                 "%-16s %8s %8s %8s %8s %14s %14s\n",

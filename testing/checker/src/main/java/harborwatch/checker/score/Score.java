@@ -3,6 +3,7 @@ package harborwatch.checker.score;
 import harborwatch.model.Kind;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Collectors;
 
 /**
@@ -59,7 +60,8 @@ public record Score(
             double unconfirmed,
             double unmatchedUnconfirmed,
             double lossesPerHour,
-            List<Spell> spells) {}
+            List<Spell> spells,
+            Map<Integer, Double> completenessBySecond) {}
 
     /**
      * How well the tracks keep their names.

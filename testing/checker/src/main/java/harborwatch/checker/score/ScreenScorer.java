@@ -6,7 +6,9 @@ import harborwatch.model.Kind;
 import harborwatch.model.Status;
 import harborwatch.simulator.world.Truth;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Scores all that an officer sees: the live and the unconfirmed tracks together. */
@@ -20,6 +22,7 @@ final class ScreenScorer {
     private final Mean unmatchedUnconfirmed = new Mean();
     private final Mean losses = new Mean();
 
+    private final Map<Integer, Double> completeBySecond = new HashMap<>();
     private Set<Long> surplusTracks = Set.of();
 
     Set<Long> surplusTracks() {
@@ -47,11 +50,16 @@ final class ScreenScorer {
                 track.object = Truth.NOBODY;
             }
         }
-        for (int slot = 0; warm && slot < truth.ids().length; slot++) {
+        var completeNow = new Mean();
+        for (int slot = 0; slot < truth.ids().length; slot++) {
             if (truth.ids()[slot] != Truth.NOBODY && careers.wasReported(truth.ids()[slot])) {
-                countObject(truth, slot, sample.trackOf(slot) != null);
+                completeNow.add(sample.trackOf(slot) != null);
+                if (warm) {
+                    countObject(truth, slot, sample.trackOf(slot) != null);
+                }
             }
         }
+        completeBySecond.put((int) (elapsedMs / 1_000), completeNow.get());
         objectsOfLeavers.clear();
     }
 
@@ -63,7 +71,8 @@ final class ScreenScorer {
                 unconfirmed.get(),
                 unmatchedUnconfirmed.get(),
                 losses.get() * 3_600,
-                doubles.spells());
+                doubles.spells(),
+                Map.copyOf(completeBySecond));
     }
 
     private void countObject(Truth truth, int slot, boolean isShown) {

@@ -32,6 +32,11 @@ final class Feed {
 
     /** What all the feeds of one simulation share. */
     record Context(Scenario scenario, Plane plane, long startMs, RandomGenerator random, Consumer<Packet> out) {
+        /** How many times as often as usual the sensors report. */
+        double surgeAt(long timeMs) {
+            return scenario.sensors().surgeAt(timeMs - startMs);
+        }
+
         boolean suffers(Mishap mishap, long timeMs) {
             return scenario.suffers(mishap, timeMs - startMs);
         }
@@ -39,7 +44,7 @@ final class Feed {
 
     Feed(String name, boolean shuffles, Context context) {
         int coast = context.scenario().coast();
-        this.name = coast == 0 ? name : "coast" + coast + "-" + name;
+        this.name = context.scenario().sensors().prefix() + (coast == 0 ? name : "coast" + coast + "-" + name);
         quirks = context.scenario().quirks();
         plane = context.plane();
         random = context.random();

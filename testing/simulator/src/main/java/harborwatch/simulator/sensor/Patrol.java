@@ -8,12 +8,14 @@ final class Patrol implements Sensor {
 
     private final Craft drone;
     private final Camera camera;
+    private final Feed.Context context;
     private final double periodMs;
     private double nextFrameMs;
 
     Patrol(Craft drone, Camera camera, Feed.Context context) {
         this.drone = drone;
         this.camera = camera;
+        this.context = context;
         periodMs = 1_000 / context.scenario().sensors().tempo();
         nextFrameMs = context.startMs() + context.random().nextDouble(periodMs);
     }
@@ -26,7 +28,7 @@ final class Patrol implements Sensor {
                 camera.takeFrame(timeMs, drone.xAt(timeMs), drone.yAt(timeMs), HALF_VIEW_M);
             }
             camera.send(nowMs);
-            nextFrameMs += periodMs;
+            nextFrameMs += periodMs / context.surgeAt(nowMs);
         }
     }
 }

@@ -42,7 +42,7 @@ final class Radar implements Sensor {
     private final RandomGenerator random;
     private final Feed feed;
     private final Point site;
-    private final double periodMs;
+    private final double usualPeriodMs;
     private final double bearingErrorRad;
     private final double rangeBiasM;
     private final double bearingBiasRad;
@@ -51,6 +51,7 @@ final class Radar implements Sensor {
     private final List<List<Echo>> sectors;
     private final Int2ObjectOpenHashMap<Echo> byResolutionCell = new Int2ObjectOpenHashMap<>();
     private final List<Echo> plots = new ArrayList<>();
+    private double periodMs;
     private double scanStartMs;
     private long scan;
     private int sector;
@@ -79,9 +80,10 @@ final class Radar implements Sensor {
         plane = context.plane();
         random = context.random();
         feed = new Feed(name, random.nextDouble() < quirks.shuffledShare(), context);
-        periodMs = USUAL_PERIOD_MS
+        usualPeriodMs = USUAL_PERIOD_MS
                 * random.nextDouble(0.9, 1.1)
                 / context.scenario().sensors().tempo();
+        periodMs = usualPeriodMs;
         bearingErrorRad = Math.toRadians(random.nextDouble(0.1, 0.2));
         rangeBiasM = quirks.biasM() * random.nextDouble(-1, 1);
         bearingBiasRad = Math.toRadians(quirks.biasM() / 100 * random.nextDouble(-1, 1));
@@ -114,6 +116,7 @@ final class Radar implements Sensor {
                 sector = 0;
                 scan++;
                 scanStartMs += periodMs;
+                periodMs = usualPeriodMs / context.surgeAt(nowMs);
                 findEchoes(nowMs);
             }
         }

@@ -135,7 +135,7 @@ final class Transponders implements Sensor {
         double speedSquared = velocity.x() * velocity.x() + velocity.y() * velocity.y();
         int underWayMs = speedSquared < 7.2 * 7.2 ? 10_000 : speedSquared < 11.8 * 11.8 ? 6_000 : 2_000;
         int usualMs = craft.kind() != Kind.VESSEL ? 1_000 : craft.isAtAnchor() ? 180_000 : underWayMs;
-        return Math.max(1, (long) (usualMs / scenario.sensors().tempo()));
+        return Math.max(1, (long) (usualMs / scenario.sensors().tempo() / context.surgeAt(nowMs)));
     }
 
     private Fix fix(Craft craft, long timeMs) {
