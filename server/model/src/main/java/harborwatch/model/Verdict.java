@@ -10,7 +10,9 @@ public enum Verdict {
     INVALID,
     FORBIDDEN,
     OVERLOAD,
-    MUTED;
+    MUTED,
+    /** Another report was saved under this sensor's {@code seq}. A sender is told {@link #INVALID}, with the cause. */
+    REUSED;
 
     /** A report older than this, by the cluster's clock, is late. */
     public static final long LATE_AFTER_MS = 30_000;
@@ -31,7 +33,12 @@ public enum Verdict {
         return (byte) ordinal();
     }
 
-    /** The name in the public interface. */
+    /** What a reply gives as the reason. Senders know only those that the interface lists. */
+    public String reason() {
+        return (this == REUSED ? INVALID : this).label;
+    }
+
+    /** The name in metrics and counts. */
     public String label() {
         return label;
     }

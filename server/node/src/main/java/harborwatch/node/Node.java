@@ -128,6 +128,7 @@ public final class Node implements Closeable {
                         data.picture(),
                         data.history(),
                         new PromiseWatch(metrics),
+                        new QuarantineFolder(config.data(), metrics),
                         config.tuning().tickMs(),
                         () -> Founding.isForSmallNodes(config, copy.get().topology())));
         hosting = new Hosting(config.id(), logs, machines, shards);

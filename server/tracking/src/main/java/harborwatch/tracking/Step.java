@@ -5,6 +5,7 @@ import harborwatch.model.Revisions;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackedObservations;
 import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * All that a tracker did since the step before. The rows, lineage and observations are valid until the next call to the
@@ -26,4 +27,16 @@ public record Step(
         TrackedObservations observations,
         SortedMap<Integer, Parcel> parcels,
         SortedMap<Integer, byte[]> ghosts,
-        byte[] sensorModels) {}
+        byte[] sensorModels) {
+    /** A step that no tracker made, to which its maker may add. */
+    public static Step of(TrackRows changes) {
+        return new Step(
+                changes,
+                new Lineage(),
+                new Revisions(),
+                new TrackedObservations(),
+                new TreeMap<>(),
+                new TreeMap<>(),
+                new byte[0]);
+    }
+}

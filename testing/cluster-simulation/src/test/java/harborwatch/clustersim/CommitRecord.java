@@ -126,7 +126,7 @@ final class CommitRecord {
                 Cells.leafAt(batch.latE7[row], batch.lonE7[row]),
                 ownership.getFirst().baseLevel());
         var group = new IdSet.Group(cell, IdSet.Group.sliceOf(batch.time[row]), batch.sensor[row]);
-        return savedIds.contains(group, batch.seq[row]);
+        return savedIds.find(group, batch.seq[row], IdSet.fingerprint(batch, row)) == IdSet.Match.REPEAT;
     }
 
     List<Integer> ownersOf(long leaf) {

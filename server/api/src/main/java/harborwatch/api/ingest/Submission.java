@@ -76,7 +76,7 @@ final class Submission {
         var scratch = new JsonBytes();
         byte[] opening = FIRST_LINE;
         for (Refusal refusal : refusals) {
-            scratch.put(REASON).putString(refusal.reason().label());
+            scratch.put(REASON).putString(refusal.reason().reason());
             byte[] cause =
                     scratch.put(DETAIL).putString(refusal.detail()).put('}').take();
             for (int i = 0; i < refusal.lines(); i++) {

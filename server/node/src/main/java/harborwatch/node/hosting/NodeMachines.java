@@ -16,6 +16,7 @@ import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.log.ReplicatedLog;
 import harborwatch.stream.message.Network;
 import harborwatch.stream.shard.CommitListener;
+import harborwatch.stream.shard.Evidence;
 import harborwatch.stream.shard.ShardConfig;
 import harborwatch.stream.shard.ShardContext;
 import harborwatch.stream.shard.ShardReplica;
@@ -36,6 +37,7 @@ public final class NodeMachines implements Hosting.Machines {
             CommitListener picture,
             History history,
             PromiseWatch promises,
+            Evidence evidence,
             int tickMs,
             BooleanSupplier savesCpu) {}
 
@@ -92,8 +94,8 @@ public final class NodeMachines implements Hosting.Machines {
         Directory directory = parts.gossip().directory();
         var founding =
                 new CellMap(directory.cells().baseLevel(), directory.cells().foundingShards());
-        var context =
-                new ShardContext(System::nanoTime, parts.gossip().clock(), parts.network(), directory, Tracker::new);
+        var context = new ShardContext(
+                System::nanoTime, parts.gossip().clock(), parts.network(), directory, Tracker::new, parts.evidence());
         return new ShardReplica(
                 new ShardConfig(
                         shard, founding, parts.tickMs(), parts.savesCpu().getAsBoolean()),

@@ -2,10 +2,8 @@ package harborwatch.stream.commit;
 
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongMaps;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,13 +11,23 @@ import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A set of observation ids, as sparse bitmaps of 64 sequence numbers a word. Ids are grouped by cell, so that they
- * can move with it, and by slice of event time, so that they expire whole.
+ * A set of observation ids, each with a fingerprint of its report, which tells a repeat from another report under the
+ * same id. Ids are grouped by cell, so that they can move with it, and by slice of event time, so that they expire
+ * whole. See journal/reused-ids.md.
  */
 public final class IdSet {
     private static final long SLICE_MS = 8_192;
-    /** No cell has this id. In a group's place, it introduces the outline of the expired ids. */
+    // No cell has these ids. In a group's place, one introduces the outline of the expired ids. The other says that the
+    // groups after it have fingerprints, which those of releases before 0.6.0 lack.
     private static final long EXPIRED_MARK = 0;
+    private static final long FINGERPRINTS_MARK = 2;
+
+    /** What a set knows of a report's id. Where several sets know it, the last of these holds. */
+    public enum Match {
+        NEW,
+        REUSED,
+        REPEAT
+    }
 
     /** One sensor's reports in one base cell and one slice of event time. */
     public record Group(long baseCell, long slice, String sensor) {
@@ -28,16 +36,41 @@ public final class IdSet {
         }
     }
 
-    private final Map<Group, Long2LongOpenHashMap> groups = new HashMap<>();
+    private final Map<Group, IdRuns> groups = new HashMap<>();
     private final ExpiredIds expired = new ExpiredIds();
     private long keepAllUntil;
     // Observations come in runs of one group, so most calls skip the outer map.
     private @Nullable Group recentGroup;
-    private @Nullable Long2LongOpenHashMap recentWords;
+    private @Nullable IdRuns recentRuns;
 
-    public boolean contains(Group group, long seq) {
-        Long2LongOpenHashMap words = find(group);
-        return words != null && (words.get(seq >>> 6) & (1L << seq)) != 0;
+    /**
+     * Differs between any two reports of a group that differ in time, and between others but for one pair in 524,288.
+     * It is stored, so it must never change.
+     */
+    public static int fingerprint(Observations rows, int row) {
+        long hash = mix(0, (long) rows.latE7[row] << 32 | Integer.toUnsignedLong(rows.lonE7[row]));
+        hash = mix(hash, rows.identity[row]);
+        hash = mix(hash, rows.scan[row] ^ (long) rows.condition[row] << 40 ^ (long) rows.kind[row] << 56);
+        hash = mix(hash, bits(rows.speedMps[row], rows.courseDeg[row]));
+        hash = mix(hash, bits(rows.altM[row], rows.errAltM[row]));
+        hash = mix(hash, bits(rows.errM[row], rows.errMinorM[row]));
+        hash = mix(hash, bits(rows.errAxisDeg[row], 0) | Integer.toUnsignedLong(rows.outline[row]));
+        return (int) ((hash >>> 32 & -SLICE_MS) | (rows.time[row] & (SLICE_MS - 1)));
+    }
+
+    public Match find(Group group, long seq, int fingerprint) {
+        IdRuns runs = find(group);
+        return runs == null ? Match.NEW : runs.find(seq, fingerprint);
+    }
+
+    /** What this set and the others know between them. */
+    public Match find(Group group, long seq, int fingerprint, IdSet[] others) {
+        Match match = find(group, seq, fingerprint);
+        for (IdSet other : others) {
+            Match there = other.find(group, seq, fingerprint);
+            match = there.compareTo(match) > 0 ? there : match;
+        }
+        return match;
     }
 
     /** True for every id that has expired from this set, and for few others. */
@@ -49,23 +82,32 @@ public final class IdSet {
         expired.addAll(other.expired);
     }
 
-    /** Adds an id that is not in the set. */
-    public void addNew(Group group, long seq) {
-        findOrCreate(group).addTo(seq >>> 6, 1L << seq);
+    public void add(Group group, long seq, int fingerprint) {
+        findOrCreate(group).add(seq, fingerprint);
     }
 
     public void addAll(IdSet other) {
-        other.groups.forEach(this::addWords);
+        other.groups.forEach((group, runs) -> findOrCreate(group).addAll(runs));
         addExpired(other);
     }
 
-    /** Adds what another set has of one group, and returns the number of words. */
+    /** Leaves out what is known already, or ids would multiply as cells went to and fro. */
+    public void addUnknown(IdSet other, IdSet[] known) {
+        other.groups.forEach((group, runs) -> runs.forEach((seq, fingerprint) -> {
+            if (find(group, seq, fingerprint, known) != Match.REPEAT) {
+                add(group, seq, fingerprint);
+            }
+        }));
+        addExpired(other);
+    }
+
+    /** Adds what another set has of one group, and returns the number of ids. */
     public int addGroup(IdSet other, Group group) {
-        Long2LongOpenHashMap source = other.groups.get(group);
+        IdRuns source = other.groups.get(group);
         if (source == null) {
             return 0;
         }
-        addWords(group, source);
+        findOrCreate(group).addAll(source);
         return source.size();
     }
 
@@ -82,9 +124,11 @@ public final class IdSet {
         }
         long oldestKept = Group.sliceOf(logTime - Verdict.REPEAT_WINDOW_MS);
         if (logTime >= keepAllUntil && oldestKept > Group.sliceOf(previousLogTime - Verdict.REPEAT_WINDOW_MS)) {
-            groups.forEach((group, words) -> {
+            groups.forEach((group, runs) -> {
                 if (group.slice() < oldestKept) {
-                    expired.add(group.sensor(), rangeOf(group.slice(), words));
+                    expired.add(
+                            group.sensor(),
+                            new ExpiredIds.Range(group.slice(), group.slice(), runs.lowest(), runs.highest()));
                 }
             });
             groups.keySet().removeIf(group -> group.slice() < oldestKept);
@@ -93,71 +137,56 @@ public final class IdSet {
     }
 
     public void write(ByteWriter out) {
-        out.putVarint(groups.size() + (expired.isEmpty() ? 0 : 1));
+        out.putVarint((expired.isEmpty() ? 0 : 1) + (groups.isEmpty() ? 0 : 1 + groups.size()));
         if (!expired.isEmpty()) {
             expired.write(out.putLong(EXPIRED_MARK));
         }
-        groups.forEach((group, words) -> {
-            out.putLong(group.baseCell()).putVarint(group.slice()).putString(group.sensor());
-            out.putVarint(words.size());
-            for (Long2LongMap.Entry word : Long2LongMaps.fastIterable(words)) {
-                out.putVarint(word.getLongKey()).putLong(word.getLongValue());
-            }
-        });
+        if (!groups.isEmpty()) {
+            out.putLong(FINGERPRINTS_MARK);
+        }
+        groups.forEach((group, runs) -> runs.write(
+                out.putLong(group.baseCell()).putVarint(group.slice()).putString(group.sensor())));
     }
 
     public static IdSet read(ByteReader in) {
         var ids = new IdSet();
-        for (int groupsLeft = in.getCount(); groupsLeft > 0; groupsLeft--) {
+        boolean hasFingerprints = false;
+        for (int left = in.getCount(); left > 0; left--) {
             long cell = in.getLong();
             if (cell == EXPIRED_MARK) {
                 ids.expired.addFrom(in);
-                continue;
+            } else if (cell == FINGERPRINTS_MARK) {
+                hasFingerprints = true;
+            } else {
+                ids.groups.put(new Group(cell, in.getVarint(), in.getString()), IdRuns.read(in, hasFingerprints));
             }
-            var group = new Group(cell, in.getVarint(), in.getString());
-            int count = in.getCount();
-            var words = new Long2LongOpenHashMap(count);
-            for (int i = 0; i < count; i++) {
-                words.put(in.getVarint(), in.getLong());
-            }
-            ids.groups.put(group, words);
         }
         return ids;
     }
 
-    private void addWords(Group group, Long2LongOpenHashMap source) {
-        Long2LongOpenHashMap words = findOrCreate(group);
-        for (Long2LongMap.Entry word : Long2LongMaps.fastIterable(source)) {
-            words.put(word.getLongKey(), words.get(word.getLongKey()) | word.getLongValue());
-        }
-    }
-
-    private @Nullable Long2LongOpenHashMap find(Group group) {
+    private @Nullable IdRuns find(Group group) {
         if (!group.equals(recentGroup)) {
             recentGroup = group;
-            recentWords = groups.get(group);
+            recentRuns = groups.get(group);
         }
-        return recentWords;
+        return recentRuns;
     }
 
-    private Long2LongOpenHashMap findOrCreate(Group group) {
-        Long2LongOpenHashMap words = find(group);
-        if (words == null) {
-            words = new Long2LongOpenHashMap(4);
-            groups.put(group, words);
-            recentWords = words;
+    private IdRuns findOrCreate(Group group) {
+        IdRuns runs = find(group);
+        if (runs == null) {
+            runs = new IdRuns();
+            groups.put(group, runs);
+            recentRuns = runs;
         }
-        return words;
+        return runs;
     }
 
-    private static ExpiredIds.Range rangeOf(long slice, Long2LongOpenHashMap words) {
-        long lowest = Long.MAX_VALUE;
-        long highest = 0;
-        for (Long2LongMap.Entry word : Long2LongMaps.fastIterable(words)) {
-            long first = word.getLongKey() << 6;
-            lowest = Math.min(lowest, first + Long.numberOfTrailingZeros(word.getLongValue()));
-            highest = Math.max(highest, first + 63 - Long.numberOfLeadingZeros(word.getLongValue()));
-        }
-        return new ExpiredIds.Range(slice, slice, lowest, highest);
+    private static long mix(long hash, long value) {
+        return (Long.rotateLeft(hash, 29) ^ value ^ value >>> 32) * 0x9E3779B97F4A7C15L;
+    }
+
+    private static long bits(float high, float low) {
+        return (long) Float.floatToIntBits(high) << 32 | Integer.toUnsignedLong(Float.floatToIntBits(low));
     }
 }

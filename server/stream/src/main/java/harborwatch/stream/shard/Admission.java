@@ -6,6 +6,7 @@ import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.IdSet.Group;
+import harborwatch.stream.commit.IdSet.Match;
 import harborwatch.stream.message.Message.Answered;
 import harborwatch.stream.message.Message.Submit;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -77,8 +78,10 @@ final class Admission {
             return Verdict.LATE;
         }
         enterGroup(Cells.parent(leaf, ownership.baseLevel()), Group.sliceOf(time), batch.sensor[row]);
-        if (isRepeat(batch.seq[row])) {
-            return Verdict.SAVED;
+        int fingerprint = IdSet.fingerprint(batch, row);
+        Match match = recordIds.find(group, batch.seq[row], fingerprint, earlierIds);
+        if (match != Match.NEW) {
+            return match == Match.REPEAT ? Verdict.SAVED : Verdict.REUSED;
         }
         if (time < logTime - Verdict.LATE_AFTER_MS || mayHaveExpired(batch.seq[row])) {
             return Verdict.LATE;
@@ -87,7 +90,7 @@ final class Admission {
         if (ifNew != Verdict.SAVED) {
             return ifNew;
         }
-        recordIds.addNew(group, batch.seq[row]);
+        recordIds.add(group, batch.seq[row], fingerprint);
         if (row != runTo) {
             startRun(batch, row);
         }
@@ -105,15 +108,6 @@ final class Admission {
         if (baseCell != group.baseCell() || slice != group.slice() || !sensor.equals(group.sensor())) {
             group = new Group(baseCell, slice, sensor);
         }
-    }
-
-    private boolean isRepeat(long seq) {
-        for (IdSet ids : earlierIds) {
-            if (ids.contains(group, seq)) {
-                return true;
-            }
-        }
-        return recordIds.contains(group, seq);
     }
 
     /** Only after log time has stepped back. */

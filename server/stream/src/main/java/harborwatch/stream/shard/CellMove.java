@@ -15,7 +15,7 @@ import java.util.Deque;
  * which never gets the cell is still a saved id.
  */
 final class CellMove {
-    private static final int WORDS_PER_CHUNK = 50_000;
+    private static final int IDS_PER_CHUNK = 200_000;
     private static final long GIVE_UP_AFTER_MS = 10_000;
 
     final CellSet cells;
@@ -58,9 +58,9 @@ final class CellMove {
 
     Transfer nextChunk(TransferSender outgoing, long nowMs) {
         var chunk = new IdSet();
-        int words = 0;
-        while (!groupsToSend.isEmpty() && words < WORDS_PER_CHUNK) {
-            words += chunk.addGroup(committedIds, groupsToSend.remove());
+        int ids = 0;
+        while (!groupsToSend.isEmpty() && ids < IDS_PER_CHUNK) {
+            ids += chunk.addGroup(committedIds, groupsToSend.remove());
         }
         Transfer transfer = outgoing.compose(receiver, new Cargo.Ids(chunk));
         lastChunk = transfer.number();

@@ -3,11 +3,8 @@ package harborwatch.stream.shard;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.CellMap;
 import harborwatch.model.CellSet;
-import harborwatch.model.Lineage;
 import harborwatch.model.Observations;
-import harborwatch.model.Revisions;
 import harborwatch.model.Status;
-import harborwatch.model.TrackedObservations;
 import harborwatch.stream.cluster.ClusterTime;
 import harborwatch.stream.commit.Cargo;
 import harborwatch.stream.commit.Commit;
@@ -25,14 +22,17 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongSets;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Computes a shard's next record: takes transfers, admits observations, runs the tracker and writes transfers. Its
  * state runs ahead of the log, and nothing here sends anything.
  */
 final class Composer {
+    private static final Logger log = LoggerFactory.getLogger(Composer.class);
     /** More births a millisecond than a worker sustains. */
     private static final long IDS_PER_SKIPPED_RECORD = 256;
 
@@ -83,15 +83,7 @@ final class Composer {
     /** The log entry of a record that has no step. Only before the first step. */
     ByteBuffer compose(Pending record, long clusterTimeMs, Rewrite rewrite) {
         begin(record, clusterTimeMs);
-        Step step = new Step(
-                rewrite.rows(),
-                new Lineage(),
-                new Revisions(),
-                new TrackedObservations(),
-                new TreeMap<>(),
-                new TreeMap<>(),
-                new byte[0]);
-        return encode(record, step, rewrite.released().toLongArray(), null);
+        return encode(record, Step.of(rewrite.rows()), rewrite.released().toLongArray());
     }
 
     /**
@@ -103,7 +95,12 @@ final class Composer {
         Tracking tracking = tracker();
         begin(record, clusterTimeMs);
         territory.useHint(context.directory().cells());
-        readIncoming(record, input);
+        for (Ghosts update : input.ghosts()) {
+            tracking.acceptGhosts(update.fromShard(), update.ghosts(), logTime);
+        }
+        for (Delivery delivery : input.deliveries()) {
+            take(record, delivery, earlierIds, parcel -> tracking.acceptParcel(delivery.fromShard(), parcel, logTime));
+        }
         admit(record, input.slices(), earlierIds);
         tracking.observe(admitted, logTime);
         List<CellMove> releasing = advanceMoves(record);
@@ -111,9 +108,20 @@ final class Composer {
         long[] released = writeToNeighbours(record, step);
         releasing.forEach(move -> record.transfers.add(move.release(outgoing, logTime)));
         published = step.changes().size() > 0;
-        CellMap ownership = territory.ownership().equals(recordedOwnership) ? null : territory.ownership();
-        recordedOwnership = territory.ownership();
-        return encode(record, step, released, ownership);
+        return encode(record, step, released);
+    }
+
+    /** The log entry of a record that takes one transfer without the tracker. Only before the first step. */
+    ByteBuffer salvage(Pending record, long clusterTimeMs, Delivery delivery, List<IdSet> earlierIds) {
+        begin(record, clusterTimeMs);
+        var salvage = new Salvage(this::newTrackId);
+        try {
+            take(record, delivery, earlierIds, salvage::add);
+        } catch (RuntimeException unreadable) {
+            // The quarantine has its bytes. Holding it back would stop all later transfers from its shard.
+            log.error("transfer-unreadable shard={} from={}", shard, delivery.fromShard(), unreadable);
+        }
+        return encode(record, salvage.step, new long[0]);
     }
 
     /** For state that no tracker can be restored from. */
@@ -158,10 +166,14 @@ final class Composer {
 
     private Tracking tracker() {
         if (tracker == null) {
-            tracker = context.trackers().apply(territory, () -> ++tracksBorn << ShardConfig.SHARD_BITS | shard);
+            tracker = context.trackers().apply(territory, this::newTrackId);
             tracker.restore(state.tracks(), forgetsSensors ? new byte[0] : state.sensorModels, logTime);
         }
         return tracker;
+    }
+
+    private long newTrackId() {
+        return ++tracksBorn << ShardConfig.SHARD_BITS | shard;
     }
 
     private void begin(Pending record, long clusterTimeMs) {
@@ -174,7 +186,9 @@ final class Composer {
         outgoing.beginRecord(record.sequence);
     }
 
-    private ByteBuffer encode(Pending record, Step step, long[] released, @Nullable CellMap ownership) {
+    private ByteBuffer encode(Pending record, Step step, long[] released) {
+        CellMap ownership = territory.ownership().equals(recordedOwnership) ? null : territory.ownership();
+        recordedOwnership = territory.ownership();
         var ledger = new Ledger(
                 tracksBorn,
                 record.savedIds,
@@ -201,26 +215,21 @@ final class Composer {
                 .toEntry(scratch);
     }
 
-    private void readIncoming(Pending record, StepInput input) {
-        for (Ghosts update : input.ghosts()) {
-            tracker().acceptGhosts(update.fromShard(), update.ghosts(), logTime);
-        }
-        for (Delivery delivery : input.deliveries()) {
-            received = received.raise(delivery.fromShard(), delivery.transfer().number());
-            switch (Cargo.decode(delivery.transfer().cargo())) {
-                case Cargo.Tracks(Parcel parcel, ShardCounters causes) -> {
-                    dependencies = dependencies.raise(causes);
-                    tracker().acceptParcel(delivery.fromShard(), parcel, logTime);
+    private void take(Pending record, Delivery delivery, List<IdSet> earlierIds, Consumer<Parcel> taker) {
+        received = received.raise(delivery.fromShard(), delivery.transfer().number());
+        switch (Cargo.decode(delivery.transfer().cargo())) {
+            case Cargo.Tracks(Parcel parcel, ShardCounters causes) -> {
+                dependencies = dependencies.raise(causes);
+                taker.accept(parcel);
+            }
+            case Cargo.Ids(IdSet savedIds) -> record.savedIds.addUnknown(savedIds, earlierIds.toArray(IdSet[]::new));
+            case Cargo.Cell(CellSet cells, IdSet newestIds, long releasedAt) -> {
+                record.savedIds.addUnknown(newestIds, earlierIds.toArray(IdSet[]::new));
+                // From further ahead, it is a wrong clock's, or this shard's own clock is about to jump.
+                if (releasedAt - logTime <= ClusterTime.LONGEST_WAIT_MS) {
+                    logTime = Math.max(logTime, releasedAt);
                 }
-                case Cargo.Ids(IdSet savedIds) -> record.savedIds.addAll(savedIds);
-                case Cargo.Cell(CellSet cells, IdSet newestIds, long releasedAt) -> {
-                    record.savedIds.addAll(newestIds);
-                    // From further ahead, it is a wrong clock's, or this shard's own clock is about to jump.
-                    if (releasedAt - logTime <= ClusterTime.LONGEST_WAIT_MS) {
-                        logTime = Math.max(logTime, releasedAt);
-                    }
-                    territory.assign(cells, shard);
-                }
+                territory.assign(cells, shard);
             }
         }
     }

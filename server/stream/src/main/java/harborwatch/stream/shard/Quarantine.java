@@ -1,10 +1,11 @@
 package harborwatch.stream.shard;
 
+import harborwatch.model.ByteWriter;
+import harborwatch.model.ObservationCodec;
+import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
-import harborwatch.stream.commit.Cargo;
-import harborwatch.stream.commit.IdSet;
-import harborwatch.stream.commit.Transfer;
 import harborwatch.stream.message.Message.Delivery;
+import harborwatch.stream.message.Message.Ghosts;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,11 +32,19 @@ final class Quarantine {
     /** A search costs about a second, so a sensor's second offence bars it until this is forgotten. */
     private record Offence(long atMs, boolean barred) {}
 
+    /**
+     * @param sound what can go on
+     * @param poisoned a transfer that the tracker fails on, and that must be taken without it before the rest
+     */
+    record Finding(StepInput sound, @Nullable Delivery poisoned) {}
+
     private final int shard;
+    private final Evidence evidence;
     private final Map<String, Offence> offences = new HashMap<>();
 
-    Quarantine(int shard) {
+    Quarantine(int shard, Evidence evidence) {
         this.shard = shard;
+        this.evidence = evidence;
     }
 
     /** The input with the rows of barred sensors refused. */
@@ -61,12 +70,12 @@ final class Quarantine {
         return new StepInput(input.ghosts(), input.deliveries(), screened);
     }
 
-    /** What can go on of an input that failed. Null if a step fails with no input at all. */
+    /** Null if a step fails with no input at all. */
     @Nullable
-    StepInput isolate(StepInput input, Function<StepInput, Trial> trial, long nowMs) {
+    Finding isolate(StepInput input, Function<StepInput, Trial> trial, long nowMs) {
         Trial failure = trial.apply(input);
         if (failure == Trial.PASSED) {
-            return input;
+            return new Finding(input, null);
         }
         int passing = -1;
         for (int failing = input.items(); failing - passing > 1; ) {
@@ -83,37 +92,43 @@ final class Quarantine {
             return null;
         }
         if (failure == Trial.TOO_LARGE) {
-            return input.first(passing);
+            return new Finding(input.first(passing), null);
+        }
+        int delivery = passing - input.ghosts().size();
+        if (delivery >= 0 && delivery < input.deliveries().size()) {
+            return upTo(delivery, input);
         }
         StepInput rest = screen(without(input, passing, nowMs), nowMs);
-        return trial.apply(rest) == Trial.PASSED ? rest : rest.first(passing + (rest.items() == input.items() ? 1 : 0));
+        int untilNextFault = passing + (rest.items() == input.items() ? 1 : 0);
+        return new Finding(trial.apply(rest) == Trial.PASSED ? rest : rest.first(untilNextFault), null);
+    }
+
+    /** Transfers are taken in order, so the earlier ones go first, and the faulty one is met again with none before it. */
+    private Finding upTo(int faulty, StepInput input) {
+        var sound = new StepInput(input.ghosts(), input.deliveries().subList(0, faulty), input.slices());
+        if (faulty > 0) {
+            return new Finding(sound, null);
+        }
+        Delivery delivery = input.deliveries().getFirst();
+        long number = delivery.transfer().number();
+        log.error("transfer-salvaged shard={} from={} number={}", shard, delivery.fromShard(), number);
+        evidence.keep(
+                "transfer-%d-to-%d-%d".formatted(delivery.fromShard(), shard, number),
+                delivery.transfer().cargo());
+        return new Finding(sound, delivery);
     }
 
     private StepInput without(StepInput input, int item, long nowMs) {
         var ghosts = new ArrayList<>(input.ghosts());
-        var deliveries = new ArrayList<>(input.deliveries());
-        int delivery = item - ghosts.size();
-        if (delivery < 0) {
-            log.error(
-                    "ghosts-dropped shard={} from={}",
-                    shard,
-                    ghosts.remove(item).fromShard());
-        } else if (delivery < deliveries.size()) {
-            deliveries.set(delivery, emptied(deliveries.get(delivery)));
-        } else {
-            int row = delivery - deliveries.size();
-            blame(input.slices(), row, nowMs);
-            return new StepInput(ghosts, deliveries, input.refusing(row, row + 1, Verdict.INVALID));
+        if (item < ghosts.size()) {
+            Ghosts dropped = ghosts.remove(item);
+            log.error("ghosts-dropped shard={} from={}", shard, dropped.fromShard());
+            evidence.keep("ghosts-%d-to-%d".formatted(dropped.fromShard(), shard), dropped.ghosts());
+            return new StepInput(ghosts, input.deliveries(), input.slices());
         }
-        return new StepInput(ghosts, deliveries, input.slices());
-    }
-
-    /** Holding it back would stop all later transfers from its shard, cells included. */
-    private Delivery emptied(Delivery delivery) {
-        long number = delivery.transfer().number();
-        log.error("transfer-dropped shard={} from={} number={}", shard, delivery.fromShard(), number);
-        var empty = new Transfer(shard, number, new Cargo.Ids(new IdSet()).encode());
-        return new Delivery(delivery.fromShard(), delivery.follows(), empty);
+        int row = item - ghosts.size() - input.deliveries().size();
+        blame(input.slices(), row, nowMs);
+        return new StepInput(ghosts, input.deliveries(), input.refusing(row, row + 1, Verdict.INVALID));
     }
 
     private void blame(List<Slice> slices, int rowOfAll, long nowMs) {
@@ -125,6 +140,11 @@ final class Quarantine {
                 boolean again = offences.containsKey(sensor);
                 offences.put(sensor, new Offence(nowMs, again));
                 log.error("report-refused shard={} sensor={} seq={} barred={}", shard, sensor, seq, again);
+                var report = new Observations();
+                report.add(slice.batch().submit.observations(), slice.from() + offset);
+                var bytes = new ByteWriter();
+                ObservationCodec.write(bytes, report);
+                evidence.keep("report-" + shard, bytes.toBytes());
                 return;
             }
             offset -= slice.rows();

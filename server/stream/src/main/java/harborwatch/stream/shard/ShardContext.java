@@ -21,7 +21,18 @@ public record ShardContext(
         ClusterTime time,
         Network network,
         Directory directory,
-        BiFunction<Territory, LongSupplier, Tracking> trackers) {
+        BiFunction<Territory, LongSupplier, Tracking> trackers,
+        Evidence evidence) {
+
+    /** For a trial run. */
+    public ShardContext(
+            LongSupplier nanoTime,
+            ClusterTime time,
+            Network network,
+            Directory directory,
+            BiFunction<Territory, LongSupplier, Tracking> trackers) {
+        this(nanoTime, time, network, directory, trackers, Evidence.NONE);
+    }
 
     long monotonicMs() {
         return TimeUnit.NANOSECONDS.toMillis(nanoTime.getAsLong());

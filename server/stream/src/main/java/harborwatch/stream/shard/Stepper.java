@@ -1,14 +1,16 @@
 package harborwatch.stream.shard;
 
+import harborwatch.model.ByteWriter;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.log.ReplicatedLog;
+import harborwatch.stream.message.Message.Delivery;
 import harborwatch.stream.message.Message.Receipt;
+import harborwatch.stream.shard.Quarantine.Finding;
 import harborwatch.stream.shard.Quarantine.Trial;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,7 +40,7 @@ final class Stepper {
         this.state = state;
         this.context = context;
         this.composers = composers;
-        quarantine = new Quarantine(shard);
+        quarantine = new Quarantine(shard, context.evidence());
         incoming = new TransferReceiver(state.received);
         composer = composers.get();
     }
@@ -77,8 +79,14 @@ final class Stepper {
     @Nullable
     ByteBuffer step(Pending record, long clusterTime, Supplier<List<Slice>> queue, List<IdSet> earlierIds) {
         if (failed != null) {
-            isolate(failed, record, clusterTime);
+            Delivery poisoned = isolate(failed, record, clusterTime);
             failed = null;
+            if (poisoned != null) {
+                record.notices.add(new Receipt(
+                        poisoned.fromShard(), shard, poisoned.transfer().number()));
+                incoming.skip(poisoned);
+                return composer.salvage(record, clusterTime, poisoned, earlierIds);
+            }
         }
         if (!rewrites.isEmpty()) {
             return composer.compose(record, clusterTime, rewrites.remove());
@@ -107,21 +115,26 @@ final class Stepper {
         return null;
     }
 
-    /** Transfers that are left out come again, since they get no receipt. */
-    private void isolate(StepInput input, Pending record, long clusterTime) {
-        StepInput sound = quarantine.isolate(input, tried -> trial(tried, record, clusterTime), context.monotonicMs());
+    /** Returns the transfer to salvage, if any. Those that are left out come again, since they get no receipt. */
+    private @Nullable Delivery isolate(StepInput input, Pending record, long clusterTime) {
+        Finding finding = quarantine.isolate(input, tried -> trial(tried, record, clusterTime), context.monotonicMs());
         composer = composers.get();
         incoming = new TransferReceiver(state.received);
-        retried = Objects.requireNonNullElse(sound, input).slices();
-        if (sound == null) {
+        if (finding == null) {
             log.error(
                     "ending-all-tracks shard={} tracks={}",
                     shard,
                     state.tracks().size());
+            var tracks = new ByteWriter();
+            state.tracks().write(tracks);
+            context.evidence()
+                    .keep("tracks-" + shard, tracks.putBlob(state.sensorModels).toBytes());
             rewrites.addAll(composer.startFromNothing());
-        } else {
-            sound.deliveries().forEach(incoming::add);
+            return null;
         }
+        retried = finding.sound().slices();
+        finding.sound().deliveries().forEach(incoming::add);
+        return finding.poisoned();
     }
 
     private Trial trial(StepInput input, Pending record, long clusterTime) {

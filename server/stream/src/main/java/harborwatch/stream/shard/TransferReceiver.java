@@ -37,6 +37,11 @@ final class TransferReceiver {
         }
     }
 
+    /** For a transfer that a record has consumed without its coming through here. */
+    void skip(Delivery delivery) {
+        queued = queued.raise(delivery.fromShard(), delivery.transfer().number());
+    }
+
     /** Ignores ghosts that were overtaken, such as those of a deposed worker. */
     void add(Ghosts update) {
         if (update.sequence() > ghostSequences.get(update.fromShard()) && ghosts.size() < MAX_WAITING_GHOSTS) {

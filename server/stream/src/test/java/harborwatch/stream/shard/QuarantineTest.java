@@ -2,11 +2,17 @@ package harborwatch.stream.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.model.ByteWriter;
+import harborwatch.model.CellSet;
+import harborwatch.model.Cells;
+import harborwatch.model.Kind;
+import harborwatch.model.ObservationCodec;
 import harborwatch.model.Observations;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.Verdict;
 import harborwatch.stream.commit.Cargo;
+import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.commit.Transfer;
 import harborwatch.stream.log.ReplicatedLog;
@@ -17,6 +23,7 @@ import harborwatch.tracking.Tracker;
 import harborwatch.tracking.Tracking;
 import java.lang.reflect.Proxy;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -24,7 +31,7 @@ import org.junit.jupiter.api.Test;
 class QuarantineTest {
     private static final long POISON = 777;
 
-    /** Sees each call of the real tracker, by its name and first argument, and may throw. */
+    /** Sees each call of the real tracker, by its name and each argument, and may throw. */
     private BiConsumer<String, Object> bug = (call, argument) -> {
         if (call.equals("observe")
                 && argument instanceof Observations rows
@@ -81,6 +88,71 @@ class QuarantineTest {
 
         assertThat(rig.verdicts(1, 1, 10)).containsOnly(Verdict.SAVED);
         assertThat(rig.replica.snapshot().received().get(1)).isEqualTo(5);
+        assertThat(rig.evidence).containsEntry("transfer-1-to-0-5", garbled);
+    }
+
+    @Test
+    void aTransferThatTheTrackerFailsOnLosesNoObservationAndNoTrackGoesInSilence() {
+        var tracks = new TrackRows();
+        tracks.setHead(tracks.add(4_097), 12, Status.LIVE, Kind.VESSEL, 0);
+        List<Delivery> sent = List.of(
+                forwarding(5, new TrackRows(), rig.reports("radar", 0, 3, 0)),
+                forwarding(6, tracks, rig.reports("radar", POISON, 4, 0)),
+                forwarding(7, new TrackRows(), rig.reports("radar", 10, 2, 0)));
+        bug = (_, argument) -> {
+            if (argument instanceof Parcel parcel && parcel.forwarded().seq[0] == POISON) {
+                throw new ArithmeticException("planted");
+            }
+        };
+        rig.replica.onLeader(1);
+        for (int request = 1; request <= 3; request++) {
+            sent.forEach(rig.replica::receive);
+            rig.submit(request, rig.reports("ais", 100L * request, 10, 0));
+            assertThat(rig.verdicts(1, request, 10)).containsOnly(Verdict.SAVED);
+        }
+
+        assertThat(rig.replica.snapshot().received().get(1)).isEqualTo(7);
+        assertThat(rig.appliedObservations()).isEqualTo(30 + 3 + 4 + 2);
+        assertThat(rig.commits)
+                .anyMatch(commit -> commit.tracks().size() == 5
+                        && commit.tracks().id(0) == 4_097
+                        && commit.tracks().version(0) == 13
+                        && commit.tracks().status(0) == Status.ENDED
+                        && commit.lineage().seq(3) == POISON + 3
+                        && commit.observations().hasRemaining());
+        assertThat(rig.evidence).containsOnlyKeys("transfer-1-to-0-6");
+    }
+
+    @Test
+    void cellsAreAdoptedAlthoughTheTrackerFailsOnTheirComing() {
+        Observations saved = rig.reports("radar", 0, 1, 0);
+        var ids = new IdSet();
+        long cell = Cells.parent(Cells.leafAt(saved.latE7[0], saved.lonE7[0]), 9);
+        ids.add(new IdSet.Group(cell, IdSet.Group.sliceOf(saved.time[0]), "radar"), 0, IdSet.fingerprint(saved, 0));
+        long releasedAt = rig.nowMs + 1_000;
+        bug = (call, argument) -> {
+            if (call.equals("finishStep") && argument.equals(releasedAt) && rig.commits.isEmpty()) {
+                throw new ArithmeticException("planted");
+            }
+        };
+        rig.replica.onLeader(1);
+        rig.replica.receive(new Delivery(
+                1, 0, new Transfer(0, 5, new Cargo.Cell(CellSet.of(cell), ids, releasedAt).encode())));
+        rig.submit(1, saved);
+
+        assertThat(rig.verdicts(1, 1, 1)).containsOnly(Verdict.SAVED);
+        assertThat(rig.appliedObservations()).isZero();
+        assertThat(rig.commits.getFirst().logTime()).isEqualTo(releasedAt);
+        assertThat(rig.evidence).containsOnlyKeys("transfer-1-to-0-5");
+    }
+
+    /** As a tracker would make it, for a parcel whose tracks need no notes. */
+    private static Delivery forwarding(long number, TrackRows tracks, Observations reports) {
+        var detail = new ByteWriter().putByte(1);
+        ObservationCodec.write(detail, reports);
+        var cargo = new Cargo.Tracks(
+                new Parcel(tracks, detail.putBlob(new byte[reports.size()]).toBytes()), ShardCounters.ZERO);
+        return new Delivery(1, number == 5 ? 0 : number - 1, new Transfer(0, number, cargo.encode()));
     }
 
     @Test
@@ -137,7 +209,9 @@ class QuarantineTest {
     private Tracking faulty(Tracking real) {
         return (Tracking) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {Tracking.class}, (_, method, arguments) -> {
-                    bug.accept(method.getName(), arguments == null ? "" : arguments[0]);
+                    for (Object argument : Objects.requireNonNullElse(arguments, new Object[0])) {
+                        bug.accept(method.getName(), argument);
+                    }
                     try {
                         Object result = method.invoke(real, arguments);
                         return result instanceof Step step && bytesPerRow > 0 ? padded(step) : result;

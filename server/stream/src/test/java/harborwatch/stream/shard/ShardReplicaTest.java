@@ -2,6 +2,7 @@ package harborwatch.stream.shard;
 
 import static harborwatch.model.Verdict.FUTURE;
 import static harborwatch.model.Verdict.LATE;
+import static harborwatch.model.Verdict.REUSED;
 import static harborwatch.model.Verdict.SAVED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
@@ -11,6 +12,7 @@ import harborwatch.model.Observations;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.message.Message.Dropped;
 import java.util.ArrayDeque;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,6 +55,31 @@ class ShardReplicaTest {
         successor.submit(3, batch);
         assertThat(successor.verdicts(6, 3, 3)).containsOnly(LATE);
         assertThat(successor.appliedObservations()).isZero();
+    }
+
+    @Test
+    void anotherReportUnderASavedIdIsRefusedByNameOnAnyReplica() {
+        Observations first = rig.reports("radar", 0, 200, 0);
+        rig.submit(1, first);
+        assertThat(rig.verdicts(5, 1, 200)).containsOnly(SAVED);
+        var again = new Observations();
+        for (int row : new int[] {199, 70, 64, 63, 5, 0}) {
+            again.add(first, row);
+        }
+        again.time[0]++;
+        again.latE7[1]++;
+        again.speedMps[2] = 0;
+        again.setIdentity(3, "mmsi:240000123");
+
+        var successor = new ShardRig();
+        successor.replica.restore(rig.replica.checkpoint());
+        successor.replica.onLeader(6);
+        for (ShardRig worker : List.of(rig, successor)) {
+            worker.submit(2, again);
+            assertThat(worker.verdicts(worker == rig ? 5 : 6, 2, 6))
+                    .containsExactly(REUSED, REUSED, REUSED, REUSED, SAVED, SAVED);
+        }
+        assertThat(rig.appliedObservations() + successor.appliedObservations()).isEqualTo(200);
     }
 
     @Test

@@ -18,7 +18,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -31,6 +33,7 @@ final class ShardRig implements ReplicatedLog {
     final List<Message> sent = new ArrayList<>();
     final List<Commit> commits = new ArrayList<>();
     final List<Long> resigned = new ArrayList<>();
+    final Map<String, byte[]> evidence = new HashMap<>();
     final ShardReplica replica;
     long nowMs = 1_800_000_000_000L;
     long clockErrorMs;
@@ -47,7 +50,8 @@ final class ShardRig implements ReplicatedLog {
                 () -> nowMs + clockErrorMs,
                 (_, message) -> sent.add(message),
                 new SoleNodeDirectory(CELLS, 1),
-                trackers);
+                trackers,
+                evidence::put);
         replica = new ShardReplica(new ShardConfig(0, CELLS, 25), this, context, commits::add);
     }
 

@@ -167,7 +167,7 @@ final class Ledger {
             case LATE -> oldestMs > ((word & SAVED) == 0 ? Verdict.LATE_AFTER_MS : Verdict.REPEAT_WINDOW_MS);
             case FUTURE -> furthestAheadMs > Verdict.FUTURE_AFTER_MS;
             case OVERLOAD -> true;
-            case INVALID, FORBIDDEN, MUTED -> false;
+            case INVALID, REUSED, FORBIDDEN, MUTED -> false;
         };
     }
 

@@ -10,9 +10,8 @@ final class SavedIds {
 
     synchronized void add(Observations rows, long nowMs) {
         for (int row = 0; row < rows.size(); row++) {
-            IdSet.Group group = groupOf(rows, row);
-            if (!ids.contains(group, rows.seq[row])) {
-                ids.addNew(group, rows.seq[row]);
+            if (!contains(rows, row)) {
+                ids.add(groupOf(rows, row), rows.seq[row], IdSet.fingerprint(rows, row));
             }
         }
         ids.expire(expiredAtMs, nowMs);
@@ -20,7 +19,7 @@ final class SavedIds {
     }
 
     synchronized boolean contains(Observations rows, int row) {
-        return ids.contains(groupOf(rows, row), rows.seq[row]);
+        return ids.find(groupOf(rows, row), rows.seq[row], IdSet.fingerprint(rows, row)) == IdSet.Match.REPEAT;
     }
 
     private static IdSet.Group groupOf(Observations rows, int row) {

@@ -38,9 +38,10 @@ final class Repeats {
         for (int row = 0; row < rows.size(); row++) {
             // Cells never move here, so ids need no grouping by cell.
             var group = new IdSet.Group(ANY_CELL, IdSet.Group.sliceOf(rows.time[row]), rows.sensor[row]);
-            if (!seen.contains(group, rows.seq[row])) {
-                seen.addNew(group, rows.seq[row]);
-                unsaved.addNew(group, rows.seq[row]);
+            int fingerprint = IdSet.fingerprint(rows, row);
+            if (seen.find(group, rows.seq[row], fingerprint) != IdSet.Match.REPEAT) {
+                seen.add(group, rows.seq[row], fingerprint);
+                unsaved.add(group, rows.seq[row], fingerprint);
                 into.add(rows, row);
                 newestMs = Math.max(newestMs, rows.time[row]);
             }

@@ -1,0 +1,147 @@
+package harborwatch.stream.commit;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.stream.commit.IdSet.Match;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sequence numbers of one group of an {@link IdSet}, each with its report's fingerprint. A run is a bitmap of up to
+ * 64 neighbouring numbers that came in rising order. Runs are only ever appended, so a standby merges by copying. Only a
+ * worker that meets a number below the highest builds the index.
+ */
+final class IdRuns {
+    /** Releases before 0.6.0 kept no fingerprints. This one matches any report. */
+    private static final int UNKNOWN = 0;
+
+    private static final int NO_RUN = -1;
+
+    interface Visitor {
+        void accept(long seq, int fingerprint);
+    }
+
+    // For each run: its numbers without their low six bits, the bitmap of those, and where its fingerprints begin.
+    private long[] words = LongArrays.EMPTY_ARRAY;
+    private long[] bitmaps = LongArrays.EMPTY_ARRAY;
+    private int[] starts = IntArrays.EMPTY_ARRAY;
+    private int runs;
+    private int[] fingerprints = IntArrays.EMPTY_ARRAY;
+    private int size;
+    private long lowest = Long.MAX_VALUE;
+    private long highest = -1;
+
+    private @Nullable Long2IntOpenHashMap lastRunOfWord;
+    private int[] earlierRunOfWord = IntArrays.EMPTY_ARRAY;
+    private int indexedRuns;
+
+    int size() {
+        return size;
+    }
+
+    long lowest() {
+        return lowest;
+    }
+
+    long highest() {
+        return highest;
+    }
+
+    Match find(long seq, int fingerprint) {
+        return seq > highest || seq < lowest ? Match.NEW : search(seq, fingerprint);
+    }
+
+    void add(long seq, int fingerprint) {
+        if (runs == 0 || words[runs - 1] != seq >>> 6 || bitmaps[runs - 1] >>> seq != 0) {
+            addRun(seq >>> 6, 1L << seq, size);
+        } else {
+            bitmaps[runs - 1] |= 1L << seq;
+            highest = Math.max(highest, seq);
+        }
+        if (size == fingerprints.length) {
+            fingerprints = IntArrays.grow(fingerprints, size + 32);
+        }
+        fingerprints[size++] = fingerprint;
+    }
+
+    void addAll(IdRuns other) {
+        for (int run = 0; run < other.runs; run++) {
+            addRun(other.words[run], other.bitmaps[run], size + other.starts[run]);
+        }
+        fingerprints = IntArrays.grow(fingerprints, size + other.size);
+        System.arraycopy(other.fingerprints, 0, fingerprints, size, other.size);
+        size += other.size;
+    }
+
+    void forEach(Visitor visitor) {
+        for (int run = 0; run < runs; run++) {
+            int at = starts[run];
+            for (long left = bitmaps[run]; left != 0; left &= left - 1) {
+                visitor.accept(words[run] << 6 | Long.numberOfTrailingZeros(left), fingerprints[at++]);
+            }
+        }
+    }
+
+    void write(ByteWriter out) {
+        out.putVarint(runs);
+        for (int run = 0; run < runs; run++) {
+            out.putVarint(words[run]).putLong(bitmaps[run]);
+        }
+        out.putInts(fingerprints, size);
+    }
+
+    static IdRuns read(ByteReader in, boolean hasFingerprints) {
+        var ids = new IdRuns();
+        for (int left = in.getCount(); left > 0; left--) {
+            ids.addRun(in.getVarint(), in.getLong(), ids.size);
+            ids.size += Long.bitCount(ids.bitmaps[ids.runs - 1]);
+        }
+        ids.fingerprints = new int[ids.size];
+        in.getInts(ids.fingerprints, hasFingerprints ? ids.size : 0);
+        return ids;
+    }
+
+    /** Two shards that share a base cell may each have saved a report under one number, so all its runs are tried. */
+    private Match search(long seq, int fingerprint) {
+        Match match = Match.NEW;
+        for (int run = index().get(seq >>> 6); run != NO_RUN; run = earlierRunOfWord[run]) {
+            if ((bitmaps[run] >>> seq & 1) != 0) {
+                int saved = fingerprints[starts[run] + Long.bitCount(bitmaps[run] & ((1L << seq) - 1))];
+                if (saved == fingerprint || saved == UNKNOWN) {
+                    return Match.REPEAT;
+                }
+                match = Match.REUSED;
+            }
+        }
+        return match;
+    }
+
+    private Long2IntOpenHashMap index() {
+        Long2IntOpenHashMap index = lastRunOfWord;
+        if (index == null) {
+            index = new Long2IntOpenHashMap(runs);
+            index.defaultReturnValue(NO_RUN);
+            lastRunOfWord = index;
+        }
+        earlierRunOfWord = IntArrays.grow(earlierRunOfWord, runs);
+        for (; indexedRuns < runs; indexedRuns++) {
+            earlierRunOfWord[indexedRuns] = index.put(words[indexedRuns], indexedRuns);
+        }
+        return index;
+    }
+
+    private void addRun(long word, long bitmap, int start) {
+        if (runs == words.length) {
+            words = LongArrays.grow(words, runs + 4);
+            bitmaps = LongArrays.ensureCapacity(bitmaps, words.length);
+            starts = IntArrays.ensureCapacity(starts, words.length);
+        }
+        words[runs] = word;
+        bitmaps[runs] = bitmap;
+        starts[runs++] = start;
+        lowest = Math.min(lowest, word << 6 | Long.numberOfTrailingZeros(bitmap));
+        highest = Math.max(highest, word << 6 | (63 - Long.numberOfLeadingZeros(bitmap)));
+    }
+}

@@ -1,0 +1,68 @@
+package harborwatch.stream.commit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.stream.commit.IdSet.Group;
+import harborwatch.stream.commit.IdSet.Match;
+import java.util.HashMap;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class IdSetTest {
+    private static final Group GROUP = new Group(1, 7, "radar");
+
+    @Test
+    void agreesWithAPlainMapThroughMergesAndEncoding() {
+        var random = new Random(1);
+        var plain = new HashMap<Long, Integer>();
+        var committed = new IdSet();
+        for (int record = 0; record < 200; record++) {
+            var ids = new IdSet();
+            for (int row = 0; row < 100; row++) {
+                long seq = random.nextBoolean() ? 100L * record + row : random.nextInt(25_000);
+                int fingerprint = 1 + random.nextInt(2);
+                Integer saved = plain.putIfAbsent(seq, fingerprint);
+                assertThat(ids.find(GROUP, seq, fingerprint, new IdSet[] {committed}))
+                        .isEqualTo(saved == null ? Match.NEW : saved == fingerprint ? Match.REPEAT : Match.REUSED);
+                if (saved == null) {
+                    ids.add(GROUP, seq, fingerprint);
+                }
+            }
+            committed.addAll(IdSet.read(new ByteReader(encoded(ids))));
+        }
+    }
+
+    @Test
+    void idsDoNotMultiplyAsACellGoesToAndFro() {
+        IdSet[] shards = {new IdSet(), new IdSet()};
+        shards[0].add(GROUP, 5, 1);
+        shards[1].add(GROUP, 5, 2);
+        for (int move = 0; move < 20; move++) {
+            var record = new IdSet();
+            record.addUnknown(shards[move % 2], new IdSet[] {shards[1 - move % 2]});
+            shards[1 - move % 2].addAll(record);
+        }
+        assertThat(new IdSet().addGroup(shards[0], GROUP)).isEqualTo(2);
+        assertThat(shards[0].find(GROUP, 5, 1)).isEqualTo(Match.REPEAT);
+        assertThat(shards[0].find(GROUP, 5, 2)).isEqualTo(Match.REPEAT);
+    }
+
+    @Test
+    void anIdOfAnEarlierReleaseMatchesAnyReport() {
+        var old = new ByteWriter().putVarint(1).putLong(1).putVarint(7).putString("radar");
+        old.putVarint(2).putVarint(3).putLong(0b10).putVarint(0).putLong(1L << 63);
+        IdSet ids = IdSet.read(new ByteReader(encoded(IdSet.read(new ByteReader(old.toBytes())))));
+
+        assertThat(ids.find(GROUP, 193, 99)).isEqualTo(Match.REPEAT);
+        assertThat(ids.find(GROUP, 63, 98)).isEqualTo(Match.REPEAT);
+        assertThat(ids.find(GROUP, 192, 99)).isEqualTo(Match.NEW);
+    }
+
+    private static byte[] encoded(IdSet ids) {
+        var out = new ByteWriter();
+        ids.write(out);
+        return out.toBytes();
+    }
+}
