@@ -18,6 +18,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.zip.ZipEntry;
@@ -37,7 +39,7 @@ final class ReleasedDataTest {
     private static final Pattern PORT = Pattern.compile("(?<=127\\.0\\.0\\.1:)[0-9]+");
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"})
     @Timeout(120)
     void aNodeFindsAllThatAReleaseSaved(String release) throws Exception {
         ClusterFolder folder = unpack(release);
@@ -79,8 +81,7 @@ final class ReleasedDataTest {
                         .isGreaterThanOrEqualTo(saved.required("version").asLong());
                 assertThat(found.required("identity").asString()).isEqualTo("mmsi:240000123");
                 assertThat(found.required("name").asString()).isEqualTo("ARGO");
-                assertThat(JSON.readTree(officer.get("/v1/observations")).propertyNames())
-                        .containsExactly("oldest");
+                findTheObservations(officer, release, saved.required("time").asLong());
                 if (!release.equals("0.1.0")) {
                     assertThat(found.required("callsign").asString()).isEqualTo("SVAB");
                     findTheRevocation(folder);
@@ -88,6 +89,13 @@ final class ReleasedDataTest {
                 }
             }
         }
+    }
+
+    private static void findTheObservations(HarborClient officer, String release, long lastReportMs) throws IOException {
+        List<String> lines = new String(officer.get("/v1/observations?from=0&sensor=ais-03"), StandardCharsets.UTF_8).lines().toList();
+        boolean keptThem = release.compareTo("0.5.0") >= 0;
+        assertThat(lines).hasSize(keptThem ? 117 : 1);
+        assertThat(JSON.readTree(lines.getLast()).required("oldest").asLong() > lastReportMs).isNotEqualTo(keptThem);
     }
 
     private static void findTheRevocation(ClusterFolder folder) throws IOException {

@@ -85,7 +85,7 @@ public final class Node implements Closeable {
 
         Topology founding = Founding.proposal(config, Runtime.getRuntime().availableProcessors());
         var stateFile = new StateFile(config.data(), "node " + config.id() + " of cluster " + config.clusterId());
-        ClusterState saved = stateFile.load().orElse(ClusterState.initial(Founding.untilDecided(config)));
+        ClusterState saved = stateFile.open().orElse(ClusterState.initial(Founding.untilDecided(config)));
         // Before anything listens, or a removed node would be heard at each start.
         saved.topology().nodesThatAre(Standing.REMOVED).forEach(links::shutOut);
         stateKeeper = new StateKeeper(stateFile, saved, Timers::monotonicMs);

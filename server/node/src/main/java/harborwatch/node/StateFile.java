@@ -12,10 +12,15 @@ import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A node's copy of the cluster's state on its disk, so that it can start while the controller is down. */
+/**
+ * A node's copy of the cluster's state on its disk, so that it can start while the controller is down. Every release
+ * reads it before anything else in the data folder, and stops at a version that it does not know. So its first byte is the
+ * format of the whole folder. From format 2 on, the name of the release that wrote it follows, and the checksum comes last.
+ */
 final class StateFile {
     private static final Logger log = LoggerFactory.getLogger(StateFile.class);
-    private static final int VERSION = 1;
+    /** Raise this in any release whose data the one before it would misread. 0.1.0 to 0.5.0 all have 1. */
+    private static final int FORMAT = 2;
 
     private final Path file;
     private final String owner;
@@ -26,8 +31,40 @@ final class StateFile {
         this.owner = owner;
     }
 
-    /** Empty if the file is missing or damaged: peers then supply the state. */
-    Optional<ClusterState> load() throws IOException {
+    /**
+     * Takes the folder for this release, or throws and leaves it alone. Empty if the file was missing or damaged: peers
+     * then supply the state.
+     */
+    Optional<ClusterState> open() throws IOException {
+        ByteReader in = content().orElse(null);
+        if (in == null) {
+            write(new byte[0]);
+            return Optional.empty();
+        }
+        int format = in.getByte();
+        String release = format == 1 ? "" : in.getString();
+        if (format > FORMAT) {
+            throw new IOException(
+                    "%s was written by Harbor Watch %s, which this release, %s, cannot read. Nothing was changed; start it with %2$s or later"
+                            .formatted(file.getParent(), release, Release.VERSION));
+        }
+        String found = in.getString();
+        if (!found.equals(owner)) {
+            throw new IOException(file.getParent() + " is the data folder of " + found + ", but this is " + owner);
+        }
+        byte[] state = in.getBlob();
+        if (format < FORMAT) {
+            write(state);
+        }
+        return state.length == 0 ? Optional.empty() : Optional.of(ClusterState.read(new ByteReader(state)));
+    }
+
+    /** Returns the file's size. */
+    int save(ClusterState state) throws IOException {
+        return write(state.toBytes());
+    }
+
+    private Optional<ByteReader> content() throws IOException {
         if (!Files.exists(file)) {
             return Optional.empty();
         }
@@ -39,17 +76,15 @@ final class StateFile {
             log.warn("state-damaged file={}", file);
             return Optional.empty();
         }
-        var in = new ByteReader(bytes).expectVersion(file.toString(), VERSION);
-        String found = in.getString();
-        if (!found.equals(owner)) {
-            throw new IOException(file.getParent() + " is the data folder of " + found + ", but this is " + owner);
-        }
-        return Optional.of(ClusterState.read(new ByteReader(in.getBlob())));
+        return Optional.of(new ByteReader(bytes));
     }
 
-    /** Returns the file's size. */
-    synchronized int save(ClusterState state) throws IOException {
-        var out = new ByteWriter().putByte(VERSION).putString(owner).putBlob(state.toBytes());
+    private synchronized int write(byte[] state) throws IOException {
+        var out = new ByteWriter()
+                .putByte(FORMAT)
+                .putString(Release.VERSION)
+                .putString(owner)
+                .putBlob(state);
         out.putInt(DurableFiles.checksum(out.view()));
         DurableFiles.write(file, out.toBytes());
         return out.size();

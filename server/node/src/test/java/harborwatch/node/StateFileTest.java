@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import harborwatch.control.plan.Placer;
 import harborwatch.control.state.ClusterState;
 import harborwatch.control.topology.Member;
+import harborwatch.model.ByteWriter;
+import harborwatch.storage.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,9 +27,36 @@ final class StateFileTest {
     void aSavedStateComesBackButOnlyForItsOwner(@TempDir Path folder) throws IOException {
         new StateFile(folder, "node 1").save(STATE);
 
-        assertThat(new StateFile(folder, "node 1").load().orElseThrow().toBytes())
+        assertThat(new StateFile(folder, "node 1").open().orElseThrow().toBytes())
                 .isEqualTo(STATE.toBytes());
-        assertThatThrownBy(new StateFile(folder, "node 2")::load).hasMessageContaining("data folder of node 1");
+        assertThatThrownBy(new StateFile(folder, "node 2")::open).hasMessageContaining("data folder of node 1");
+    }
+
+    /** Releases up to 0.5.0 stop at a file with a sound checksum whose first byte is not 1. */
+    @Test
+    void aFolderIsClosedToEarlierReleasesAsSoonAsItIsOpened(@TempDir Path folder) throws IOException {
+        Path path = folder.resolve("cluster.state");
+        assertThat(new StateFile(folder, "node 1").open()).isEmpty();
+        assertThat(Files.readAllBytes(path)).startsWith(2);
+
+        Files.write(path, sealed(new ByteWriter().putByte(1).putString("node 1").putBlob(STATE.toBytes())));
+        for (int start = 0; start < 2; start++) {
+            assertThat(new StateFile(folder, "node 1").open().orElseThrow().toBytes()).isEqualTo(STATE.toBytes());
+            assertThat(Files.readAllBytes(path)).startsWith(2);
+        }
+    }
+
+    @Test
+    void aLaterReleasesFolderIsRefusedByNameAndLeftAlone(@TempDir Path folder) throws IOException {
+        byte[] later = sealed(new ByteWriter().putByte(3).putString("9.1.0").putLong(-1));
+        Path path = Files.write(folder.resolve("cluster.state"), later);
+
+        assertThatThrownBy(new StateFile(folder, "node 1")::open).hasMessageContaining("written by Harbor Watch 9.1.0");
+        assertThat(path).hasBinaryContent(later);
+    }
+
+    private static byte[] sealed(ByteWriter content) {
+        return content.putInt(DurableFiles.checksum(content.view())).toBytes();
     }
 
     @Test
@@ -41,7 +70,7 @@ final class StateFileTest {
 
         for (byte[] damaged : List.of(flipped, Arrays.copyOf(whole, whole.length / 2), new byte[0], new byte[4])) {
             Files.write(path, damaged);
-            assertThat(file.load()).isEmpty();
+            assertThat(file.open()).isEmpty();
         }
     }
 }

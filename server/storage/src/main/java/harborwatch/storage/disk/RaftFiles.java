@@ -107,6 +107,16 @@ public final class RaftFiles {
         return new Repaired(files, end, membersIn(files, checkpoint.index() + 1, end.index()));
     }
 
+    /** Takes back the entries that were set aside for want of their checkpoint, unless the log has gone on since. */
+    void putBack(Path aside) throws IOException {
+        DurableFiles.createFolder(folder);
+        if (Segment.list(folder).isEmpty()) {
+            for (Segment segment : Segment.list(aside)) {
+                DurableFiles.move(segment.file(), folder.resolve(segment.file().getFileName()));
+            }
+        }
+    }
+
     private static List<Segment> runThrough(LogEnd checkpoint, List<Segment> all) {
         List<Segment> run = new ArrayList<>();
         for (Segment segment : all) {

@@ -71,8 +71,31 @@ public final class ReplicaFolder implements Closeable {
         if (Files.exists(storeFolder)) {
             DurableFiles.move(storeFolder, aside(storeFolder));
         }
+        if (putBackIfSound()) {
+            return open();
+        }
         store.create();
         return Optional.empty();
+    }
+
+    /**
+     * A release before 0.5.0 takes a later one's store for damaged, and an operator may have mended a file. So what was
+     * set aside is used again if every byte of it is sound. The replica stays incomplete, as its log may not be whole.
+     */
+    private boolean putBackIfSound() throws IOException {
+        Path checkpoint = damaged.resolve("checkpoint");
+        try {
+            RocksStore.verify(
+                    damaged.resolve("store"),
+                    Checkpoint.decode(Files.readAllBytes(checkpoint)).storeWrites());
+        } catch (DamageException | NoSuchFileException e) {
+            return false;
+        }
+        log.warn("what was set aside is sound, and is put back folder={}", folder);
+        raft.putBack(damaged);
+        DurableFiles.move(damaged.resolve("store"), storeFolder);
+        DurableFiles.move(checkpoint, checkpointFile);
+        return true;
     }
 
     private Path aside(Path path) throws IOException {

@@ -29,6 +29,7 @@ import org.rocksdb.FlushOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -37,29 +38,42 @@ import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteBufferManager;
 import org.rocksdb.WriteOptions;
 
 /** A replica's RocksDB. It has no write-ahead log: each checkpoint flushes it, and the replicated log has the rest. */
 public final class RocksStore implements KeyValueStore, Closeable {
     static {
-        RocksDB.loadLibrary();
+        // Unpacked into a folder of our own and deleted once loaded, or each killed node would leave 17 MB behind.
+        try {
+            Path unpacked = Files.createTempDirectory("harbor-watch-rocksdb");
+            NativeLibraryLoader.getInstance().loadLibrary(unpacked.toString());
+            RocksDB.loadLibrary();
+            DurableFiles.delete(unpacked);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static final Cache BLOCKS = new LRUCache(32 << 20);
+    /** For all of a node's stores. Past it, the store that writes next is flushed; none is made to wait. */
+    static final long MEMTABLE_BYTES = 192 << 20;
+
     private static final WriteOptions UNLOGGED = new WriteOptions().setDisableWAL(true);
     private static final FlushOptions WAIT = new FlushOptions().setWaitForFlush(true);
     private static final Duration RETRY_WHEN_FULL = Duration.ofMillis(200);
     private static final DBOptions OPTIONS = new DBOptions()
             .setCreateMissingColumnFamilies(true)
+            // The cache only counts. The stores' own would have its blocks pushed out.
+            .setWriteBufferManager(new WriteBufferManager(MEMTABLE_BYTES, new LRUCache(MEMTABLE_BYTES)))
             .setBytesPerSync(1 << 20)
-            // Reserving room ahead would scatter files less (not measured), but they would take more than they hold,
-            // which
-            // DiskRoom counts as a filling disk. Turn it on if scans suffer from scattered files:
+            // Reserving room ahead would scatter files less (not measured), but they would take more than they
+            // hold, which DiskRoom counts as a filling disk. Turn it on if scans suffer from scattered files. See
             // journal/append-cost.md.
             .setAllowFAllocate(false)
             .setAvoidFlushDuringShutdown(true)
-            // History keeps adding files, and all would otherwise stay open.
-            .setMaxOpenFiles(256)
+            // History keeps adding files, and a node may have dozens of stores.
+            .setMaxOpenFiles(64)
             .setMaxManifestFileSize(8 << 20)
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setKeepLogFileNum(2)

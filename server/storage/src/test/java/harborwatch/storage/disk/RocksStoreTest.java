@@ -33,7 +33,34 @@ final class RocksStoreTest {
 
             assertThat(keys).hasSize(ERAS);
             assertThat(tables(folder)).hasSizeGreaterThan(ERAS - 50);
-            assertThat(system.getOpenFileDescriptorCount() - before).isLessThan(300);
+            assertThat(system.getOpenFileDescriptorCount() - before).isLessThan(100);
+        }
+    }
+
+    @Test
+    void manyStoresShareOneBudgetOfMemory(@TempDir Path folder) throws IOException, InterruptedException {
+        var stores = new ArrayList<RocksStore>();
+        try {
+            for (int replica = 0; replica < 12; replica++) {
+                stores.add(new RocksStore(folder.resolve("store" + replica)));
+                stores.getLast().create();
+            }
+            // Each stays under its own limit.
+            for (int megabyte = 0; megabyte < 24; megabyte++) {
+                for (RocksStore store : stores) {
+                    store.series().put(key(megabyte), new byte[1 << 20]);
+                }
+            }
+            long written = (12L * 24) << 20;
+            while (written
+                            - stores.stream()
+                                    .mapToLong(store -> store.series().bytesOnDisk())
+                                    .sum()
+                    > RocksStore.MEMTABLE_BYTES) {
+                Thread.sleep(20);
+            }
+        } finally {
+            stores.forEach(RocksStore::close);
         }
     }
 

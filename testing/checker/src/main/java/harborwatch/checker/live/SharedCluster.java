@@ -105,7 +105,7 @@ public final class SharedCluster implements Subject {
         for (int checker = 0; checker < outbound.size(); checker++) {
             relay(DONE, checker);
         }
-        Uninterruptibles.awaitUninterruptibly(othersDone, PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+        var _ = Uninterruptibles.awaitUninterruptibly(othersDone, PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     @Override
