@@ -15,10 +15,10 @@ import harborwatch.storage.LogServer;
 import harborwatch.storage.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
@@ -91,11 +91,15 @@ final class ReleasedDataTest {
         }
     }
 
-    private static void findTheObservations(HarborClient officer, String release, long lastReportMs) throws IOException {
-        List<String> lines = new String(officer.get("/v1/observations?from=0&sensor=ais-03"), StandardCharsets.UTF_8).lines().toList();
+    private static void findTheObservations(HarborClient officer, String release, long lastReportMs)
+            throws IOException {
+        List<String> lines = new String(officer.get("/v1/observations?from=0&sensor=ais-03"), StandardCharsets.UTF_8)
+                .lines()
+                .toList();
         boolean keptThem = release.compareTo("0.5.0") >= 0;
         assertThat(lines).hasSize(keptThem ? 117 : 1);
-        assertThat(JSON.readTree(lines.getLast()).required("oldest").asLong() > lastReportMs).isNotEqualTo(keptThem);
+        assertThat(JSON.readTree(lines.getLast()).required("oldest").asLong() > lastReportMs)
+                .isNotEqualTo(keptThem);
     }
 
     private static void findTheRevocation(ClusterFolder folder) throws IOException {

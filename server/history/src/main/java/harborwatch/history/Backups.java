@@ -18,6 +18,10 @@ import java.util.stream.IntStream;
 /** Copies the cluster's observations and trails out, item by item, and takes those of another cluster in. Thread-safe. */
 public final class Backups {
     private static final String CHANNEL = "restore";
+    private static final String DELIVERED = "transfers-delivered";
+    /** An observation is forwarded this often at most. */
+    private static final int HOPS = 2;
+
     private static final long COMMIT_TIMEOUT_MS = 10_000;
     private static final Pattern ID =
             Pattern.compile("observations-\\d{13}-\\d{1,6}-\\d{1,18}|trails-\\d{13}-\\d{1,6}");
@@ -30,10 +34,13 @@ public final class Backups {
     public interface Workers {
         /** Completes once a record that holds the bytes is committed. */
         CompletableFuture<Void> commitRestored(int shard, byte[] part);
+
+        /** Completes once the transfers of all the shard's commits up to this one are committed by their receivers. */
+        CompletableFuture<Void> whenDelivered(int shard, long sequence);
     }
 
     /**
-     * All that had been acknowledged when it was asked for.
+     * All that had been acknowledged when it was asked for, each observation with its track.
      *
      * @param completeFrom no observation from this time on has expired
      */
@@ -47,10 +54,19 @@ public final class Backups {
             var in = new ByteReader(request);
             return workers.commitRestored(in.getVarintAsInt(), in.getBlob()).thenApply(_ -> ByteBuffer.allocate(0));
         });
+        peers.respond(DELIVERED, (_, request) -> {
+            var in = new ByteReader(request);
+            return workers.whenDelivered(in.getVarintAsInt(), in.getVarint()).thenApply(_ -> ByteBuffer.allocate(0));
+        });
     }
 
     public CompletableFuture<Listing> list() {
-        return history.search(shards -> {
+        return history.search(first -> {
+            Shards shards = first;
+            for (int hop = 0; hop < HOPS; hop++) {
+                shards.tellWorkers(DELIVERED);
+                shards = shards.renewed();
+            }
             long completeFrom = 0;
             var items = new ArrayList<BackupItem>();
             for (ByteBuffer answer : shards.askEach(new Question.BackupItems())) {

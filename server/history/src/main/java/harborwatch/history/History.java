@@ -131,8 +131,7 @@ public final class History implements AutoCloseable {
 
     /** A track's observations include those of the tracks merged into it. */
     public CompletableFuture<ObservationPage> observations(ObservationQuery query) {
-        return CompletableFuture.supplyAsync(
-                () -> ObservationSearch.find(query, () -> new Shards(peers, directory, barrier)), searches);
+        return search(shards -> ObservationSearch.find(query, shards));
     }
 
     /** Empty if the track was never live, or is past retention. The span is its last hour unless given. */

@@ -3,7 +3,6 @@ package harborwatch.history;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Identity;
-import harborwatch.model.Revisions;
 import harborwatch.model.RowBlock;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
@@ -12,7 +11,6 @@ import harborwatch.stream.commit.Commit;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -25,7 +23,7 @@ final class Minute {
 
     // A point is kept once the track has moved about 25 m, but not more or less often than this.
     private static final int SHORTEST_GAP_MS = 2_000;
-    private static final int LONGEST_GAP_MS = 20_000;
+    static final int LONGEST_GAP_MS = 20_000;
     private static final int MOVED_E6 = 225;
 
     static final int NONE = -1;
@@ -45,7 +43,6 @@ final class Minute {
     private static final int[] EMPTY_SLOT = {NONE, -LONGEST_GAP_MS, 0, 0, 0, UNUSUAL, NONE};
     private static final int INTS_IN_FIRST_VERSION = 6;
     private static final int POINT_INTS = 7;
-    private static final Comparator<Point> BY_TIME = Comparator.comparingLong(Point::time);
 
     /** Minutes since 1970. */
     final long number;
@@ -210,30 +207,9 @@ final class Minute {
                     .add(new Point(time, all[p + 2], all[p + 3], all[p + 4], all[p + 5], all[p + 6], identity));
         }
         Collections.reverse(trail);
-        List<Point> whole = revised.isEmpty() ? trail : withRevisions(trail, revised);
+        List<Point> whole = revised.isEmpty() ? trail : RevisedTrail.of(trail, revised);
         formerIdentities.label(whole, slot);
         return new Chunk(shard, slots.getInt(at + EPOCH), withoutMemo(slot), whole, contributors.of(slot));
-    }
-
-    /** The trail is in order of time, and the revisions newest first. Of two for one moment, the newer stands. */
-    private static List<Point> withRevisions(List<Point> trail, List<Point> revised) {
-        revised.sort(BY_TIME);
-        var whole = new ArrayList<Point>(trail.size() + revised.size());
-        int next = 0;
-        long lastMs = Long.MIN_VALUE;
-        for (Point revision : revised) {
-            for (; next < trail.size() && trail.get(next).time() <= revision.time() + Revisions.REACH_MS; next++) {
-                if (trail.get(next).time() <= revision.time() - Revisions.REACH_MS) {
-                    whole.add(trail.get(next));
-                }
-            }
-            if (revision.time() != lastMs) {
-                whole.add(revision);
-            }
-            lastMs = revision.time();
-        }
-        whole.addAll(trail.subList(next, trail.size()));
-        return whole;
     }
 
     void write(ByteWriter out) {

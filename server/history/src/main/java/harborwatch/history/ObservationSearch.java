@@ -4,7 +4,6 @@ import harborwatch.history.observations.ObservationPage;
 import harborwatch.history.observations.ObservationQuery;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.function.Supplier;
 
 /** Gathers a page of observations from all shards. It blocks, so use a virtual thread. */
 final class ObservationSearch {
@@ -15,15 +14,13 @@ final class ObservationSearch {
 
     private ObservationSearch() {}
 
-    /** {@code newest} gives the shards as of each call. */
-    static ObservationPage find(ObservationQuery asked, Supplier<Shards> newest) {
-        Shards shards = newest.get();
+    static ObservationPage find(ObservationQuery asked, Shards shards) {
         ObservationQuery query = asked.with(
                 withMerged(shards, asked.tracks(), asked.after().time()),
                 Math.min(asked.limit(), Math.max(LEAST_FROM_A_SHARD, 2 * asked.limit() / shards.count())));
         ObservationPage page = ObservationPage.join(shards.ask(query), asked.limit());
         for (int round = 0; round < ROUNDS_FOR_TRACKS && page.lacksTracks(); round++) {
-            newest.get().ask(query).forEach(page::takeTracksFrom);
+            shards.renewed().ask(query).forEach(page::takeTracksFrom);
         }
         return page;
     }

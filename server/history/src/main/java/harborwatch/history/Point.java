@@ -71,6 +71,10 @@ public record Point(
                 revisions.altM(point));
     }
 
+    Point at(long otherTime) {
+        return new Point(otherTime, latE6, lonE6, eastDmps, northDmps, altM, identity);
+    }
+
     Point withIdentity(@Nullable String other) {
         return new Point(time, latE6, lonE6, eastDmps, northDmps, altM, other);
     }

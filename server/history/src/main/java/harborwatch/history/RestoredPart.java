@@ -36,7 +36,13 @@ final class RestoredPart {
         var out = new ByteWriter(content.length);
         try {
             if (item.id().startsWith(ShardBackup.OBSERVATIONS)) {
-                SegmentCopy.read(in).checked().write(out.putByte(OBSERVATIONS).putVarint(completeFrom));
+                SegmentCopy copy = SegmentCopy.read(in);
+                boolean afterDelivery = in.remaining() > 0;
+                SegmentCopy kept = (afterDelivery ? copy.withTracksOnly() : copy).checked();
+                if (kept.span().isEmpty()) {
+                    return NOTHING;
+                }
+                kept.write(out.putByte(OBSERVATIONS).putVarint(completeFrom));
             } else {
                 long hash = Hashing.farmHashFingerprint64()
                         .hashString(item.id() + "/" + part, UTF_8)

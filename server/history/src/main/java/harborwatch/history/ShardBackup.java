@@ -16,6 +16,12 @@ final class ShardBackup {
     static final String OBSERVATIONS = "observations";
     static final String TRAILS = "trails";
 
+    /**
+     * Follows a segment if its backup waited for forwarded observations to arrive, as those of 0.5.0 did not. A copy with no
+     * track is then of one that has a track elsewhere, or that was saved after the backup's moment.
+     */
+    private static final int AFTER_DELIVERY = 1;
+
     private static final int BYTES_PER_PART = 2 << 20;
     private static final int USUAL_BYTES_PER_TRACK = 250;
 
@@ -64,6 +70,7 @@ final class ShardBackup {
                 return ByteBuffer.allocate(0);
             }
             segment.write(out);
+            out.putByte(AFTER_DELIVERY);
         } else {
             // A track stays in its part also if the minute becomes final between two reads.
             List<Chunk> chunks = chunks(

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * were held back, and then for one track at a time.
  */
 public final class ShardHistory implements CommitListener {
-    private static final int VERSION = 2;
+    private static final int VERSION = 3;
     /** Writing a minute is spread over this much log time. */
     private static final double WRITING_MS = 10_000;
 
@@ -76,7 +76,9 @@ public final class ShardHistory implements CommitListener {
             writeAllMinutes();
         }
         newestSequence = commit.position().sequence();
-        if (commit.observations().hasRemaining()) {
+        if (commit.isOld()) {
+            observations.noteUnkept(commit.logTime());
+        } else if (commit.observations().hasRemaining()) {
             SegmentPart part = SegmentPart.read(commit.observations());
             observations.add(part, commit);
             if (part.restored().hasRemaining()) {
@@ -241,7 +243,7 @@ public final class ShardHistory implements CommitListener {
             int version = in.getVersion("a checkpoint with history", VERSION);
             byte[] ofReplica = in.getBlob();
             OpenMinutes restored = OpenMinutes.read(shard, in, version);
-            observations.restore(in);
+            observations.restore(in, version, restored.logTime());
             archive.load();
             archiveLoaded = true;
             writer = null;

@@ -44,12 +44,36 @@ final class Shards {
 
     private final Peers peers;
     private final Directory directory;
+    private final IntFunction<CompletableFuture<Long>> barrier;
     private final List<Long> sequences;
 
     Shards(Peers peers, Directory directory, IntFunction<CompletableFuture<Long>> barrier) {
         this.peers = peers;
         this.directory = directory;
+        this.barrier = barrier;
         sequences = joinAll(IntStream.range(0, directory.shardCount()).mapToObj(barrier));
+    }
+
+    /** The same shards, as of now. */
+    Shards renewed() {
+        return new Shards(peers, directory, barrier);
+    }
+
+    /** Sends each worker its shard and this moment's sequence, and waits for all to answer. */
+    void tellWorkers(String channel) {
+        joinAll(IntStream.range(0, count())
+                .mapToObj(shard -> peers.request(
+                                directory.leader(shard).node(),
+                                channel,
+                                new ByteWriter()
+                                        .putVarint(shard)
+                                        .putVarint(sequences.get(shard))
+                                        .view(),
+                                AREA_TIMEOUT_MS)
+                        .exceptionally(failure -> {
+                            throw new CompletionException(
+                                    new IOException("the worker of shard " + shard + " did not answer", failure));
+                        })));
     }
 
     int count() {

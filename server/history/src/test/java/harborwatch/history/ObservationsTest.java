@@ -8,6 +8,7 @@ import harborwatch.history.observations.Cursor;
 import harborwatch.history.observations.ObservationPage;
 import harborwatch.history.observations.ObservationQuery;
 import harborwatch.model.Bbox;
+import harborwatch.model.ByteWriter;
 import harborwatch.model.FormatException;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
@@ -175,6 +176,50 @@ class ObservationsTest {
             assertThat(trailOf(5).points()).hasSizeGreaterThan(30).isEqualTo(trail);
             assertThat(trailOf(5).last().status(0)).isEqualTo(Status.ENDED);
         }
+    }
+
+    @Test
+    void aBackupWaitsForObservationsInTransitAndRestoresNoneWithoutItsTrack() {
+        traffic(5);
+        observe(0, NO_TRACK);
+        node.commit(now);
+        int acknowledged = saved.size();
+        node.delivery = () -> {
+            int inTransit = saved.size() - 1;
+            saved.tracks().set(inTransit, 9L);
+            node.shards.get(1).observations.add(saved, inTransit);
+            observe(0, NO_TRACK);
+            node.commit(now);
+        };
+        Backups.Listing listing = node.backups.list().join();
+
+        try (OneNode old = node) {
+            node = new OneNode(Retention.DEFAULT);
+            node.commit(now);
+            for (BackupItem item : listing.items()) {
+                node.backups
+                        .restore(item.id(), 0, old.backups.read(item, 0).join(), 0)
+                        .join();
+            }
+            assertThat(read(query(0, now, 50_000)))
+                    .hasSizeGreaterThanOrEqualTo(acknowledged)
+                    .isEqualTo(lines(row -> saved.track(row) != NO_TRACK));
+        }
+    }
+
+    @Test
+    void afterAnUpgradeNoTimeIsClaimedWhoseObservationsWereNotKept() {
+        var old = new ByteWriter().putByte(1).putBlob(new byte[Long.BYTES]);
+        node.shards
+                .getFirst()
+                .restartFrom(
+                        old.putVarint(0).putLong(now).putVarint(0).putVarint(0).toBytes());
+        now += 8_000;
+        traffic(20);
+        node.shards.getFirst().restartFrom(node.shards.getFirst().machine.checkpoint());
+
+        assertThat(node.history.observations(query(0, now, 1)).join().oldest()).isEqualTo(START + 5_001);
+        assertThat(read(query(0, now, 50_000))).isEqualTo(lines(_ -> true));
     }
 
     @Test

@@ -25,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /** A node that leads two shards, whose commits the test composes. */
-final class OneNode implements Peers, AutoCloseable {
+final class OneNode implements Peers, Backups.Workers, AutoCloseable {
     /** Stands for the rest of a replica, whose checkpoint is only its last sequence. */
     final class Shard implements LogMachine {
         final MemoryStore store = new MemoryStore();
@@ -123,6 +123,8 @@ final class OneNode implements Peers, AutoCloseable {
     final List<Shard> shards = new ArrayList<>();
 
     final Backups backups;
+    /** What happens while a backup waits for transfers. */
+    Runnable delivery = () -> {};
 
     private final Map<String, Responder> responders = new HashMap<>();
     private long logTime;
@@ -134,17 +136,26 @@ final class OneNode implements Peers, AutoCloseable {
                 shard -> CompletableFuture.completedFuture(
                         (long) shards.get(shard).log.size()),
                 retention);
-        backups = new Backups(history, this, new SoleNodeDirectory(new CellMap(9, 2), 2), (shard, part) -> {
-            shards.get(shard).restored = part;
-            commit(logTime);
-            return CompletableFuture.completedFuture(null);
-        });
+        backups = new Backups(history, this, new SoleNodeDirectory(new CellMap(9, 2), 2), this);
         IntStream.range(0, 2).forEach(id -> shards.add(new Shard(id)));
     }
 
     void commit(long logTime) {
         this.logTime = logTime;
         shards.forEach(shard -> shard.commit(logTime));
+    }
+
+    @Override
+    public CompletableFuture<Void> commitRestored(int shard, byte[] part) {
+        shards.get(shard).restored = part;
+        commit(logTime);
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public CompletableFuture<Void> whenDelivered(int shard, long sequence) {
+        delivery.run();
+        return CompletableFuture.completedFuture(null);
     }
 
     @Override

@@ -49,7 +49,7 @@ record DataPath(
         var retention = new Retention(
                 config.tuning().historyAge(), Math.min(config.tuning().historyBytes(), mostForHistory));
         var history = new History(peers, directory, router::barrier, retention);
-        var backups = new Backups(history, peers, directory, shards::commitRestored);
+        var backups = new Backups(history, peers, directory, shards);
         return new DataPath(network, shards, picture, history, backups, names);
     }
 

@@ -41,7 +41,8 @@ final class StateFileTest {
 
         Files.write(path, sealed(new ByteWriter().putByte(1).putString("node 1").putBlob(STATE.toBytes())));
         for (int start = 0; start < 2; start++) {
-            assertThat(new StateFile(folder, "node 1").open().orElseThrow().toBytes()).isEqualTo(STATE.toBytes());
+            assertThat(new StateFile(folder, "node 1").open().orElseThrow().toBytes())
+                    .isEqualTo(STATE.toBytes());
             assertThat(Files.readAllBytes(path)).startsWith(2);
         }
     }

@@ -19,13 +19,17 @@ import java.util.stream.IntStream;
  * @param found in order, and each once
  * @param through how far the answer is complete: less than was asked if it was cut short
  * @param completeFrom no observation from this time on has expired
+ * @param keptFrom no observation from this time on was saved by a release that kept none
  * @param earliest the time of the earliest that is kept, or the present if none is
  */
-public record ObservationPage(TrackedObservations found, Cursor through, long completeFrom, long earliest) {
+public record ObservationPage(
+        TrackedObservations found, Cursor through, long completeFrom, long keptFrom, long earliest) {
     /** Nothing is given from a time that some shard no longer has whole. */
     public static ObservationPage join(List<ObservationPage> pages, int limit) {
         long completeFrom =
                 pages.stream().mapToLong(ObservationPage::completeFrom).max().orElseThrow();
+        long keptFrom =
+                pages.stream().mapToLong(ObservationPage::keptFrom).max().orElseThrow();
         long earliest =
                 pages.stream().mapToLong(ObservationPage::earliest).min().orElseThrow();
         var all = new TrackedObservations();
@@ -38,12 +42,12 @@ public record ObservationPage(TrackedObservations found, Cursor through, long co
         }
         Cursor through =
                 Collections.min(pages.stream().map(ObservationPage::through).toList());
-        return new ObservationPage(all, through, completeFrom, earliest).first(limit);
+        return new ObservationPage(all, through, completeFrom, keptFrom, earliest).first(limit);
     }
 
     /** The time from which observations are kept. */
     public long oldest() {
-        return Math.max(completeFrom, earliest);
+        return Math.max(Math.max(completeFrom, keptFrom), earliest);
     }
 
     /** True if an observation is still on its way to the shard that will apply it. */
@@ -92,19 +96,20 @@ public record ObservationPage(TrackedObservations found, Cursor through, long co
                 kept.add(found, row);
             }
         }
-        return new ObservationPage(kept, end, completeFrom, earliest);
+        return new ObservationPage(kept, end, completeFrom, keptFrom, earliest);
     }
 
     public ByteBuffer encode() {
         var out = new ByteWriter();
         found.write(out);
         through.write(out);
-        return out.putLong(completeFrom).putLong(earliest).view();
+        return out.putLong(completeFrom).putLong(keptFrom).putLong(earliest).view();
     }
 
     public static ObservationPage decode(ByteBuffer bytes) {
         var in = new ByteReader(bytes);
-        return new ObservationPage(TrackedObservations.read(in), Cursor.read(in), in.getLong(), in.getLong());
+        return new ObservationPage(
+                TrackedObservations.read(in), Cursor.read(in), in.getLong(), in.getLong(), in.getLong());
     }
 
     /** A sensor that wrongly uses one number in two places has both saved, so the place counts too. */

@@ -29,7 +29,7 @@ public final class ObservationScan {
         long earliest =
                 all.stream().mapToLong(segment -> segment.span().earliest()).reduce(logTime, Math::min);
         page = new ObservationPage(
-                new TrackedObservations(), query.through(), all.getFirst().completeFrom(), earliest);
+                new TrackedObservations(), query.through(), all.getFirst().completeFrom(), view.keptFrom(), earliest);
     }
 
     public static ObservationPage answer(ObservationStore store, ObservationQuery query, long logTime) {
@@ -48,7 +48,7 @@ public final class ObservationScan {
                 break;
             }
             if (bytesRead >= MAX_BYTES && start.time() > from + LEAST_SPAN_MS) {
-                page = new ObservationPage(page.found(), start, page.completeFrom(), page.earliest());
+                page = new ObservationPage(page.found(), start, page.completeFrom(), page.keptFrom(), page.earliest());
                 break;
             }
             long lanes = lanesWith(query.tracks(), segment)
@@ -86,7 +86,7 @@ public final class ObservationScan {
         ByteBuffer bytes = view.lane(segment, lane);
         if (bytes == null) {
             long completeFrom = Math.max(page.completeFrom(), segment.span().latest() + 1);
-            page = new ObservationPage(page.found(), page.through(), completeFrom, page.earliest());
+            page = new ObservationPage(page.found(), page.through(), completeFrom, page.keptFrom(), page.earliest());
             return ByteBuffer.allocate(0);
         }
         bytesRead += bytes.remaining();

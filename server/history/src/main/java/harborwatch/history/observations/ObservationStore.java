@@ -36,6 +36,7 @@ public final class ObservationStore {
     // Oldest first. The list is replaced and the lanes only grow, so a reader needs no copy of either.
     private List<Segment> stored = List.of();
     private long storedBytes;
+    private long keptFrom;
     private Segment open = NONE;
     private ByteWriter[] openLanes = Lanes.empty();
 
@@ -52,7 +53,8 @@ public final class ObservationStore {
             List<Segment> stored,
             Segment open,
             ByteBuffer[] openLanes,
-            @Nullable Unwritten unwritten) {
+            @Nullable Unwritten unwritten,
+            long keptFrom) {
         List<Segment> segments() {
             return Stream.concat(stored.stream(), Stream.of(open)).toList();
         }
@@ -115,6 +117,11 @@ public final class ObservationStore {
                         open.number(), open.startedAt(), timeAfter(segment, commit), open.span(), open.bytes());
             }
         }
+    }
+
+    /** Until this log time the shard ran a release before 0.5.0, which kept no observations. */
+    public synchronized void noteUnkept(long logTime) {
+        keptFrom = logTime + Verdict.FUTURE_AFTER_MS + 1;
     }
 
     /** To be called at every commit. */
@@ -191,10 +198,15 @@ public final class ObservationStore {
         for (ByteWriter lane : openLanes) {
             out.putVarint(lane.size()).putBytes(lane.view());
         }
+        out.putVarint(keptFrom);
     }
 
-    /** A checkpoint from before observations were kept has ended by now. A replay writes any later segments again. */
-    public synchronized void restore(ByteReader in) {
+    /**
+     * A replay writes any later segments again.
+     *
+     * @param version the checkpoint's: the first has no observations, and the second does not say since when it has
+     */
+    public synchronized void restore(ByteReader in, int version, long logTime) {
         unwritten = null;
         waiting.clear();
         boolean present = in.remaining() > 0;
@@ -203,6 +215,10 @@ public final class ObservationStore {
         openLanes = Lanes.empty();
         for (int lane = 0; present && lane < Lanes.COUNT; lane++) {
             openLanes[lane].putBytes(in.take(in.getCount()));
+        }
+        keptFrom = version > 2 ? in.getVarint() : 0;
+        if (!present) {
+            noteUnkept(logTime);
         }
         setStored(readHeaders(first, open.number()));
     }
@@ -214,7 +230,8 @@ public final class ObservationStore {
                 stored,
                 open,
                 Arrays.stream(openLanes).map(ByteWriter::view).toArray(ByteBuffer[]::new),
-                unwritten);
+                unwritten,
+                keptFrom);
     }
 
     private synchronized void appendWaiting() {

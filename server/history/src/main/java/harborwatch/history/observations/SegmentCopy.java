@@ -2,8 +2,11 @@ package harborwatch.history.observations;
 
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.TrackedObservations;
 import harborwatch.stream.segment.LaneReader;
 import harborwatch.stream.segment.Lanes;
+import harborwatch.stream.segment.SegmentEncoder;
+import harborwatch.stream.segment.SegmentPart;
 import harborwatch.stream.segment.Span;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -67,6 +70,21 @@ public record SegmentCopy(long startedAt, Span span, ByteBuffer[] lanes) {
             }
         }
         return new SegmentCopy(startedAt, found, lanes);
+    }
+
+    public SegmentCopy withTracksOnly() {
+        var kept = new TrackedObservations();
+        for (int lane = 0; lane < Lanes.DATA_LANES; lane++) {
+            for (var reader = new LaneReader(lanes[lane]); reader.next(); ) {
+                if (reader.track() != TrackedObservations.NO_TRACK) {
+                    reader.addTo(kept);
+                }
+            }
+        }
+        ByteWriter[] written = Lanes.empty();
+        SegmentPart.read(new SegmentEncoder().encode(kept, startedAt)).appendTo(written);
+        return new SegmentCopy(
+                startedAt, span, Arrays.stream(written).map(ByteWriter::view).toArray(ByteBuffer[]::new));
     }
 
     public void write(ByteWriter out) {

@@ -1,5 +1,6 @@
 package harborwatch.node.hosting;
 
+import harborwatch.history.Backups;
 import harborwatch.picture.port.LocalShards;
 import harborwatch.storage.Replica;
 import harborwatch.stream.log.LogReader;
@@ -20,7 +21,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The shard replicas on this node, and what each worker last said of itself. Thread-safe, and no call blocks. */
-public final class HostedShards implements LocalShards {
+public final class HostedShards implements Backups.Workers, LocalShards {
     private final Map<Integer, Hosted> shards = new ConcurrentHashMap<>();
     private final Executor diskReads;
 
@@ -83,7 +84,13 @@ public final class HostedShards implements LocalShards {
                 .toList();
     }
 
-    /** See {@link ShardReplica#commitRestored}. */
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // The nested future is unwrapped.
+    public CompletableFuture<Void> whenDelivered(int shard, long sequence) {
+        return ask(shard, replica -> replica.whenDelivered(sequence)).thenCompose(delivered -> delivered);
+    }
+
+    @Override
     @SuppressWarnings("FutureReturnValueIgnored") // The nested future is unwrapped.
     public CompletableFuture<Void> commitRestored(int shard, byte[] part) {
         return ask(shard, replica -> replica.commitRestored(part)).thenCompose(committed -> committed);

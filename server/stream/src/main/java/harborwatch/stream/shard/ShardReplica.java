@@ -124,6 +124,16 @@ public final class ShardReplica implements LogMachine {
                 : worker.commitRestored(part);
     }
 
+    /**
+     * Completes once the transfers of all commits up to this one are committed by their receivers. A worker that is dropped
+     * meanwhile says nothing.
+     */
+    public CompletableFuture<Void> whenDelivered(long sequence) {
+        return worker == null || state.position.sequence() < sequence
+                ? CompletableFuture.failedFuture(new IOException("shard " + config.shard() + " has no worker here"))
+                : worker.whenDelivered();
+    }
+
     public ShardSnapshot snapshot() {
         return state.snapshot(config.shard());
     }

@@ -7,10 +7,14 @@ import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.commit.Transfer;
 import harborwatch.stream.message.Message.Delivery;
 import harborwatch.stream.message.Message.Receipt;
+import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /** The sending end of the outbox: numbers new transfers, and sends committed ones until their receipts come. */
@@ -19,6 +23,7 @@ final class TransferSender {
     private static final long UNREACHABLE_AFTER_MS = 1_000;
     private static final int MAX_UNCONFIRMED_TRANSFERS = 64;
     private static final int NUMBERS_PER_RECORD = 4;
+    private static final int MAX_WAITERS = 16;
 
     /** The state of the line to one receiver. */
     private static final class Line {
@@ -29,6 +34,9 @@ final class TransferSender {
         long resendAtMs;
     }
 
+    private record Waiter(List<Transfer> transfers, CompletableFuture<Void> done) {}
+
+    private final Deque<Waiter> waiters = new ArrayDeque<>();
     private final int shard;
     private final Outbox outbox;
     private final ShardContext context;
@@ -89,6 +97,26 @@ final class TransferSender {
         if (receipt.number() > delivered.get(receipt.fromShard())) {
             delivered = delivered.raise(receipt.fromShard(), receipt.number());
             noteProgress(lineTo(receipt.fromShard()));
+            releaseWaiters();
+        }
+    }
+
+    /** Completes once every transfer that is now in the outbox has its receipt. */
+    CompletableFuture<Void> whenDelivered() {
+        if (waiters.size() == MAX_WAITERS) {
+            waiters.remove().done().completeExceptionally(new IOException("a receiver of transfers is silent"));
+        }
+        var waiter = new Waiter(outbox.transfers(), new CompletableFuture<>());
+        waiters.add(waiter);
+        releaseWaiters();
+        return waiter.done();
+    }
+
+    private void releaseWaiters() {
+        while (!waiters.isEmpty()
+                && waiters.element().transfers().stream()
+                        .allMatch(transfer -> transfer.number() <= delivered.get(transfer.toShard()))) {
+            waiters.remove().done().complete(null);
         }
     }
 

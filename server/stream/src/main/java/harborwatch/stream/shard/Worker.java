@@ -157,6 +157,10 @@ final class Worker {
         return restored.committed();
     }
 
+    CompletableFuture<Void> whenDelivered() {
+        return outgoing.whenDelivered();
+    }
+
     boolean moveCells(CellSet cells, int receiver) {
         return receiver != config.shard()
                 && !cells.isEmpty()

@@ -7,9 +7,12 @@ import static harborwatch.model.Verdict.SAVED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import harborwatch.model.CellSet;
+import harborwatch.model.Cells;
 import harborwatch.model.FormatException;
 import harborwatch.model.Observations;
 import harborwatch.stream.commit.Commit;
+import harborwatch.stream.message.Message;
 import harborwatch.stream.message.Message.Dropped;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -80,6 +83,25 @@ class ShardReplicaTest {
                     .containsExactly(REUSED, REUSED, REUSED, REUSED, SAVED, SAVED);
         }
         assertThat(rig.appliedObservations() + successor.appliedObservations()).isEqualTo(200);
+    }
+
+    @Test
+    void deliveryIsConfirmedOnlyByTheReceiptOfEachTransferSoFar() {
+        rig.submit(1, rig.reports("radar", 0, 1, 0));
+        rig.verdicts(5, 1, 1);
+        assertThat(rig.replica.moveCells(CellSet.of(Cells.parent(Cells.leafAt(0, 0), 9)), 1))
+                .isTrue();
+        rig.tick();
+        rig.commitAppended(5);
+        Commit last = rig.commits.getLast();
+        long number = last.ledger().transfers().getFirst().number();
+
+        assertThat(rig.replica.whenDelivered(last.position().sequence() + 1)).isCompletedExceptionally();
+        var delivered = rig.replica.whenDelivered(last.position().sequence());
+        rig.replica.receive(new Message.Receipt(0, 1, number - 1));
+        assertThat(delivered).isNotDone();
+        rig.replica.receive(new Message.Receipt(0, 1, number));
+        assertThat(delivered).isCompleted();
     }
 
     @Test
