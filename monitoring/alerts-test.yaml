@@ -10,6 +10,7 @@ tests:
       - {series: 'harborwatch_node_up{node="2"}', values: 1x30 0x40}
       - {series: 'harborwatch_node_waiting{node="2"}', values: 0x30 1x40}
       - {series: 'harborwatch_node_clock_offset_seconds{node="2"}', values: 0.1x30 -4x40}
+      - {series: 'harborwatch_quarantined_files{instance="a"}', values: 0x30 1x40}
       - {series: 'harborwatch_shard_worker{shard="0"}', values: 2x30 0x40}
       - {series: 'harborwatch_shard_epoch{shard="0"}', values: 1x30 2+1x40}
       - {series: 'harborwatch_shard_tracks{shard="0"}', values: 1000x71}
@@ -38,6 +39,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="ShardLacksReplicas"}', value: 1}
           - {labels: '{alertname="ReplicaCannotVote"}', value: 1}
+          - {labels: '{alertname="TrackerFailed"}', value: 1}
           - {labels: '{alertname="OutcomesUnknown"}', value: 1}
           - {labels: '{alertname="VersionWentBack"}', value: 1}
           - {labels: '{alertname="ShardHasNoWorker"}', value: 1}

@@ -17,6 +17,12 @@ groups:
         annotations:
           summary: 'Node {{ $labels.node }} cannot show that its disk is current.'
           action: Read the reason in `harbor-watch status`. Bring the missing peer back, or vouch for the disk.
+      - alert: TrackerFailed
+        expr: harborwatch_quarantined_files > 0
+        labels: {severity: critical}
+        annotations:
+          summary: 'A tracker on {{ $labels.instance }} failed on some input. Some tracks may have ended and begun again.'
+          action: This is a bug. Report it with the node's log and the files in its quarantine/ folder, then move those away.
       - alert: OutcomesUnknown
         expr: sum by (instance) (rate(harborwatch_ingest_requests_total{status="503"}[1m])) > 0
         for: 2m
