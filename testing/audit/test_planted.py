@@ -3,6 +3,7 @@
 import unittest
 from collections.abc import Callable
 
+from audit.clients.reader import is_kept
 from audit.geo import Box
 from audit.judges.evidence import Evidence
 from audit.record import Json, Lookup, Picture, Post, ReadBack, Record, Row, Stream, Update
@@ -162,3 +163,11 @@ class PlantedBreachTest(unittest.TestCase):
                 record = sound_record()
                 plant(record)
                 self.assertIn(kind, breaches(record))
+
+
+class SampleTest(unittest.TestCase):
+    def test_a_small_share_of_the_storm_is_kept_whatever_its_ids_begin_with(self) -> None:
+        for first in 0x7F0000000000, 0x77317F000000, 0x123456000000:
+            lines = [b'{"track":"%x","lat":35.1}' % (first + (number << 12)) for number in range(20_000)]
+            self.assertAlmostEqual(sum(map(is_kept, lines)) / len(lines), 1 / 256, delta=0.002)
+        self.assertTrue(is_kept(b'{"track":"1","lat":-5.1}') and is_kept(b'{"cursor":"a"}'))

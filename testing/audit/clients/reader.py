@@ -2,7 +2,9 @@
 
 import json
 import math
+import re
 import time
+import zlib
 from itertools import count
 from multiprocessing.synchronize import Event
 from urllib.parse import quote
@@ -14,9 +16,16 @@ SILENCE_S = 1.2
 PATIENCE_S = 150
 NAP_S = 55
 
-# The background load lies between 30 and 40 degrees north. Of it, only tracks with these digits in their id are kept.
+# The background load lies between 30 and 40 degrees north. Of it, only one track in so many is kept.
 BACKGROUND = b'"lat":3'
-SAMPLE = b"7f0"
+ONE_IN = 256
+TRACK = re.compile(rb'"track":"([^"]*)')
+
+
+def is_kept(line: bytes) -> bool:
+    """Chooses by a hash of the whole id, since the ids of one shard share most of their digits."""
+    track = TRACK.search(line) if BACKGROUND in line else None
+    return track is None or zlib.crc32(track[1]) % ONE_IN == 0
 
 
 class Reader:
@@ -83,7 +92,7 @@ class Reader:
                     self._log.write("resume")
                 batch: list[bytes] = []
                 for lines in line_blocks(response):
-                    self._take([line for line in lines if BACKGROUND not in line or SAMPLE in line], batch)
+                    self._take(list(filter(is_kept, lines)), batch)
                     if stop.is_set() or time.time() > leave_at:
                         return
         except BROKEN:
