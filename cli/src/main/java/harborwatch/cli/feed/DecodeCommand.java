@@ -15,7 +15,9 @@ import picocli.CommandLine.Parameters;
         description = "Print a recording's position reports as observation lines.",
         footer = "Counts of what was skipped go to standard error.")
 final class DecodeCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "FILE", description = "AIS, ASTERIX, ADS-B, CoT, CSV or a capture; - for standard input.")
+    @Parameters(
+            paramLabel = "FILE",
+            description = "AIS, ASTERIX, ADS-B, CoT, MAVLink, Remote ID, CSV or a capture; - for standard input.")
     private Path file = Path.of("");
 
     @Mixin

@@ -13,7 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** The UDP datagrams of a pcap or pcapng capture, each dated by its packet. */
+/** The UDP datagrams and Remote ID broadcasts of a pcap or pcapng capture, each dated by its packet. */
 final class CaptureDecoder implements Decoder {
     private static final int PCAP_MICROSECONDS = 0xa1b2c3d4;
     private static final int PCAP_NANOSECONDS = 0xa1b23c4d;
@@ -138,7 +138,9 @@ final class CaptureDecoder implements Decoder {
     private void onPacket(int linkType, long timeMs, int from, int to) throws IOException {
         packetNumber++;
         out.setArrival(timeMs);
-        Skip skip = UdpPackets.decode(linkType, record.array(), from, to, datagrams, place);
+        Skip skip = RadioPackets.isRadio(linkType)
+                ? RadioPackets.decode(linkType, record.array(), from, to, datagrams, place)
+                : UdpPackets.decode(linkType, record.array(), from, to, datagrams, place);
         if (skip != null) {
             out.skip(skip, place);
         }

@@ -1,5 +1,6 @@
 package harborwatch.feeds;
 
+import com.google.common.net.InetAddresses;
 import harborwatch.feeds.decode.Decoder;
 import harborwatch.feeds.decode.Decoding;
 import harborwatch.feeds.decode.Recent;
@@ -7,6 +8,7 @@ import harborwatch.feeds.decode.Skip;
 import harborwatch.model.FormatException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
@@ -19,10 +21,12 @@ public final class Datagrams {
     private static final int MAX_FLOWS = 4096;
     private static final Skip UNKNOWN_FORMAT = Skip.noPosition("a datagram in no known format");
 
+    private record Flow(Format format, String link) {}
+
     private final Decoding out;
     private final @Nullable Format named;
     private final Consumer<Format> onFormat;
-    private final Map<Long, Format> flows = new Recent<>(MAX_FLOWS);
+    private final Map<Long, Flow> flows = new Recent<>(MAX_FLOWS);
     // Flows share decoders, since a radar may send its site on one port and its plots on another.
     private final Map<Format, Decoder> decoders = new EnumMap<>(Format.class);
 
@@ -34,15 +38,30 @@ public final class Datagrams {
     }
 
     /** {@code flow} is any number that is the same for datagrams from one sender to one port. */
-    public void decode(long flow, byte[] bytes, int from, int to, Supplier<String> place) throws IOException {
-        Format format = named != null
-                ? named
-                : flows.computeIfAbsent(flow, _ -> Format.detect(Arrays.copyOfRange(bytes, from, to), to - from));
-        if (format == null || format == Format.PCAP) {
-            out.skip(UNKNOWN_FORMAT, place);
-            return;
+    public void decode(
+            long flow, Supplier<InetSocketAddress> sender, byte[] bytes, int from, int to, Supplier<String> place)
+            throws IOException {
+        Flow known = flows.get(flow);
+        if (known == null) {
+            Format format = named != null ? named : Format.detect(Arrays.copyOfRange(bytes, from, to), to - from);
+            if (format == null || format == Format.PCAP) {
+                out.skip(UNKNOWN_FORMAT, place);
+                return;
+            }
+            known = new Flow(format, linkOf(sender.get()));
+            flows.put(flow, known);
         }
+        decode(known.format, known.link, bytes, from, to, place);
+    }
+
+    /** As {@link Decoding#link} gives it. */
+    public static String linkOf(InetSocketAddress sender) {
+        return InetAddresses.toUriString(sender.getAddress()) + ":" + sender.getPort();
+    }
+
+    void decode(Format format, String link, byte[] bytes, int from, int to, Supplier<String> place) throws IOException {
         onFormat.accept(format);
+        out.setLink(link);
         try {
             decoders.computeIfAbsent(format, key -> key.decoder(out))
                     .read(new ByteArrayInputStream(bytes, from, to - from));

@@ -11,6 +11,7 @@ import harborwatch.feeds.decode.Decoder;
 import harborwatch.feeds.decode.Decoding;
 import harborwatch.feeds.drone.CotDecoder;
 import harborwatch.feeds.drone.MavlinkDecoder;
+import harborwatch.feeds.drone.RemoteIdDecoder;
 import harborwatch.feeds.text.ObservationDecoder;
 import java.util.Locale;
 import java.util.Objects;
@@ -27,11 +28,12 @@ public enum Format {
     MODE_S,
     COT,
     MAVLINK,
+    REMOTE_ID,
     PCAP,
     OBSERVATIONS;
 
     private static final int MAX_HEADER_CHARS = 4096;
-    private static final Pattern AIS_LINE = Pattern.compile("[!$]..VD[MO],\\d,\\d,");
+    private static final Pattern AIS_LINE = Pattern.compile("[!$]..(VD[MO],\\d,\\d,|DSC,\\d\\d,)");
     private static final Pattern SBS_LINE = Pattern.compile("\\b(MSG|MLAT)\"?[,;\t|] ?\"?\\d\"? ?[,;\t|]");
     private static final Pattern MODE_S_LINE =
             Pattern.compile("(\\b|@\\p{XDigit}{12})(8[89a-fA-F]|9[0-7])\\p{XDigit}{26}\\b");
@@ -48,6 +50,7 @@ public enum Format {
             case MODE_S -> new ModeSDecoder(out);
             case COT -> new CotDecoder(out);
             case MAVLINK -> new MavlinkDecoder(out);
+            case REMOTE_ID -> new RemoteIdDecoder(out);
             case PCAP -> new CaptureDecoder(out);
             case OBSERVATIONS -> new ObservationDecoder(out);
         };
@@ -80,12 +83,14 @@ public enum Format {
     static @Nullable Format search(byte[] head, int length) {
         int frames = 0;
         int blocks = 0;
+        int telemetry = 0;
         for (int at = 0; at < length; at++) {
             frames += AsterixDecoder.startsWithFrame(head, at, length) ? 1 : 0;
             blocks += AsterixDecoder.startsWithBlock(head, at, length) ? 1 : 0;
+            telemetry += MavlinkDecoder.startsWithFrame(head, at, length) ? 1 : 0;
         }
         // One could be chance.
-        return frames > 1 ? ASTERIX_FRAMED : blocks > 1 ? ASTERIX : null;
+        return telemetry > 1 ? MAVLINK : frames > 1 ? ASTERIX_FRAMED : blocks > 1 ? ASTERIX : null;
     }
 
     private static @Nullable Format ofBinary(byte[] head, int from, int to) {
@@ -95,7 +100,10 @@ public enum Format {
         if (AsterixDecoder.startsWithBlocks(head, from, to)) {
             return ASTERIX;
         }
-        return MavlinkDecoder.startsWithEntry(head, from, to) ? MAVLINK : null;
+        if (MavlinkDecoder.startsWithEntry(head, from, to) || MavlinkDecoder.startsWithFrames(head, from, to)) {
+            return MAVLINK;
+        }
+        return RemoteIdDecoder.startsWithPack(head, from, to) ? REMOTE_ID : null;
     }
 
     private static @Nullable Format ofLine(String line) {

@@ -2,6 +2,9 @@ package harborwatch.feeds;
 
 import harborwatch.feeds.decode.Skip;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -38,8 +41,18 @@ final class UdpPackets {
         }
         long flow =
                 (long) packet.getInt(ip + (version == 4 ? 12 : 20)) << 32 | Integer.toUnsignedLong(packet.getInt(udp));
-        datagrams.decode(flow, bytes, udp + UDP_HEADER, udp + length, place);
+        datagrams.decode(flow, () -> sender(packet, ip, udp), bytes, udp + UDP_HEADER, udp + length, place);
         return null;
+    }
+
+    private static InetSocketAddress sender(ByteBuffer packet, int ip, int udp) {
+        byte[] address = new byte[packet.get(ip) >> 4 == 4 ? 4 : 16];
+        packet.get(ip + (address.length == 4 ? 12 : 8), address);
+        try {
+            return new InetSocketAddress(InetAddress.getByAddress(address), packet.getChar(udp));
+        } catch (UnknownHostException e) {
+            throw new IllegalStateException("an address has 4 or 16 bytes", e);
+        }
     }
 
     /** Where the IP header starts, or -1. The link types are those of the tcpdump registry. */

@@ -6,7 +6,9 @@ import harborwatch.feeds.decode.DecodeOptions;
 import harborwatch.feeds.decode.Decoding;
 import harborwatch.feeds.decode.Sink;
 import harborwatch.feeds.decode.Skip;
+import harborwatch.model.Condition;
 import harborwatch.model.Degrees;
+import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Name;
 import harborwatch.model.Observations;
@@ -80,6 +82,12 @@ public final class Heard implements Sink {
     public List<String> identities() {
         return IntStream.range(0, rows.size())
                 .mapToObj(row -> String.valueOf(Identity.text(rows.identity[row], rows.identityText[row])))
+                .toList();
+    }
+
+    public List<Emergency> emergencies() {
+        return IntStream.range(0, rows.size())
+                .mapToObj(row -> Condition.emergency(rows.condition[row]))
                 .toList();
     }
 

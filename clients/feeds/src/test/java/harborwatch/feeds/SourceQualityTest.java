@@ -20,9 +20,7 @@ import harborwatch.model.NavStatus;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -74,7 +72,7 @@ final class SourceQualityTest {
         Heard heard = Heard.in(
                 classA(970_010_001, 14) + classA(972_010_001, 14) + classA(974_010_001, 15) + classA(240_000_123, 5));
 
-        assertThat(emergencies(heard))
+        assertThat(heard.emergencies())
                 .containsExactly(Emergency.SART, Emergency.MAN_OVERBOARD, Emergency.NONE, Emergency.NONE);
         assertThat(Condition.navStatus(heard.rows.condition[2])).isEqualTo(NavStatus.BEACON_TEST);
         assertThat(heard.rows.condition[3]).isEqualTo(Condition.of(Emergency.NONE, NavStatus.MOORED, 271));
@@ -129,7 +127,7 @@ final class SourceQualityTest {
                 block("15", "cd0121010140 0001 00 546000 24fa5002d82e 010a 0103"),
                 block("15", "cc 0001 010108 546000 24fa5002d82e"));
 
-        assertThat(emergencies(heard))
+        assertThat(heard.emergencies())
                 .containsExactly(Emergency.SQUAWK_7700, Emergency.NONE, Emergency.NONE, Emergency.NONE);
         assertThat(heard.lat(2)).isCloseTo(-33.0005, within(1e-3));
         assertThat(heard.rows.errM[3]).isEqualTo(378);
@@ -137,6 +135,31 @@ final class SourceQualityTest {
                 .singleElement()
                 .asString()
                 .contains("failed");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "3e, 9910, 0100000001000000 0110 0001, DISTRESS",
+        "3e, 99010102, 0100000001000000 08 0fc0, SQUAWK_7700",
+        "3e, 99010102, 0100000001000000 08 4fc0, NONE",
+        "0a, 990102, 2000000010000000 80, DISTRESS",
+    })
+    void asterixSignalsDistressInMoreThanItsSquawk(String category, String fspec, String items, Emergency emergency) {
+        assertThat(Heard.in(block(category, fspec + "0001 546000" + items)).emergencies())
+                .containsExactly(emergency);
+    }
+
+    @Test
+    void aSystemTrackIsToldByItsEmitterAndNotByAGuessedHeight() {
+        String track = "0001 546000 0100000001000000";
+        Heard heard = Heard.in(
+                block("3e", "9910" + track + "010102 0d"),
+                block("3e", "9910" + track + "010102 16"),
+                block("3e", "990510" + track + "18 0400"));
+
+        assertThat(heard.rows.size()).isEqualTo(2);
+        assertThat(heard.rows.kind).startsWith(Kind.DRONE.code(), Kind.UNKNOWN.code());
+        assertThat(heard.rows.altM[1]).isNaN();
     }
 
     @Test
@@ -148,7 +171,7 @@ final class SourceQualityTest {
         assertThat(heard.rows.altM[0]).isCloseTo(929.64f, within(0.01f));
         assertThat(heard.rows.errM).startsWith(30f, 450f, 30f);
         assertThat(heard.rows.sensor).startsWith("adsb", "adsb-mlat");
-        assertThat(emergencies(heard)).containsExactly(Emergency.SQUAWK_7600, Emergency.SQUAWK_7600, Emergency.NONE);
+        assertThat(heard.emergencies()).containsExactly(Emergency.SQUAWK_7600, Emergency.SQUAWK_7600, Emergency.NONE);
         assertThat(heard.assumptions).anyMatch(note -> note.contains("altitude"));
     }
 
@@ -205,12 +228,6 @@ final class SourceQualityTest {
         assertThat(heard.rows.size()).isEqualTo(1);
         assertThat(heard.rows.kind).startsWith(Kind.VESSEL.code());
         assertThat(heard.skipped(Skip.Cause.NO_POSITION)).contains(Skip.NOT_REAL.reason());
-    }
-
-    private static List<Emergency> emergencies(Heard heard) {
-        return IntStream.range(0, heard.rows.size())
-                .mapToObj(row -> Condition.emergency(heard.rows.condition[row]))
-                .toList();
     }
 
     private static String fixAt(long timeMs) {

@@ -1,5 +1,6 @@
 package harborwatch.model;
 
+import com.google.common.base.Strings;
 import java.util.Locale;
 
 /** How Cursor-on-Target's types and uids stand for our kinds and identities, coming in and going out. */
@@ -7,6 +8,7 @@ public final class CotIds {
     /** Begins the uid of each track that we publish, so that a feed can tell them when they come back. */
     public static final String OWN_UID_PREFIX = "harbor-watch.";
 
+    private static final int MMSI_DIGITS = 9;
     private static final int DIMENSION = "a-u-".length();
 
     private CotIds() {}
@@ -29,10 +31,19 @@ public final class CotIds {
         };
     }
 
-    /** Gateways from AIS and ADS-B put the MMSI or the address in the uid, which lets such reports fuse with ours. */
+    /**
+     * Gateways from AIS, ADS-B and Remote ID put the MMSI, the address or the serial number in the uid, which lets such
+     * reports fuse with ours.
+     */
     public static String identityOf(String uid, Kind kind) {
-        if (uid.startsWith("MMSI-") || uid.startsWith("ICAO-")) {
+        if (uid.startsWith("MMSI-")) {
+            return "mmsi:" + Strings.padStart(uid.substring("MMSI-".length()), MMSI_DIGITS, '0');
+        }
+        if (uid.startsWith("ICAO-")) {
             return uid.toLowerCase(Locale.ROOT).replace('-', ':');
+        }
+        if (uid.startsWith("RID.") && uid.endsWith(".uas") && uid.length() > "RID..uas".length()) {
+            return "uas:" + uid.substring("RID.".length(), uid.length() - ".uas".length());
         }
         return (kind == Kind.DRONE ? "uas:" : "cot:") + uid;
     }

@@ -27,6 +27,7 @@ final class Aircraft {
     record Fix(long timeMs, double lat, double lon, double feet, float errM) {}
 
     Kind kind = Kind.AIRCRAFT;
+    boolean isObstacle;
 
     private final int address;
     private long velocityMs;
@@ -34,6 +35,7 @@ final class Aircraft {
     private float courseDeg = Float.NaN;
     private Emergency emergency = Emergency.NONE;
     private long emergencyMs;
+    private boolean bySquawk;
 
     Aircraft(int address) {
         this.address = address;
@@ -49,20 +51,38 @@ final class Aircraft {
     }
 
     void setEmergency(long timeMs, Emergency stated) {
+        bySquawk = false;
         emergency = stated;
         emergencyMs = timeMs;
     }
 
+    /** For a reply that has only the squawk. An ordinary one ends no distress that was signalled in another way. */
+    void setSquawk(long timeMs, Emergency stated) {
+        if (stated != Emergency.NONE || bySquawk) {
+            setEmergency(timeMs, stated);
+            bySquawk = true;
+        }
+    }
+
     /** A flag that says that there is an emergency, but not which. */
     void raiseAlert(long timeMs) {
-        setEmergency(timeMs, Transponders.either(emergencyAt(timeMs), Emergency.DISTRESS));
+        if (emergencyAt(timeMs) == Emergency.NONE) {
+            setEmergency(timeMs, Emergency.DISTRESS);
+        }
+        emergencyMs = timeMs;
     }
 
     void reportCallsign(Decoding out, String callsign) {
-        out.name(Transponders.identity(address), "", callsign);
+        if (!isObstacle) {
+            out.name(Transponders.identity(address), "", callsign);
+        }
     }
 
     void reportPosition(Decoding out, Sensor sensor, Fix fix, Supplier<String> place) {
+        if (isObstacle) {
+            out.skip(Skip.OBSTACLE, place);
+            return;
+        }
         int row = out.begin(sensor, fix.timeMs, fix.lat, fix.lon, kind, place);
         if (row < 0) {
             return;

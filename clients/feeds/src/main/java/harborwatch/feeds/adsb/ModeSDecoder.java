@@ -23,21 +23,24 @@ import org.jspecify.annotations.Nullable;
 /** Raw ADS-B frames in hex, one a line: {@code *8D...;} as receivers serve them on port 30002, or after a time. */
 public final class ModeSDecoder extends LineDecoder {
     private static final int FRAME_DIGITS = 28;
+    private static final int SHORT_FRAME_DIGITS = 14;
+    private static final int IDENTITY_REPLY = 5;
+    private static final int LONG_IDENTITY_REPLY = 21;
     /** A receiver's own tick count, which it can put after an @ and before the frame. */
     private static final int COUNTER_DIGITS = 12;
     // Type codes with their subtypes.
     private static final int UNMANNED = 3 << 3 | 6;
     private static final int EMERGENCY_STATUS = 28 << 3 | 1;
+    private static final int FIRST_OBSTACLE = 2 << 3 | 3;
+    private static final int LAST_OBSTACLE = 2 << 3 | 5;
+    private static final int SQUAWK_OF_VERSION_1 = 23 << 3 | 7;
     private static final int PERMANENT_ALERT = 1;
     private static final int PAYLOAD_BITS = 88;
     private static final int[] CRC_TABLE = new int[256];
     private static final Skip OTHER_LINE = Skip.noPosition("not an extended squitter");
     private static final Skip OTHER_REBROADCAST =
             Skip.noPosition("a coarse TIS-B position, or a ground station's notice");
-    private static final Skip NO_REFERENCE =
-            Skip.needsOption("a position on the ground fits several places; give the receiver's --site LAT,LON");
     private static final Skip BAD_PARITY = Skip.damaged("the frame's parity is wrong");
-    private static final Skip UNPAIRED = Skip.noPosition("an aircraft's first position, which needs a second frame");
     private static final Skip UNTIMED = Skip.needsOption("a frame has no time before it; only a live feed can date it");
 
     static {
@@ -50,7 +53,7 @@ public final class ModeSDecoder extends LineDecoder {
         }
     }
 
-    private record Sender(Aircraft aircraft, CompactPosition own, CompactPosition fromGround) {}
+    private record Sender(Aircraft aircraft, CheckedPositions own, CheckedPositions fromGround) {}
 
     private final LoggedTime loggedTime = new LoggedTime(out, place);
     private final Sensor sensor = out.sensor("adsb", "");
@@ -58,7 +61,7 @@ public final class ModeSDecoder extends LineDecoder {
     private final Sensor groundStations = out.sensor("adsb", "mlat");
     private final Bits frame = new Bits();
     private final @Nullable Site site = out.options().sites().get(DecodeOptions.ANY_RADAR);
-    // Somewhere near the receiver: its site, or else the last aircraft that was heard in the air.
+    // Somewhere near the receiver: its site, or else the last aircraft that was heard.
     private double nearLat = site == null ? Double.NaN : site.lat();
     private double nearLon = site == null ? Double.NaN : site.lon();
 
@@ -66,10 +69,14 @@ public final class ModeSDecoder extends LineDecoder {
         super(out);
     }
 
-    /** The 24 bits that must follow a frame's first 88. */
+    /** The 24 bits that must follow a long frame's first 88. */
     public static int parity(Bits frame) {
+        return parity(frame, PAYLOAD_BITS);
+    }
+
+    private static int parity(Bits frame, int payloadBits) {
         int remainder = 0;
-        for (int at = 0; at < PAYLOAD_BITS; at += 8) {
+        for (int at = 0; at < payloadBits; at += 8) {
             remainder = ((remainder << 8) & 0xffffff) ^ CRC_TABLE[(remainder >> 16) ^ frame.unsigned(at, 8)];
         }
         return remainder;
@@ -77,12 +84,17 @@ public final class ModeSDecoder extends LineDecoder {
 
     @Override
     protected void onLine(byte[] bytes, int from, int to) {
-        int start = frameStart(bytes, from, to);
+        int start = frameStart(bytes, from, to, FRAME_DIGITS);
+        int digits = start < to ? FRAME_DIGITS : SHORT_FRAME_DIGITS;
+        start = start < to ? start : frameStart(bytes, from, to, digits);
         frame.clear();
-        for (int at = start; at < start + FRAME_DIGITS && start < to; at += 7) {
+        for (int at = start; at < start + digits && start < to; at += 7) {
             frame.append(Ascii.hex(bytes, at, at + 7), 28);
         }
-        if (start == to || (frame.unsigned(0, 5) != 17 && frame.unsigned(0, 5) != 18)) {
+        int format = frame.unsigned(0, 5);
+        if (format == (digits == FRAME_DIGITS ? LONG_IDENTITY_REPLY : IDENTITY_REPLY)) {
+            onIdentityReply(time(bytes, from, start));
+        } else if (digits != FRAME_DIGITS || (format != 17 && format != 18)) {
             skip(OTHER_LINE);
         } else if (control() == 3 || control() == 4 || control() == 7) {
             skip(OTHER_REBROADCAST);
@@ -98,18 +110,40 @@ public final class ModeSDecoder extends LineDecoder {
         }
     }
 
-    private static int frameStart(byte[] bytes, int from, int to) {
+    @Override
+    public void finish() {
+        for (Sender sender : senders.values()) {
+            sender.own.finish();
+            sender.fromGround.finish();
+        }
+    }
+
+    /** Of the last run of that many hex digits, since a logger's time can look like a short frame. */
+    private static int frameStart(byte[] bytes, int from, int to, int digits) {
         int run = 0;
-        for (int at = from; at <= to; at++) {
-            if (at < to && HexFormat.isHexDigit(bytes[at])) {
+        for (int at = to - 1; at >= from - 1; at--) {
+            if (at >= from && HexFormat.isHexDigit(bytes[at])) {
                 run++;
-            } else if (run == FRAME_DIGITS || run == COUNTER_DIGITS + FRAME_DIGITS) {
-                return at - FRAME_DIGITS;
+            } else if (run == digits || run == COUNTER_DIGITS + digits) {
+                return at + 1 + run - digits;
             } else {
                 run = 0;
             }
         }
         return to;
+    }
+
+    /**
+     * An answer to a radar, in which alone an older transponder gives its squawk. The address is laid over the parity, so a
+     * damaged reply names no aircraft that is known.
+     */
+    private void onIdentityReply(long timeMs) {
+        int payloadBits = frame.length() - 24;
+        Sender sender = senders.get(parity(frame, payloadBits) ^ frame.unsigned(payloadBits, 24));
+        if (sender != null && timeMs != NO_TIME) {
+            sender.aircraft.setSquawk(timeMs, Emergency.ofSquawk(SquitterFields.squawk(frame, 19)));
+        }
+        skip(OTHER_LINE);
     }
 
     private long time(byte[] bytes, int from, int frameStart) {
@@ -119,23 +153,31 @@ public final class ModeSDecoder extends LineDecoder {
 
     private void onSquitter(long timeMs) {
         int type = frame.unsigned(32, 5);
-        Sender sender = senders.computeIfAbsent(
-                address(type),
-                address -> new Sender(new Aircraft(address), new CompactPosition(), new CompactPosition()));
+        Sender sender = senders.computeIfAbsent(address(type), this::newSender);
         if (type >= 5 && type <= 22 && type != 19) {
             onPosition(sender, timeMs, type);
             return;
         }
         if (type >= 1 && type <= 4) {
+            sender.aircraft.isObstacle =
+                    frame.unsigned(32, 8) >= FIRST_OBSTACLE && frame.unsigned(32, 8) <= LAST_OBSTACLE;
             sender.aircraft.reportCallsign(out, frame.text(40, 8));
             sender.aircraft.kind =
                     type == 2 ? Kind.UNKNOWN : frame.unsigned(32, 8) == UNMANNED ? Kind.DRONE : Kind.AIRCRAFT;
         } else if (type == 19 && !isFromGroundStations()) {
             onVelocity(sender.aircraft, timeMs);
         } else if (frame.unsigned(32, 8) == EMERGENCY_STATUS) {
-            Emergency bySquawk = Emergency.ofSquawk(SquitterFields.squawk(frame));
+            Emergency bySquawk = Emergency.ofSquawk(SquitterFields.squawk(frame, 43));
             sender.aircraft.setEmergency(
                     timeMs, Transponders.either(bySquawk, Transponders.emergencyOfStatus(frame.unsigned(40, 3))));
+        } else if (frame.unsigned(32, 8) == SQUAWK_OF_VERSION_1) {
+            sender.aircraft.setSquawk(timeMs, Emergency.ofSquawk(SquitterFields.squawk(frame, 40)));
+        } else if (type == 29 && frame.unsigned(37, 2) == 0 && frame.unsigned(42, 1) == 0) {
+            // Version 1 of the target state ends with the emergency status.
+            Emergency stated = Transponders.emergencyOfStatus(frame.unsigned(85, 3));
+            if (stated != Emergency.NONE) {
+                sender.aircraft.setEmergency(timeMs, stated);
+            }
         }
         skip(Aircraft.NO_POSITION);
     }
@@ -160,24 +202,10 @@ public final class ModeSDecoder extends LineDecoder {
 
     private void onPosition(Sender sender, long timeMs, int type) {
         boolean onSurface = type <= 8;
-        CompactPosition position = isFromGroundStations() ? sender.fromGround : sender.own;
-        int parity = frame.unsigned(53, 1);
-        boolean placed = onSurface
-                ? position.addOnSurface(
-                        timeMs, parity, frame.unsigned(54, 17), frame.unsigned(71, 17), nearLat, nearLon)
-                : position.add(timeMs, parity, frame.unsigned(54, 17), frame.unsigned(71, 17));
-        if (!placed) {
-            skip(onSurface && Double.isNaN(nearLat) ? NO_REFERENCE : UNPAIRED);
-            return;
-        }
         if (onSurface) {
             sender.aircraft.setVelocity(
                     timeMs, SquitterFields.surfaceKnots(frame), SquitterFields.surfaceCourse(frame));
-        } else if (site == null) {
-            nearLat = position.lat();
-            nearLon = position.lon();
-        }
-        if (!onSurface && frame.unsigned(37, 2) == PERMANENT_ALERT) {
+        } else if (frame.unsigned(37, 2) == PERMANENT_ALERT) {
             sender.aircraft.raiseAlert(timeMs);
         }
         float error = onSurface ? Transponders.ADSB_ERROR_M : SquitterFields.airborneErrorM(type);
@@ -185,8 +213,25 @@ public final class ModeSDecoder extends LineDecoder {
             error = type == 18 ? Aircraft.MULTILATERATION_ERROR_M : Math.max(error, Aircraft.MULTILATERATION_ERROR_M);
         }
         double feet = onSurface ? Double.NaN : SquitterFields.altitudeFeet(frame);
-        var fix = new Aircraft.Fix(timeMs, position.lat(), position.lon(), feet, error);
-        sender.aircraft.reportPosition(out, isFromGroundStations() ? groundStations : sensor, fix, place);
+        var compact = new CompactPosition.Frame(
+                timeMs, frame.unsigned(53, 1), frame.unsigned(54, 17), frame.unsigned(71, 17), onSurface);
+        (isFromGroundStations() ? sender.fromGround : sender.own).add(compact, nearLat, nearLon, feet, error);
+    }
+
+    private Sender newSender(int address) {
+        var aircraft = new Aircraft(address);
+        return new Sender(
+                aircraft,
+                new CheckedPositions(fix -> report(aircraft, sensor, fix), this::skip),
+                new CheckedPositions(fix -> report(aircraft, groundStations, fix), this::skip));
+    }
+
+    private void report(Aircraft aircraft, Sensor source, Aircraft.Fix fix) {
+        if (site == null) {
+            nearLat = fix.lat();
+            nearLon = fix.lon();
+        }
+        aircraft.reportPosition(out, source, fix, place);
     }
 
     /** Subtypes 1 and 2 give the velocity over ground; the others give airspeed. */

@@ -13,7 +13,6 @@ import harborwatch.feeds.text.Fields;
 import harborwatch.feeds.text.LineDecoder;
 import harborwatch.feeds.text.LoggedTime;
 import harborwatch.feeds.text.Timestamps;
-import harborwatch.model.Emergency;
 import java.util.Map;
 
 /** ADS-B as BaseStation lines, as dump1090 and readsb serve them on port 30003, perhaps after a logger's time. */
@@ -31,6 +30,9 @@ public final class SbsDecoder extends LineDecoder {
     private static final int SQUAWK = 17;
     private static final int EMERGENCY = 19;
     private static final int MULTILATERATION_ERROR = 24;
+
+    /** Marks the address that multilateration makes up for a transponder that has none: FF and the squawk. */
+    private static final byte MODE_A_ONLY = '@';
 
     private static final long ZONE_STEP_MS = 15 * Units.MINUTE;
     private static final long MAX_ZONE_OFFSET_MS = 15 * Units.HOUR;
@@ -73,18 +75,19 @@ public final class SbsDecoder extends LineDecoder {
         if (timeMs == NO_TIME) {
             skip(address < 0 ? BAD_ADDRESS : BAD_TIME);
         } else {
-            onTransmission(aircraft.computeIfAbsent(address, Aircraft::new), bytes, timeMs, isOwn);
+            onTransmission(address, bytes, timeMs, isOwn && bytes[fields.start(ADDRESS)] != MODE_A_ONLY);
         }
     }
 
-    private void onTransmission(Aircraft sender, byte[] bytes, long timeMs, boolean isOwn) {
+    private void onTransmission(int address, byte[] bytes, long timeMs, boolean isOwn) {
+        Aircraft sender = aircraft.computeIfAbsent(address, Aircraft::new);
         // Multilateration's velocity is made of earlier positions, which we have too.
         if (isOwn) {
             sender.setVelocity(timeMs, value(bytes, SPEED, "speed"), value(bytes, COURSE, "course"));
         }
         readEmergency(sender, bytes, timeMs);
         if (!fields.isEmpty(CALLSIGN)) {
-            sender.reportCallsign(out, fields.text(CALLSIGN));
+            sender.reportCallsign(out, fields.text(CALLSIGN).replace('@', ' '));
         }
         double lat = fields.number(LAT);
         double lon = fields.number(LON);
@@ -96,18 +99,21 @@ public final class SbsDecoder extends LineDecoder {
             double stated = fields.number(MULTILATERATION_ERROR);
             float error =
                     stated > 0 ? (float) Math.max(stated, Transponders.ADSB_ERROR_M) : Aircraft.MULTILATERATION_ERROR_M;
+            // A made-up address is nearly always a ground station's, for what its radars see (TIS-B).
+            boolean direct = isOwn && address < Transponders.NON_ICAO;
             var fix = new Aircraft.Fix(
-                    timeMs, lat, lon, value(bytes, ALTITUDE, "altitude"), isOwn ? Transponders.ADSB_ERROR_M : error);
-            sender.reportPosition(out, isOwn ? sensor : multilateration, fix, place);
+                    timeMs, lat, lon, value(bytes, ALTITUDE, "altitude"), direct ? Transponders.ADSB_ERROR_M : error);
+            sender.reportPosition(out, direct ? sensor : multilateration, fix, place);
         }
     }
 
     private void readEmergency(Aircraft sender, byte[] bytes, long timeMs) {
-        double squawk = value(bytes, SQUAWK, "squawk");
+        double squawk =
+                fields.isEmpty(SQUAWK) && Ascii.startsWith(bytes, fields.start(ADDRESS), fields.end(ADDRESS), "@FF")
+                        ? Ascii.decimal(bytes, fields.start(ADDRESS) + "@FF".length(), fields.end(ADDRESS))
+                        : value(bytes, SQUAWK, "squawk");
         if (squawk > 0) {
-            int digits = (int) squawk;
-            int code = digits / 1000 * 512 + digits / 100 % 10 * 64 + digits / 10 % 10 * 8 + digits % 10;
-            sender.setEmergency(timeMs, Emergency.ofSquawk(code));
+            sender.setEmergency(timeMs, Transponders.emergencyOfDigits((int) squawk));
         }
         if (Math.abs(fields.number(EMERGENCY)) == 1) {
             sender.raiseAlert(timeMs);
@@ -128,7 +134,8 @@ public final class SbsDecoder extends LineDecoder {
     }
 
     private int address(byte[] bytes) {
-        boolean nonIcao = !fields.isEmpty(ADDRESS) && bytes[fields.start(ADDRESS)] == '~';
+        boolean nonIcao = !fields.isEmpty(ADDRESS)
+                && (bytes[fields.start(ADDRESS)] == '~' || bytes[fields.start(ADDRESS)] == MODE_A_ONLY);
         int start = fields.start(ADDRESS) + (nonIcao ? 1 : 0);
         int address = fields.end(ADDRESS) - start > 6 ? -1 : Ascii.hex(bytes, start, fields.end(ADDRESS));
         return nonIcao ? address | Transponders.NON_ICAO : address;

@@ -40,8 +40,8 @@ final class SquitterFields {
         return fiveHundreds * 500 + (fiveHundreds % 2 == 0 ? hundreds : 6 - hundreds) * 100 - 1300;
     }
 
-    static int squawk(Bits frame) {
-        return gather(frame, 43, SQUAWK_BITS);
+    static int squawk(Bits frame, int offset) {
+        return gather(frame, offset, SQUAWK_BITS);
     }
 
     /** NaN if unknown. */

@@ -2,40 +2,75 @@ package harborwatch.feeds.ais;
 
 import static harborwatch.feeds.decode.Decoding.NO_TIME;
 
+import harborwatch.feeds.decode.Recent;
 import harborwatch.feeds.decode.Units;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Dates position reports, which themselves give only the UTC second of their fix. Where a log has no times of reception,
- * the clock is set by stations that state the time, and between those it follows the reports' seconds.
+ * the clock is set by stations that state the time, and between those it follows the reports' seconds. In a busy log a
+ * second that lies behind is a late report, and in a quiet one it is the next minute's. How far a ship has sailed has the
+ * last word on its minute, since a ship whose times contradict its positions is shown twice.
  */
 final class AisClock {
     static final int NO_SECOND = 60;
     /** The station number of the satellite receiver whose sentences are mixed into a log. */
     static final int OWN_RECEIVER = -1;
 
-    // Beyond these, the transponder's clock is more likely wrong than the reception so early or late.
-    private static final long MAX_LEAD_MS = 3_000;
-    private static final long MAX_DELAY_MS = 25_000;
-    /** Of two reports of one ship in a row, the second is this much later at most, or else it came out of order. */
-    private static final long LONGEST_STEP_MS = 50_000;
+    /** Reports whose seconds are this close may come in either order. */
+    private static final long CLOSE_MS = 4_000;
+    /** One ship's reports may come this far out of order. */
+    private static final long OUT_OF_ORDER_MS = 10_000;
+
+    private static final long QUIET_STEP_MS = 10_000;
+    /** A log is busy while this share of its last reports were close to the clock. */
+    private static final double BUSY_FROM = 0.5;
+
+    private static final double REPORTS_REMEMBERED = 12;
+    /** A busy log's clock skips a silence once this many reports in a row have sailed through it. */
+    private static final int WITNESSES = 3;
+    /** Below this speed, a minute's run is lost in the positions' noise. */
+    private static final double SAILING_MPS = 1;
+
+    private static final double POSITION_NOISE_M = 15;
+    private static final long LONGEST_RUN_MS = 30 * Units.MINUTE;
     /** The station that is followed has gone, once others have stated a different time this often in a row. */
     private static final int MAX_DISSENT = 20;
 
+    /** {@code second} is {@link #NO_SECOND} or more if the report has none. The others are NaN if unknown. */
+    record Fix(int ship, int second, double lat, double lon, double speedMps, double courseDeg) {}
+
+    private record Dated(Fix fix, long timeMs) {}
+
+    /** How long a ship took between two fixes, by its own account. */
+    private record Run(double ms, double errorMs) {
+        static final Run UNKNOWN = new Run(0, Double.POSITIVE_INFINITY);
+    }
+
+    private final Map<Integer, Dated> lastFixes = new Recent<>(100_000);
     private long nowMs = NO_TIME;
     private int followedStation;
     private int dissent;
-    private int lastShip = -1;
-    private long lastFixMs;
+    private double closeShare = BUSY_FROM;
+    private int witnesses;
+    private int lastShip;
 
     boolean isSet() {
         return nowMs != NO_TIME;
     }
 
+    long nowMs() {
+        return nowMs;
+    }
+
     /** Notes a message's time of reception, if it has one. */
     void onReception(long receivedMs) {
         if (receivedMs != NO_TIME) {
+            if (!lastFixes.isEmpty() && Math.abs(receivedMs - nowMs) > Units.MINUTE / 2) {
+                lastFixes.clear();
+            }
             nowMs = receivedMs;
-            lastShip = -1;
         }
     }
 
@@ -46,37 +81,75 @@ final class AisClock {
             followedStation = station;
         }
         if (station == followedStation) {
+            // A clock that is set this often has no long silences to guess at.
+            closeShare = agrees && Math.abs(timeMs - nowMs) < Units.MINUTE / 4 ? 1 : closeShare;
             onReception(timeMs);
         }
         dissent = agrees || station == followedStation ? 0 : dissent;
     }
 
-    /** {@code second} is {@link #NO_SECOND} or more if the report has none. */
-    long timeOfFix(int ship, int second, long receivedMs) {
-        if (receivedMs == NO_TIME) {
-            return follow(ship, second, 1);
-        }
-        long fixMs = Units.nearest(receivedMs, second * 1000L, Units.MINUTE);
-        boolean plausible =
-                second < NO_SECOND && fixMs - receivedMs <= MAX_LEAD_MS && receivedMs - fixMs <= MAX_DELAY_MS;
-        return plausible ? fixMs : receivedMs;
+    static long timeOfFix(int second, long receivedMs) {
+        return second < NO_SECOND ? Units.timeOfFix(receivedMs, second * 1000L, Units.MINUTE) : receivedMs;
     }
 
-    /** The time of the next report of a log that is read forwards (1) or backwards (-1). */
-    long follow(int ship, int second, int direction) {
-        if (second >= NO_SECOND) {
-            return nowMs;
-        }
-        long stepMs = Math.floorMod(direction * (second * 1000L - lastFixMs), Units.MINUTE);
-        if (ship == lastShip && stepMs <= LONGEST_STEP_MS) {
-            lastFixMs += direction * stepMs;
-            nowMs += direction * stepMs;
+    /** The time of the next report of a log without times. */
+    long follow(Fix fix) {
+        boolean busy = closeShare > BUSY_FROM;
+        Dated last = fix.ship == 0 ? null : lastFixes.get(fix.ship);
+        Run run = last == null ? Run.UNKNOWN : run(last.fix, fix);
+        long sailedMs = last == null ? nowMs : last.timeMs + Math.round(run.ms);
+        long timeMs;
+        if (fix.second >= NO_SECOND) {
+            timeMs = run.errorMs < Units.MINUTE && (!busy || Math.abs(sailedMs - nowMs) < CLOSE_MS) ? sailedMs : nowMs;
+            nowMs = busy ? nowMs : Math.max(nowMs, timeMs);
         } else {
-            lastFixMs = direction * Units.nearest(direction * nowMs + 1, 1000L * direction * second, Units.MINUTE);
-            // Half way, so that one bad transponder cannot slip the clock.
-            nowMs += (lastFixMs - nowMs) / 2;
+            long guessMs = guess(fix, last, busy);
+            boolean contradicted = Math.abs(sailedMs - guessMs) > Math.max(run.errorMs, Units.MINUTE / 2);
+            timeMs = contradicted ? Units.nearest(sailedMs, guessMs, Units.MINUTE) : guessMs;
+            witnesses = timeMs > guessMs ? witnesses + 1 : run.errorMs < Units.MINUTE ? 0 : witnesses;
+            if (fix.ship != lastShip) {
+                closeShare += ((Math.abs(guessMs - nowMs) <= CLOSE_MS ? 1 : 0) - closeShare) / REPORTS_REMEMBERED;
+            }
+            // Half way, so that one bad transponder cannot slip a busy log's clock.
+            nowMs = busy && witnesses < WITNESSES ? nowMs + (guessMs - nowMs) / 2 : timeMs;
+            witnesses %= WITNESSES;
         }
-        lastShip = ship;
-        return lastFixMs;
+        lastShip = fix.ship;
+        lastFixes.put(fix.ship, new Dated(fix, timeMs));
+        return timeMs;
+    }
+
+    /** By the second alone. In a quiet log, time has more likely passed, and a ship's own time does not go back. */
+    private long guess(Fix fix, @Nullable Dated last, boolean busy) {
+        long guessMs = Units.nearest(busy ? nowMs : nowMs + QUIET_STEP_MS, fix.second * 1000L, Units.MINUTE);
+        if (last == null || (busy && fix.ship != lastShip)) {
+            return guessMs;
+        }
+        boolean moved = fix.lat != last.fix.lat || fix.lon != last.fix.lon;
+        boolean behind = guessMs < last.timeMs - OUT_OF_ORDER_MS || (guessMs == last.timeMs && moved && !busy);
+        return behind ? guessMs + Units.MINUTE : guessMs;
+    }
+
+    /** Negative if the second fix lies astern of the first. A turn or a change of speed makes it less sure. */
+    private static Run run(Fix from, Fix to) {
+        if (!(Math.min(from.speedMps, to.speedMps) >= SAILING_MPS)) {
+            return Run.UNKNOWN;
+        }
+        double north = (to.lat - from.lat) * Units.DEGREE_OF_LATITUDE;
+        double east = Math.IEEEremainder(to.lon - from.lon, 360)
+                * Units.DEGREE_OF_LATITUDE
+                * Math.cos(Math.toRadians(to.lat));
+        double speed = (from.speedMps + to.speedMps) / 2;
+        double turn = Math.toRadians(Math.IEEEremainder(to.courseDeg - from.courseDeg, 360));
+        double course = Math.toRadians(from.courseDeg) + turn / 2;
+        double ahead = east * Math.sin(course) + north * Math.cos(course);
+        double aside = Math.abs(east * Math.cos(course) - north * Math.sin(course));
+        double doubt = 0.1 + Math.abs(from.speedMps - to.speedMps) / speed + Math.abs(turn) / 2;
+        double ms = 1000 * ahead / speed;
+        double errorMs = 1000 * (POSITION_NOISE_M + aside + doubt * Math.abs(ahead)) / speed;
+        // A longer leap is more likely another ship's with the same number.
+        boolean plausible =
+                ms < LONGEST_RUN_MS && ms > -LONGEST_RUN_MS / 10 && aside < POSITION_NOISE_M + Math.abs(ahead) / 2;
+        return plausible ? new Run(ms, errorMs) : Run.UNKNOWN;
     }
 }

@@ -11,11 +11,16 @@ import harborwatch.feeds.decode.Skip;
 import harborwatch.feeds.text.Fields;
 import harborwatch.feeds.text.LineDecoder;
 import harborwatch.feeds.text.Timestamps;
+import harborwatch.model.Condition;
+import harborwatch.model.Emergency;
 import harborwatch.model.FormatException;
 import harborwatch.model.Hull;
 import harborwatch.model.Kind;
+import harborwatch.model.Name;
 import harborwatch.model.Observations;
+import harborwatch.model.Outline;
 import java.io.ByteArrayOutputStream;
+import java.time.ZoneId;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +30,9 @@ public final class AisCsvDecoder extends LineDecoder {
     private static final double SIGNED_COURSE_WRAP = 409.6;
 
     private static final double MOVING_MPS = 1;
+    private static final double UNKNOWN_KNOTS = 102.3;
+    private static final double HIGHEST_SHIP_M = 100;
+    private static final double UNKNOWN_ALTITUDE = 4095;
     private static final Skip TITLE = Skip.noPosition("a line above the header");
     private static final Skip NO_POSITION = Skip.noPosition("a row without a position");
     private static final Skip OPEN_QUOTE = Skip.damaged("a quote is not closed");
@@ -39,7 +47,6 @@ public final class AisCsvDecoder extends LineDecoder {
     private final Timestamps timestamps = new Timestamps(out, place);
     private final Sensor sensor = out.sensor("ais", "");
     private @Nullable CsvColumns columns;
-    private double knotsPerUnit;
     // The lines so far of a row whose quoted field goes on.
     private final ByteArrayOutputStream unclosed = new ByteArrayOutputStream();
     private String unclosedPlace = "";
@@ -85,8 +92,8 @@ public final class AisCsvDecoder extends LineDecoder {
     /** Tells a stray quote, which must cost only its own row, from a line break inside a quoted field. */
     private boolean isWholeRow(CsvColumns header, byte[] bytes, int from, int to) {
         return fields.split(bytes, from, to, header.separator())
-                && Math.abs(fields.number(header.field(Column.LAT))) <= 91
-                && Math.abs(fields.number(header.field(Column.LON))) <= 181
+                && Math.abs(number(header, Column.LAT)) <= 91
+                && Math.abs(number(header, Column.LON)) <= 181
                 && fields.count() >= header.headings().size();
     }
 
@@ -96,8 +103,8 @@ public final class AisCsvDecoder extends LineDecoder {
     }
 
     private void onFields(CsvColumns header, byte[] bytes, int from, int to) {
-        double lat = fields.number(header.field(Column.LAT));
-        double lon = fields.number(header.field(Column.LON));
+        double lat = number(header, Column.LAT);
+        double lon = number(header, Column.LON);
         if (Double.isNaN(lat + lon)) {
             onRowWithoutPosition(header, bytes, from, to);
         } else if (!fields.isEmpty(header.headings().size())) {
@@ -147,7 +154,16 @@ public final class AisCsvDecoder extends LineDecoder {
             timestamps.expect(DateOrder.DMY); // Only the Danish export has this column.
         }
         columns = header;
-        knotsPerUnit = header.knotsPerUnit();
+        ZoneId zone = header.zone() == null ? out.options().zone() : header.zone();
+        timestamps.setZone(zone);
+        if (zone == null && header.saysLocalTime()) {
+            out.assume("times under " + shown(header.heading(Column.TIME))
+                    + " that name no zone are taken as UTC; give --zone");
+        }
+        for (String heading : header.notUnderstood()) {
+            out.assume("the column " + shown(heading)
+                    + " is not understood, and is left out; headings such as SOG (kn), Speed (m/s) and COG (deg) are");
+        }
         return true;
     }
 
@@ -155,11 +171,16 @@ public final class AisCsvDecoder extends LineDecoder {
         String stationType = fields.text(header.field(Column.STATION_TYPE));
         double mmsi = fields.isEmpty(header.field(Column.MMSI)) ? 0 : fields.number(header.field(Column.MMSI));
         long timeMs = time(header, bytes);
+        double messageType = fields.number(header.field(Column.MESSAGE_TYPE));
         // Some ships are set up with a fixed station's number, and they give themselves away by moving.
-        boolean mayBeFixed = stationType.isEmpty() && !(speedMps(header) > MOVING_MPS);
-        if (stationType.equalsIgnoreCase("Base Station") || (mayBeFixed && AisValues.isBaseStation((int) mmsi))) {
+        boolean mayBeFixed = stationType.isEmpty() && !(AisValues.speedMps(number(header, Column.SPEED)) > MOVING_MPS);
+        if (stationType.equalsIgnoreCase("Base Station")
+                || messageType == 4
+                || (mayBeFixed && AisValues.isBaseStation((int) mmsi))) {
             skip(AisValues.BASE_STATION);
-        } else if (stationType.equalsIgnoreCase("AtoN") || (mayBeFixed && AisValues.isAidToNavigation((int) mmsi))) {
+        } else if (stationType.equalsIgnoreCase("AtoN")
+                || messageType == 21
+                || (mayBeFixed && AisValues.isAidToNavigation((int) mmsi))) {
             skip(AisValues.AID_TO_NAVIGATION);
         } else if (AisValues.isNotAvailable(lat, lon)) {
             skip(AisValues.NOT_AVAILABLE);
@@ -171,23 +192,35 @@ public final class AisCsvDecoder extends LineDecoder {
                 && fields.text(header.field(Column.MMSI)).contains("E")) {
             skip(ROUNDED_MMSI);
         } else {
-            Kind kind = stationType.equalsIgnoreCase("SAR Airborne") ? Kind.AIRCRAFT : AisValues.kindOf((int) mmsi);
+            Kind kind = stationType.equalsIgnoreCase("SAR Airborne") || messageType == 9
+                    ? Kind.AIRCRAFT
+                    : mmsi == 0 && optionalNumber(header, Column.ALTITUDE) > HIGHEST_SHIP_M
+                            ? Kind.UNKNOWN
+                            : AisValues.kindOf((int) mmsi);
             int row = out.begin(sensor, timeMs, lat, lon, kind, place);
             if (row >= 0) {
-                complete(header, row, (int) mmsi);
+                complete(header, row, (int) mmsi, kind, CsvCodes.beacon(stationType));
             }
         }
     }
 
-    private void complete(CsvColumns header, int row, int mmsi) {
+    private void complete(CsvColumns header, int row, int mmsi, Kind kind, Emergency beacon) {
         Observations batch = out.batch();
-        double course = optionalNumber(header, Column.COURSE);
+        Hull hull = hull(header);
         batch.errM[row] = AisValues.USUAL_ERROR_M;
-        batch.speedMps[row] = speedMps(header);
-        batch.courseDeg[row] = AisValues.courseDeg(course < 0 ? course + SIGNED_COURSE_WRAP : course);
+        batch.speedMps[row] = speedMps(header, kind);
+        batch.courseDeg[row] = courseDeg(header);
+        if (kind == Kind.VESSEL) {
+            int outline = outline(header);
+            batch.outline[row] = outline == Outline.NONE ? Outline.of(0, hull.lengthM(), 0, hull.beamM()) : outline;
+        } else if (fields.number(header.field(Column.ALTITUDE)) != UNKNOWN_ALTITUDE) {
+            batch.altM[row] = (float) optionalNumber(header, Column.ALTITUDE);
+        }
         AisValues.setIdentity(batch, row, mmsi);
         int status = code(header.field(Column.STATUS), CsvCodes::status);
-        batch.condition[row] = AisValues.condition(batch.identity[row], status, optionalNumber(header, Column.HEADING));
+        char condition = AisValues.condition(batch.identity[row], status, optionalNumber(header, Column.HEADING));
+        boolean signals = beacon != Emergency.NONE && status != AisValues.UNDEFINED_STATUS;
+        batch.condition[row] = signals ? Condition.with(condition, beacon) : condition;
         out.commit(place);
         if (mmsi != 0) {
             String callsign = fields.text(header.field(Column.CALLSIGN));
@@ -195,7 +228,7 @@ public final class AisCsvDecoder extends LineDecoder {
                     AisValues.identity(mmsi),
                     fields.text(header.field(Column.NAME)),
                     callsign.equals("Unknown") ? "" : callsign,
-                    hull(header));
+                    hull);
         }
     }
 
@@ -203,8 +236,18 @@ public final class AisCsvDecoder extends LineDecoder {
         int type = code(header.field(Column.SHIP_TYPE), CsvCodes::shipType);
         return new Hull(
                 type >= 0 && type <= Hull.MAX_SHIP_TYPE ? type : 0,
-                metres(header, Column.LENGTH),
-                metres(header, Column.BEAM));
+                header.has(Column.LENGTH) ? metres(header, Column.LENGTH) : Outline.lengthM(outline(header)),
+                header.has(Column.BEAM) ? metres(header, Column.BEAM) : Outline.beamM(outline(header)));
+    }
+
+    private int outline(CsvColumns header) {
+        return header.hasOutline()
+                ? Outline.of(
+                        metres(header, Column.TO_BOW),
+                        metres(header, Column.TO_STERN),
+                        metres(header, Column.TO_PORT),
+                        metres(header, Column.TO_STARBOARD))
+                : Outline.NONE;
     }
 
     private int metres(CsvColumns header, Column column) {
@@ -217,8 +260,41 @@ public final class AisCsvDecoder extends LineDecoder {
         return Double.isNaN(number) ? ofWords.applyAsInt(fields.text(field)) : (int) number;
     }
 
-    private float speedMps(CsvColumns header) {
-        return AisValues.speedMps(optionalNumber(header, Column.SPEED) * knotsPerUnit);
+    private float speedMps(CsvColumns header, Kind kind) {
+        double knots = optionalNumber(header, Column.SPEED);
+        // The mark for an unknown speed may have been converted and rounded, or left as it is under another unit.
+        if (Math.abs(knots - UNKNOWN_KNOTS) < 0.07
+                || Math.abs(knots / header.factor(Column.SPEED) - UNKNOWN_KNOTS) < 1e-6) {
+            return Float.NaN;
+        }
+        float speed = kind == Kind.VESSEL ? AisValues.speedMps(knots) : AisValues.aircraftSpeedMps(knots);
+        if (Float.isNaN(speed) && knots > UNKNOWN_KNOTS + 0.2 && knots != 1023) {
+            noteBeyondRange(header, Column.SPEED);
+        }
+        return speed;
+    }
+
+    private float courseDeg(CsvColumns header) {
+        double stated = optionalNumber(header, Column.COURSE);
+        double course = stated < 0 ? stated + SIGNED_COURSE_WRAP : stated;
+        // 360, 511 and -1 are the usual marks for an unknown course.
+        if (course > 360.05 && course != 511 && !(stated < 0 && stated >= -1)) {
+            noteBeyondRange(header, Column.COURSE);
+        } else if (stated < -1 && !header.heading(Column.TIME).equalsIgnoreCase("BaseDateTime")) {
+            out.assume(
+                    "409.6 is added to negative courses, as MarineCadastre's need; write them from 0 to 360 if that is wrong");
+        }
+        return AisValues.courseDeg(course);
+    }
+
+    private void noteBeyondRange(CsvColumns header, Column column) {
+        out.assume("cells under " + shown(header.heading(column))
+                + " that are beyond what AIS can send are left out; if they count tenths, put x10 in the heading");
+    }
+
+    /** In degrees, knots or metres. */
+    private double number(CsvColumns header, Column column) {
+        return fields.number(header.field(column)) * header.factor(column);
     }
 
     /** A cell with a digit, such as "12 kn", was meant as a value, so the user is told that it is left out. */
@@ -228,10 +304,14 @@ public final class AisCsvDecoder extends LineDecoder {
         if (Double.isNaN(value)
                 && !fields.isEmpty(field)
                 && fields.text(field).chars().anyMatch(Character::isDigit)) {
-            out.assume("cells under " + header.headings().get(field)
+            out.assume("cells under " + shown(header.heading(column))
                     + " that are not plain numbers are left out; put any unit in the heading");
         }
-        return value;
+        return value * header.factor(column);
+    }
+
+    private static String shown(String heading) {
+        return String.valueOf(Decoding.printable(heading, Name.MAX_LENGTH));
     }
 
     /** From the time column, from the date column, or from the two together. */

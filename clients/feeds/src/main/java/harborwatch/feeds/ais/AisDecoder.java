@@ -7,6 +7,7 @@ import harborwatch.feeds.decode.Bits;
 import harborwatch.feeds.decode.Decoding;
 import harborwatch.feeds.decode.Skip;
 import harborwatch.feeds.text.Ascii;
+import harborwatch.feeds.text.Fields;
 import harborwatch.feeds.text.LineDecoder;
 import java.util.Arrays;
 
@@ -75,6 +76,8 @@ public final class AisDecoder extends LineDecoder {
                 envelope.readSuffix(bytes, star + 3, to);
             }
             onAisSentence(bytes, start, star);
+        } else if (Ascii.startsWith(bytes, start + TYPE_OFFSET, star, "DSC,")) {
+            onSelectiveCall(bytes, start, star, to);
         } else if (Ascii.startsWith(bytes, start, star, "$PGHP,")) {
             envelope.readPghp(bytes, start, star);
         } else {
@@ -85,6 +88,25 @@ public final class AisDecoder extends LineDecoder {
             }
             skip(OTHER_SENTENCE);
         }
+    }
+
+    private void onSelectiveCall(byte[] bytes, int start, int star, int to) {
+        if (star + 3 < to) {
+            envelope.readSuffix(bytes, star + 3, to);
+        }
+        var fields = new Fields();
+        fields.split(bytes, start, star, ',');
+        SelectiveCall call = SelectiveCall.ofDistress(fields);
+        if (call == null) {
+            skip(OTHER_SENTENCE);
+        } else {
+            messages.onCall(call, receivedMs());
+        }
+        envelope.clear();
+    }
+
+    private long receivedMs() {
+        return envelope.timeMs() == NO_TIME ? out.arrivalMs() : envelope.timeMs();
     }
 
     private void onAisSentence(byte[] bytes, int start, int star) {
@@ -98,7 +120,7 @@ public final class AisDecoder extends LineDecoder {
         }
         int total = bytes[at] - '0';
         int number = bytes[at + 2] - '0';
-        long receivedMs = envelope.timeMs() == NO_TIME ? out.arrivalMs() : envelope.timeMs();
+        long receivedMs = receivedMs();
         if (number < 1 || number > total || total > 9) {
             skip(MALFORMED);
         } else if (total == 1) {

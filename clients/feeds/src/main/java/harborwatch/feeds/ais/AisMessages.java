@@ -9,6 +9,8 @@ import harborwatch.feeds.decode.Decoding.Sensor;
 import harborwatch.feeds.decode.Recent;
 import harborwatch.feeds.decode.Skip;
 import harborwatch.feeds.decode.Units;
+import harborwatch.model.Condition;
+import harborwatch.model.Emergency;
 import harborwatch.model.Hull;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
@@ -21,7 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 
-/** The binary messages of ITU-R M.1371 that give a craft's position or name. */
+/** The binary messages of ITU-R M.1371 that give a craft's position, name or distress. */
 final class AisMessages {
     static final double UNITS_PER_DEGREE = 600_000;
 
@@ -38,11 +40,15 @@ final class AisMessages {
     private static final int AIRCRAFT_SECOND = 78;
 
     private static final int AIRCRAFT = 9;
+    private static final int ADDRESSED_TEXT = 12;
+    private static final int BROADCAST_TEXT = 14;
     private static final int LONG_RANGE = 27;
     private static final int LONG_RANGE_BITS = 94;
     private static final int FIRST_YEAR = 2000;
     /** A base station states the time every 10 s, in which a busy channel carries 750 reports. */
     private static final int MAX_UNDATED = 10_000;
+    /** The middle of the minute in which the last waiting report is taken to lie, before the first date. */
+    private static final long USUAL_WAIT_MS = 25_000;
 
     private static final float DIFFERENTIAL_ERROR_M = 5;
     /** Seconds over 60 mean a position that was typed in or dead-reckoned. */
@@ -52,9 +58,11 @@ final class AisMessages {
 
     private static final Skip TOO_SHORT = Skip.damaged("the message is too short for its type");
     private static final Skip STATIC_DATA = Skip.noPosition("static data (a name or callsign)");
+    private static final Skip SIGNAL =
+            Skip.noPosition("a distress call or its end, which goes with the ship's next positions");
     private static final Skip OTHER_TYPE = Skip.noPosition("another type of AIS message");
 
-    /** A position report that waits for the log's first date. */
+    /** A message that waits for the log's first date. */
     private record Undated(Bits bits, String source, String place) {}
 
     private final Decoding out;
@@ -62,6 +70,7 @@ final class AisMessages {
     private final AisClock clock = new AisClock();
     private final Map<String, Sensor> sensors = new Recent<>(1024);
     private final Outlines outlines = new Outlines();
+    private final Distress distress = new Distress();
     private final List<Undated> undated = new ArrayList<>();
 
     AisMessages(Decoding out, Supplier<String> place) {
@@ -76,10 +85,10 @@ final class AisMessages {
             return;
         }
         switch (type(bits)) {
-            case 1, 2, 3, 9, 18, LONG_RANGE -> onPosition(bits, source, receivedMs);
+            case 1, 2, 3, 9, 18, LONG_RANGE, ADDRESSED_TEXT, BROADCAST_TEXT -> onTimed(bits, source, receivedMs);
             case 19 -> {
                 name(bits, bits.text(143, 20), "", hull(bits, 263, 271));
-                onPosition(bits, source, receivedMs);
+                onTimed(bits, source, receivedMs);
             }
             case 5 -> staticData(bits, 232, bits.text(112, 20), bits.text(70, 7), hull(bits, 232, 240));
             case 24 -> classBStaticData(bits);
@@ -103,56 +112,97 @@ final class AisMessages {
         }
     }
 
+    /** A distress alert by radio. It is all that is heard of a boat without AIS. */
+    void onCall(SelectiveCall call, long receivedMs) {
+        dateWaitingReports(receivedMs);
+        clock.onReception(receivedMs);
+        if (!clock.isSet()) {
+            finish();
+        }
+        long timeMs = clock.isSet()
+                ? clock.nowMs()
+                : out.firstMidnightMs("the log has no times") + Math.max(0, call.minuteOfDay()) * Units.MINUTE;
+        clock.onReception(timeMs);
+        distress.onCall(call.mmsi(), call.emergency(), timeMs);
+        if (Double.isNaN(call.lat()) || call.emergency() == Emergency.NONE) {
+            out.skip(SIGNAL, place);
+            return;
+        }
+        int row = out.begin(out.sensor("ais", "dsc"), timeMs, call.lat(), call.lon(), Kind.VESSEL, place);
+        if (row >= 0) {
+            AisValues.setIdentity(out.batch(), row, call.mmsi());
+            out.batch().errM[row] = call.errorM(timeMs);
+            out.batch().condition[row] =
+                    distress.addTo(Condition.with(Condition.NONE, call.emergency()), call.mmsi(), timeMs);
+            out.commit(place);
+        }
+    }
+
     /** Stops waiting for a date. */
     void finish() {
         if (!undated.isEmpty()) {
             long midnight = out.firstMidnightMs("the AIS log has no times but its reports' seconds");
             clock.onReception(midnight + second(undated.getFirst().bits) % NO_SECOND * 1000L);
-            for (Undated report : undated) {
-                position(
-                        report.bits,
-                        report.source,
-                        clock.follow(mmsi(report.bits), second(report.bits), 1),
-                        report::place);
-            }
+            undated.forEach(report -> onDated(report.bits, report.source, follow(clock, report.bits), report::place));
             undated.clear();
         }
     }
 
+    /** Follows them on a clock of their own, and then moves them by whole minutes to end just before now. */
     private void dateWaitingReports(long nowMs) {
         if (undated.isEmpty() || nowMs == NO_TIME) {
             return;
         }
-        var backwards = new AisClock();
-        backwards.onReception(nowMs);
-        long[] times = new long[undated.size()];
-        for (int i = times.length - 1; i >= 0; i--) {
-            times[i] = backwards.follow(mmsi(undated.get(i).bits), second(undated.get(i).bits), -1);
-        }
+        var own = new AisClock();
+        own.onReception(second(undated.getFirst().bits) % NO_SECOND * 1000L);
+        long[] times =
+                undated.stream().mapToLong(report -> follow(own, report.bits)).toArray();
+        long shiftMs = Units.nearest(nowMs - USUAL_WAIT_MS, own.nowMs(), Units.MINUTE) - own.nowMs();
         for (int i = 0; i < times.length; i++) {
-            position(undated.get(i).bits, undated.get(i).source, times[i], undated.get(i)::place);
+            onDated(undated.get(i).bits, undated.get(i).source, times[i] + shiftMs, undated.get(i)::place);
         }
         undated.clear();
     }
 
-    private void onPosition(Bits bits, String source, long receivedMs) {
-        if (!hasBits(bits, type(bits) == LONG_RANGE ? LONG_RANGE_BITS : secondAt(bits) + 6)) {
+    private void onTimed(Bits bits, String source, long receivedMs) {
+        int needed = isText(bits) ? textAt(bits) : type(bits) == LONG_RANGE ? LONG_RANGE_BITS : secondAt(bits) + 6;
+        if (!hasBits(bits, needed)) {
             return;
         }
-        if (clock.isSet()) {
-            position(bits, source, clock.timeOfFix(mmsi(bits), second(bits), receivedMs), place);
-            return;
+        if (receivedMs != NO_TIME) {
+            onDated(bits, source, AisClock.timeOfFix(second(bits), receivedMs), place);
+        } else if (clock.isSet()) {
+            onDated(bits, source, follow(clock, bits), place);
+        } else {
+            undated.add(new Undated(bits.copy(), source, place.get()));
+            if (undated.size() == MAX_UNDATED) {
+                finish();
+            }
         }
-        undated.add(new Undated(bits.copy(), source, place.get()));
-        if (undated.size() == MAX_UNDATED) {
-            finish();
+    }
+
+    private static long follow(AisClock clock, Bits bits) {
+        if (isText(bits) || type(bits) == LONG_RANGE) {
+            return clock.nowMs();
+        }
+        boolean placed = !AisValues.isNotAvailable(lat(bits), lon(bits));
+        return clock.follow(new AisClock.Fix(
+                mmsi(bits), second(bits), lat(bits), lon(bits), placed ? speedMps(bits) : Double.NaN, courseDeg(bits)));
+    }
+
+    private void onDated(Bits bits, String source, long timeMs, Supplier<String> where) {
+        if (isText(bits)) {
+            String text = bits.text(textAt(bits), Bits.CAPACITY / 6);
+            out.skip(distress.onText(mmsi(bits), text, timeMs) ? SIGNAL : OTHER_TYPE, where);
+        } else {
+            position(bits, source, timeMs, where);
         }
     }
 
     private void position(Bits bits, String source, long timeMs, Supplier<String> where) {
         boolean longRange = type(bits) == LONG_RANGE;
-        double lat = longRange ? bits.signed(62, 17) / 600.0 : bits.signed(speedAt(bits) + LAT, 27) / UNITS_PER_DEGREE;
-        double lon = longRange ? bits.signed(44, 18) / 600.0 : bits.signed(speedAt(bits) + LON, 28) / UNITS_PER_DEGREE;
+        double lat = lat(bits);
+        double lon = lon(bits);
         if (AisValues.isNotAvailable(lat, lon)) {
             out.skip(AisValues.NOT_AVAILABLE, where);
             return;
@@ -168,24 +218,23 @@ final class AisMessages {
             } else {
                 motion(bits, out.batch(), row);
             }
+            out.batch().condition[row] = distress.addTo(out.batch().condition[row], mmsi(bits), timeMs);
             out.commit(where);
         }
     }
 
     private static void motion(Bits bits, Observations batch, int row) {
         int speedAt = speedAt(bits);
-        int speed = bits.unsigned(speedAt, 10);
+        batch.speedMps[row] = speedMps(bits);
         if (type(bits) == AIRCRAFT) {
             int altitude = bits.unsigned(HEADER_BITS, 12);
             batch.altM[row] = altitude < 4095 ? altitude : Float.NaN;
-            batch.speedMps[row] = speed < 1023 ? (float) (speed * Units.KNOT) : Float.NaN;
         } else {
             int status = type(bits) <= 3 ? bits.unsigned(HEADER_BITS, 4) : AisValues.NO_STATUS;
-            batch.speedMps[row] = AisValues.speedMps(speed / 10.0);
             batch.condition[row] =
                     AisValues.condition(batch.identity[row], status, bits.unsigned(speedAt + HEADING, 9));
         }
-        batch.courseDeg[row] = AisValues.courseDeg(bits.unsigned(speedAt + COURSE, 12) / 10.0);
+        batch.courseDeg[row] = courseDeg(bits);
         float fixError = bits.unsigned(speedAt + ACCURACY, 1) == 1 ? DIFFERENTIAL_ERROR_M : AisValues.USUAL_ERROR_M;
         batch.errM[row] = second(bits) > NO_SECOND ? ESTIMATED_ERROR_M : fixError;
     }
@@ -216,6 +265,8 @@ final class AisMessages {
     private void classBStaticData(Bits bits) {
         if (bits.length() >= 40 && bits.unsigned(HEADER_BITS, 2) == 0) {
             staticData(bits, 160, bits.text(40, 20), "", Hull.UNKNOWN);
+        } else if (bits.length() >= 40 && bits.unsigned(HEADER_BITS, 2) > 1) {
+            out.skip(OTHER_TYPE, place);
         } else {
             // A ship's boat sends its mother ship's MMSI in place of its dimensions.
             boolean isBoat = mmsi(bits) / 10_000_000 == 98;
@@ -251,6 +302,35 @@ final class AisMessages {
         }
     }
 
+    private static double lat(Bits bits) {
+        return type(bits) == LONG_RANGE
+                ? bits.signed(62, 17) / 600.0
+                : bits.signed(speedAt(bits) + LAT, 27) / UNITS_PER_DEGREE;
+    }
+
+    private static double lon(Bits bits) {
+        return type(bits) == LONG_RANGE
+                ? bits.signed(44, 18) / 600.0
+                : bits.signed(speedAt(bits) + LON, 28) / UNITS_PER_DEGREE;
+    }
+
+    private static float speedMps(Bits bits) {
+        int speed = bits.unsigned(speedAt(bits), 10);
+        return type(bits) == AIRCRAFT ? AisValues.aircraftSpeedMps(speed) : AisValues.speedMps(speed / 10.0);
+    }
+
+    private static float courseDeg(Bits bits) {
+        return AisValues.courseDeg(bits.unsigned(speedAt(bits) + COURSE, 12) / 10.0);
+    }
+
+    private static boolean isText(Bits bits) {
+        return type(bits) == ADDRESSED_TEXT || type(bits) == BROADCAST_TEXT;
+    }
+
+    private static int textAt(Bits bits) {
+        return type(bits) == ADDRESSED_TEXT ? 72 : 40;
+    }
+
     private static int type(Bits bits) {
         return bits.unsigned(0, 6);
     }
@@ -264,7 +344,7 @@ final class AisMessages {
     }
 
     private static int second(Bits bits) {
-        return type(bits) == LONG_RANGE ? NO_SECOND : bits.unsigned(secondAt(bits), 6);
+        return type(bits) == LONG_RANGE || isText(bits) ? NO_SECOND : bits.unsigned(secondAt(bits), 6);
     }
 
     private boolean hasBits(Bits bits, int needed) {

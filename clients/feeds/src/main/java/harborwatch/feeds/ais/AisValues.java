@@ -10,12 +10,12 @@ import harborwatch.model.NavStatus;
 import harborwatch.model.Observations;
 
 /** What AIS values mean, whether they come as bits or as columns. */
-final class AisValues {
+public final class AisValues {
     static final Skip NOT_AVAILABLE = Skip.noPosition("the position is marked as not available");
     static final Skip BASE_STATION = Skip.noPosition("a base station's report");
     static final Skip AID_TO_NAVIGATION = Skip.noPosition("an aid to navigation's report");
     /** One standard deviation of an ordinary satellite fix. */
-    static final float USUAL_ERROR_M = 10;
+    public static final float USUAL_ERROR_M = 10;
 
     static final int MAX_MMSI = 999_999_999;
 
@@ -23,6 +23,8 @@ final class AisValues {
     static final int NO_STATUS = -1;
     /** The default, which a distress beacon sends only while it is tested. */
     static final int UNDEFINED_STATUS = 15;
+
+    static final int BEACON_ACTIVE = 14;
 
     private static final double UNKNOWN_KNOTS = 102.25;
 
@@ -36,11 +38,18 @@ final class AisValues {
         return knots >= 0 && knots < UNKNOWN_KNOTS ? (float) (knots * Units.KNOT) : Float.NaN;
     }
 
-    static float courseDeg(double degrees) {
+    /** An aircraft sends whole knots, but a table may give it the ships' mark for an unknown speed. */
+    static float aircraftSpeedMps(double knots) {
+        return knots >= 0 && knots < 1022.5 && Math.abs(knots - 102.3) > 1e-3
+                ? (float) (knots * Units.KNOT)
+                : Float.NaN;
+    }
+
+    public static float courseDeg(double degrees) {
         return degrees >= 0 && degrees < 359.95 ? (float) degrees : Float.NaN;
     }
 
-    static char condition(long identity, int status, double headingDeg) {
+    public static char condition(long identity, int status, double headingDeg) {
         NavStatus named = switch (status) {
             case 0 -> NavStatus.UNDER_WAY;
             case 1 -> NavStatus.AT_ANCHOR;
@@ -58,11 +67,13 @@ final class AisValues {
             default -> NavStatus.UNKNOWN;
         };
         double heading = headingDeg >= 0 && headingDeg < 360 ? headingDeg : Double.NaN;
-        return Condition.withBeacon(Condition.of(Emergency.NONE, named, heading), identity);
+        // A beacon's number tells which kind it is. This status tells one that has another number.
+        boolean active = status == BEACON_ACTIVE && Emergency.ofBeacon(identity) == Emergency.NONE;
+        return Condition.withBeacon(Condition.of(active ? Emergency.SART : Emergency.NONE, named, heading), identity);
     }
 
     /** ITU-R M.585 gives rescue aircraft 111, then a country's code, which begins with 2 to 7. */
-    static Kind kindOf(int mmsi) {
+    public static Kind kindOf(int mmsi) {
         return hasCountry(mmsi - 111_000_000, 1_000) ? Kind.AIRCRAFT : Kind.VESSEL;
     }
 
@@ -79,7 +90,7 @@ final class AisValues {
     }
 
     /** Unconfigured transponders all send 0, so that is no identity. */
-    static void setIdentity(Observations batch, int row, int mmsi) {
+    public static void setIdentity(Observations batch, int row, int mmsi) {
         if (mmsi > MAX_MMSI) {
             batch.setIdentity(row, identity(mmsi));
         } else if (mmsi > 0) {
@@ -87,7 +98,7 @@ final class AisValues {
         }
     }
 
-    static String identity(int mmsi) {
+    public static String identity(int mmsi) {
         String digits = Integer.toString(mmsi);
         return "mmsi:" + "0".repeat(Math.max(0, 9 - digits.length())) + digits;
     }

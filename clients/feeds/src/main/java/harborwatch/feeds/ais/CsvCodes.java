@@ -1,5 +1,6 @@
 package harborwatch.feeds.ais;
 
+import harborwatch.model.Emergency;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -8,6 +9,8 @@ import java.util.Map;
 final class CsvCodes {
     /** The first word that the text contains decides. */
     private static final List<Map.Entry<String, Integer>> STATUSES = List.of(
+            Map.entry("sart", AisValues.BEACON_ACTIVE),
+            Map.entry("[14]", AisValues.BEACON_ACTIVE),
             Map.entry("engine", 0),
             Map.entry("anchor", 1),
             Map.entry("command", 2),
@@ -19,6 +22,8 @@ final class CsvCodes {
             Map.entry("sailing", 8),
             Map.entry("pushing", 12),
             Map.entry("towing", 11),
+            Map.entry("under way", 0),
+            Map.entry("underway", 0),
             Map.entry("unknown value", AisValues.UNDEFINED_STATUS),
             Map.entry("defined", AisValues.UNDEFINED_STATUS));
 
@@ -42,6 +47,16 @@ final class CsvCodes {
             Map.entry("other", 90));
 
     private CsvCodes() {}
+
+    /** By the Danish export's type of mobile. */
+    static Emergency beacon(String stationType) {
+        return switch (stationType) {
+            case "Search and Rescue Transponder" -> Emergency.SART;
+            case "Man Overboard Device" -> Emergency.MAN_OVERBOARD;
+            case "Emergency PIRB" -> Emergency.EPIRB;
+            default -> Emergency.NONE;
+        };
+    }
 
     static int status(String text) {
         return code(text, STATUSES, AisValues.NO_STATUS);

@@ -1,65 +1,140 @@
 package harborwatch.feeds.ais;
 
+import static harborwatch.feeds.ais.CsvUnit.DEGREES;
+import static harborwatch.feeds.ais.CsvUnit.KNOTS;
+import static harborwatch.feeds.ais.CsvUnit.METRES;
+import static harborwatch.feeds.ais.CsvUnit.NONE;
+
 import harborwatch.feeds.text.Fields;
+import harborwatch.model.FormatException;
+import java.time.DateTimeException;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Which field of an AIS export holds what, as its header row says. */
 final class CsvColumns {
-    /** Each with its usual headings, best first, in lower case and without punctuation or a unit in brackets. */
+    /** Each with its usual names, best first, in lower case and without punctuation. A unit may follow the name. */
     enum Column {
-        LAT("lat latitude latdeg latitudedeg latitudedegrees y"),
-        LON("lon longitude long lng londeg longitudedeg longitudedegrees x"),
-        MMSI("mmsi mmsinumber userid ssvid"),
-        TIME("basedatetime timestamp timestamputc datetimeutc datetime msgtime tstamp positiontime dtposutc timeutc"
-                + " time utc epoch unixtime ts t"),
-        DATE("date dateutc day"),
-        SPEED("sog speedoverground speed speedknots speedkn sogknots sogkn speedknotsx10"),
-        COURSE("cog courseoverground course coursedeg cogdeg"),
-        NAME("vesselname shipname name"),
-        CALLSIGN("callsign"),
-        HEADING("heading trueheading hdg"),
-        STATUS("navigationalstatus navigationstatus navstatus navstat status"),
-        SHIP_TYPE("vesseltype shiptype"),
-        LENGTH("length"),
-        BEAM("width beam"),
-        STATION_TYPE("typeofmobile");
+        LAT(DEGREES, "lat latitude y"),
+        LON(DEGREES, "lon longitude long lng x"),
+        MMSI(NONE, "mmsi mmsinumber userid ssvid"),
+        TIME(NONE, "basedatetime timestamp datetime msgtime tstamp positiontime dtpos time utc epoch unixtime ts t"),
+        DATE(NONE, "date day"),
+        SPEED(KNOTS, "sog speedoverground groundspeed speed spd velocity"),
+        COURSE(DEGREES, "cog courseoverground course crs"),
+        NAME(NONE, "vesselname shipname name"),
+        CALLSIGN(NONE, "callsign"),
+        HEADING(DEGREES, "heading trueheading hdg"),
+        ALTITUDE(METRES, "altitude alt"),
+        STATUS(NONE, "navigationalstatus navigationstatus navstatus navstat status"),
+        SHIP_TYPE(NONE, "vesseltype shiptype"),
+        LENGTH(METRES, "length loa"),
+        BEAM(METRES, "width beam breadth"),
+        TO_BOW(METRES, "tobow dimbow dimensiontobow dima sizea a"),
+        TO_STERN(METRES, "tostern dimstern dimensiontostern dimb sizeb b"),
+        TO_PORT(METRES, "toport dimport dimensiontoport dimc sizec c"),
+        TO_STARBOARD(METRES, "tostarboard dimstarboard dimensiontostarboard dimd sized d"),
+        STATION_TYPE(NONE, "typeofmobile"),
+        MESSAGE_TYPE(NONE, "messagetype msgtype");
 
-        private final String headings;
+        private final CsvUnit unit;
+        private final String names;
 
-        Column(String headings) {
-            this.headings = headings;
+        Column(CsvUnit unit, String names) {
+            this.unit = unit;
+            this.names = names;
         }
     }
 
     private static final char[] SEPARATORS = {',', ';', '\t', '|'};
-    private static final Pattern UNIT = Pattern.compile("[(\\[][^(\\[]*+");
+    private static final Pattern BRACKETS = Pattern.compile("[(\\[].*");
     private static final Pattern PUNCTUATION = Pattern.compile("[^a-z0-9]");
+    private static final Pattern OWNER = Pattern.compile("^(ais|vessel|ship|gps|position|properties|reported)");
+    private static final Pattern TIME_UNIT =
+            Pattern.compile("(iso|iso8601|unix|epoch)?(s|sec|seconds|ms|millis|us|ns)?(utc|gmt|z|local)?");
+    private static final Pattern ZONE = Pattern.compile(
+            "(?<![A-Za-z])(?:(?i:UTC|GMT) ?([-+]\\d\\d?(?::?\\d\\d)?)?|[A-Z][a-z]+/[A-Za-z_]+)(?![A-Za-z])");
+    private static final Pattern LOCAL = Pattern.compile("(?i:local)|\\b[A-Z]{1,3}[SDE]T\\b");
 
     private final int[] fieldOf = new int[Column.values().length];
+    private final double[] factorOf = new double[Column.values().length];
     private final List<String> headings;
     private final char separator;
 
     private CsvColumns(Fields header, char separator) {
-        String[] texts = new String[header.count()];
-        Arrays.setAll(texts, field -> header.text(field).toLowerCase(Locale.ROOT));
-        this.headings = List.of(texts);
+        this.headings =
+                IntStream.range(0, header.count()).mapToObj(header::text).toList();
         this.separator = separator;
-        List<String> plain = headings.stream()
-                .map(text ->
-                        PUNCTUATION.matcher(UNIT.matcher(text).replaceAll("")).replaceAll(""))
+        List<String> names = headings.stream()
+                .map(text -> plain(BRACKETS.matcher(text).replaceAll("")))
                 .toList();
+        Arrays.fill(fieldOf, -1);
         for (Column column : Column.values()) {
-            fieldOf[column.ordinal()] = Arrays.stream(column.headings.split(" "))
-                    .mapToInt(plain::indexOf)
-                    .filter(field -> field >= 0)
-                    .findFirst()
-                    .orElse(-1);
+            find(column, names);
+            if (!has(column)) {
+                find(
+                        column,
+                        names.stream()
+                                .map(name -> OWNER.matcher(name).replaceAll(""))
+                                .toList());
+            }
+            // Most lines that are tried are no header.
+            if (!has(Column.LAT)) {
+                return;
+            }
         }
+    }
+
+    /** Takes the best heading whose unit is known, or else one with brackets that are not understood. */
+    private void find(Column column, List<String> names) {
+        List<String> usual = List.of(column.names.split(" "));
+        for (String name : usual) {
+            for (int field = 0; field < names.size(); field++) {
+                if (!names.get(field).startsWith(name)) {
+                    continue;
+                }
+                String suffix = names.get(field).substring(name.length());
+                boolean fits = (column == Column.TIME || column == Column.DATE)
+                        ? suffix.isEmpty()
+                                || (name.length() > 2
+                                        && TIME_UNIT.matcher(suffix).matches())
+                        : suffix.isEmpty() || (name.length() > 1 && !Double.isNaN(column.unit.factor(suffix)));
+                if (fits) {
+                    Matcher brackets = BRACKETS.matcher(headings.get(field));
+                    String remark = brackets.find() ? plain(brackets.group()) : "";
+                    double factor = column.unit == NONE
+                            ? 1
+                            : column.unit.factor(usual.contains(remark) || !suffix.isEmpty() ? suffix : remark);
+                    if (!has(column) || !Double.isNaN(factor)) {
+                        fieldOf[column.ordinal()] = field;
+                        factorOf[column.ordinal()] = factor;
+                    }
+                    if (!Double.isNaN(factor)) {
+                        return;
+                    }
+                }
+            }
+        }
+        // A position that is not in degrees shows itself by being off the Earth.
+        if (column == Column.LAT || column == Column.LON) {
+            factorOf[column.ordinal()] = 1;
+        }
+    }
+
+    private static String plain(String text) {
+        return PUNCTUATION
+                .matcher(text.toLowerCase(Locale.ROOT).replace('×', 'x').replace('*', 'x'))
+                .replaceAll("");
     }
 
     /** Null unless the line names a latitude and a longitude. */
@@ -100,15 +175,58 @@ final class CsvColumns {
                         .anyMatch(column -> field(column) >= fields - 1);
     }
 
-    /** What the speed column's values are multiplied by to give knots. */
-    double knotsPerUnit() {
-        String heading = has(Column.SPEED) ? headings.get(field(Column.SPEED)) : "";
-        if (heading.contains("x10")) {
-            return 0.1;
+    /** What the column's values are multiplied by to give degrees, knots or metres; NaN if its unit is not known. */
+    double factor(Column column) {
+        return factorOf[column.ordinal()];
+    }
+
+    String heading(Column column) {
+        return has(column) ? headings.get(field(column)) : "";
+    }
+
+    boolean hasOutline() {
+        return has(Column.TO_BOW) && has(Column.TO_STERN) && has(Column.TO_PORT) && has(Column.TO_STARBOARD);
+    }
+
+    /** The zone that the heading of the time names, as in "Time (UTC+2)". */
+    @Nullable
+    ZoneId zone() {
+        Matcher zone = ZONE.matcher(heading(Column.TIME) + " " + heading(Column.DATE));
+        if (!zone.find()) {
+            return null;
         }
-        if (heading.contains("km")) {
-            return 1 / 1.852;
+        if (zone.group().contains("/")) {
+            return ZoneId.getAvailableZoneIds().contains(zone.group()) ? ZoneId.of(zone.group()) : null;
         }
-        return heading.contains("m/s") ? 3.6 / 1.852 : 1;
+        try {
+            return zone.group(1) == null
+                    ? ZoneOffset.UTC
+                    : ZoneOffset.of(zone.group(1).replaceFirst("(?<=[-+])(?=\\d:)", "0"));
+        } catch (DateTimeException e) {
+            throw new FormatException("the header's time zone " + zone.group() + " does not exist");
+        }
+    }
+
+    boolean saysLocalTime() {
+        return LOCAL.matcher(heading(Column.TIME).replace('_', ' ')).find();
+    }
+
+    /** The headings that seem to be of a value that is wanted, but whose name or unit is not understood. */
+    List<String> notUnderstood() {
+        List<String> unread = new ArrayList<>();
+        for (Column column : Column.values()) {
+            if (has(column) && Double.isNaN(factor(column))) {
+                unread.add(heading(column));
+            } else if (!has(column)
+                    && EnumSet.of(Column.SPEED, Column.COURSE, Column.HEADING).contains(column)) {
+                var like = Pattern.compile(column.names.replace(' ', '|'));
+                IntStream.range(0, headings.size())
+                        .filter(field -> Arrays.stream(fieldOf).noneMatch(used -> used == field))
+                        .mapToObj(headings::get)
+                        .filter(heading -> like.matcher(plain(heading)).find())
+                        .forEach(unread::add);
+            }
+        }
+        return unread;
     }
 }

@@ -24,6 +24,10 @@ final class Flags {
 
     private static final long WRONG_ALTITUDES = codes(12, 18);
     private static final int FIRST_OBSTACLE = 22;
+    // Parts of I062/380 and I062/340.
+    private static final int STATUS_PART = 10;
+    private static final int EMITTER_PART = 20;
+    private static final int MEASURED_SQUAWK_PART = 4;
 
     private Flags() {}
 
@@ -44,7 +48,7 @@ final class Flags {
 
     static Emergency emergency(DataRecord record) {
         return switch (record.category()) {
-            case CAT010 -> ofSquawk(record, 60);
+            case CAT010 -> worst(ofSquawk(record, 60), 0, record.hasFlag(310, 0, 0x80)); // TRB
             case CAT021 -> {
                 int status = record.octet(200, 0);
                 boolean alert = (status & 0x20) != 0 || (status & 3) == 1;
@@ -52,8 +56,26 @@ final class Flags {
             }
             case CAT034 -> Emergency.NONE;
             case CAT048 -> worst(ofSquawk(record, 70), 0, record.hasFlag(20, 1, 0x10));
-            case CAT062 -> worst(ofSquawk(record, 60), record.octet(80, 4) >> 3 & 7, record.hasFlag(80, 2, 0x10));
+            case CAT062 -> emergencyOfSystemTrack(record);
         };
+    }
+
+    /** The emitter category of an ADS-B report or a system track, or 0. */
+    static int emitter(DataRecord record) {
+        if (record.category() == Category.CAT021) {
+            return record.octet(20, 0);
+        }
+        int at = record.offsetOfPart(380, EMITTER_PART);
+        return at < 0 ? 0 : record.unsigned(380, at, 1);
+    }
+
+    /** Besides the tracker's own verdict, a record may hold the last squawk and the status that the aircraft sent. */
+    private static Emergency emergencyOfSystemTrack(DataRecord record) {
+        int measuredAt = record.has(60) ? -1 : record.offsetOfPart(340, MEASURED_SQUAWK_PART);
+        Emergency bySquawk = measuredAt < 0 ? ofSquawk(record, 60) : ofSquawk(record.unsigned(340, measuredAt, 2));
+        int statusAt = record.offsetOfPart(380, STATUS_PART);
+        Emergency stated = worst(bySquawk, statusAt < 0 ? 0 : record.unsigned(380, statusAt + 1, 1) & 7, false);
+        return worst(stated, record.octet(80, 4) >> 3 & 7, record.hasFlag(80, 2, 0x10));
     }
 
     private static @Nullable Skip ofSurfaceReport(DataRecord record) {
@@ -73,7 +95,7 @@ final class Flags {
         if ((record.octet(40, 1) & 0x06) == 0x02 || record.hasFlag(40, 2, 0x7e)) { // CL; LLC, IPC, NOGO, CPR, LDPJ, RCF
             return FAILED_CHECK;
         }
-        return record.octet(20, 0) >= FIRST_OBSTACLE ? NO_CRAFT : null;
+        return emitter(record) >= FIRST_OBSTACLE ? NO_CRAFT : null;
     }
 
     private static @Nullable Skip ofPlot(DataRecord record) {
@@ -98,14 +120,19 @@ final class Flags {
         if (record.hasFlag(80, 4, 0x04)) { // PFT
             return FALSE_TARGET;
         }
+        if (emitter(record) >= FIRST_OBSTACLE) {
+            return NO_CRAFT;
+        }
         return record.hasFlag(80, 3, 0x80) || record.hasFlag(80, 4, 0x02) ? EXTRAPOLATED : null; // CST; FPLT
     }
 
-    /** A code that is garbled or not validated raises no alarm. */
     private static Emergency ofSquawk(DataRecord record, int item) {
-        return record.has(item) && !record.hasFlag(item, 0, 0xc0)
-                ? Emergency.ofSquawk(record.unsigned(item, 0, 2) & 0xfff)
-                : Emergency.NONE;
+        return record.has(item) ? ofSquawk(record.unsigned(item, 0, 2)) : Emergency.NONE;
+    }
+
+    /** A code that is garbled or not validated raises no alarm. */
+    private static Emergency ofSquawk(int field) {
+        return (field & 0xc000) == 0 ? Emergency.ofSquawk(field & 0xfff) : Emergency.NONE;
     }
 
     private static Emergency worst(Emergency bySquawk, int status, boolean alert) {

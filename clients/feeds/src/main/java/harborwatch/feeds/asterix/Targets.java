@@ -24,7 +24,9 @@ final class Targets {
     private static final double MAX_RANGE_ERROR_M = 60;
     private static final double AZIMUTH_ERROR_RAD = Math.toRadians(0.12);
     private static final float SURFACE_ERROR_M = 15;
-    private static final double METRES_PER_DEGREE = 111_200;
+    /** Trackers of ships give them an altitude too. */
+    private static final float HIGHEST_SHIP_M = 100;
+
     private static final double DEGREES_26 = 180.0 / (1 << 25);
     private static final int ANONYMOUS_ADDRESS = 3;
     private static final float SYSTEM_TRACK_ERROR_M = 100;
@@ -63,7 +65,7 @@ final class Targets {
         Position position = !polar && record.hasFlag(170, 1, 0x10)
                 ? frame.unproject(east, north)
                 : frame.locate(range, azimuth, Float.isNaN(height) ? 0 : height);
-        boolean transponder = record.has(70) || record.has(90) || record.has(220);
+        boolean transponder = record.has(70) || record.has(90) || record.has(220) || record.hasFlag(20, 0, 0xc0);
         Kind kind = transponder ? Kind.AIRCRAFT : Kind.UNKNOWN;
         int row = out.begin(radar.sensor, timeMs, position.lat(), position.lon(), kind, place);
         if (row < 0) {
@@ -105,7 +107,9 @@ final class Targets {
         } else {
             position = frame.unproject(record.signed(42, 0, 2), record.signed(42, 2, 2));
         }
-        int row = out.begin(radar.sensor, timeMs, position.lat(), position.lon(), Kind.UNKNOWN, place);
+        // TOT is odd for an aircraft and for a helicopter.
+        Kind kind = record.hasFlag(20, 1, 0x02) ? Kind.AIRCRAFT : Kind.UNKNOWN;
+        int row = out.begin(radar.sensor, timeMs, position.lat(), position.lon(), kind, place);
         if (row >= 0) {
             int quarterMetres = record.has(500) ? Math.max(record.unsigned(500, 0, 1), record.unsigned(500, 1, 1)) : 0;
             batch.errM[row] = quarterMetres > 0 ? quarterMetres / 4f : SURFACE_ERROR_M;
@@ -125,11 +129,7 @@ final class Targets {
         }
         Position position =
                 record.has(131) ? position(record, 131, 4, 180.0 / (1 << 30)) : position(record, 130, 3, DEGREES_24);
-        Kind kind = switch (record.octet(20, 0)) {
-            case 13 -> Kind.DRONE;
-            case 20, 21 -> Kind.UNKNOWN; // Vehicles.
-            default -> Kind.AIRCRAFT;
-        };
+        Kind kind = kindOfEmitter(record, Kind.AIRCRAFT);
         int row = out.begin(station.sensor, timeMs, position.lat(), position.lon(), kind, place);
         if (row < 0) {
             return;
@@ -159,9 +159,10 @@ final class Targets {
             out.skip(record.has(100) ? tracker.siteUnknown : NO_POSITION, place);
             return;
         }
-        float altitude = altitude(record, 136, 130);
+        float altitude = systemAltitude(record);
         int address = record.offsetOfPart(380, 0);
-        Kind kind = address >= 0 || record.has(60) || !Float.isNaN(altitude) ? Kind.AIRCRAFT : Kind.UNKNOWN;
+        boolean flies = address >= 0 || record.has(60) || record.has(136) || altitude > HIGHEST_SHIP_M;
+        Kind kind = kindOfEmitter(record, flies ? Kind.AIRCRAFT : Kind.UNKNOWN);
         int row = out.begin(tracker.sensor, timeMs, position.lat(), position.lon(), kind, place);
         if (row < 0) {
             return;
@@ -186,6 +187,26 @@ final class Targets {
         out.commit(place);
     }
 
+    private static Kind kindOfEmitter(DataRecord record, Kind otherwise) {
+        return switch (Flags.emitter(record)) {
+            case 13 -> Kind.DRONE;
+            case 20, 21 -> Kind.UNKNOWN; // Vehicles.
+            default -> otherwise;
+        };
+    }
+
+    /** A tracker with no measured height takes one from its coverage, from the speed or from a default, and says so. */
+    private static float systemAltitude(DataRecord record) {
+        int source = record.octet(80, 0) >> 2 & 7;
+        boolean guessed = source >= 4 && source <= 6;
+        if (record.has(136) || (record.has(130) && !guessed)) {
+            return altitude(record, 136, 130);
+        }
+        return record.has(135)
+                ? (float) ((record.unsigned(135, 0, 2) << 17 >> 17) * QUARTER_FLIGHT_LEVEL_M)
+                : Float.NaN;
+    }
+
     /** By NACp, or by NUCp for an old transponder, whose categories count about one lower. */
     private static float adsbErrorM(DataRecord record) {
         if (!record.has(90)) {
@@ -207,7 +228,8 @@ final class Targets {
         }
         double east = record.unsigned(500, inDegrees + 2, 2) * Math.cos(Math.toRadians(position.lat()));
         return Math.max(
-                1, Math.round(Math.max(record.unsigned(500, inDegrees, 2), east) * DEGREES_26 * METRES_PER_DEGREE));
+                1,
+                Math.round(Math.max(record.unsigned(500, inDegrees, 2), east) * DEGREES_26 * Units.DEGREE_OF_LATITUDE));
     }
 
     private static String systemCallsign(DataRecord record) {

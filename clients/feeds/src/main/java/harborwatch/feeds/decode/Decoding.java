@@ -22,7 +22,7 @@ public final class Decoding {
 
     private static final int BATCH_ROWS = 2048;
     private static final int MAX_SENSORS = 4096;
-    private static final int MAX_SOURCE_LENGTH = 40;
+    private static final int MAX_SOURCE_LENGTH = 48;
     private static final Skip OFF_EARTH = Skip.damaged("the position is not on Earth");
     private static final Skip NO_FIX = Skip.noPosition("no position fix (0, 0)");
     private static final Skip INVALID = Skip.damaged("a value is out of range");
@@ -35,6 +35,10 @@ public final class Decoding {
         private Sensor(String name) {
             this.name = name;
         }
+
+        public String name() {
+            return name;
+        }
     }
 
     private final DecodeOptions options;
@@ -44,6 +48,7 @@ public final class Decoding {
     private final Map<String, Sensor> sensors = new HashMap<>();
     private final Set<String> assumptions = new HashSet<>();
     private long arrivalMs = NO_TIME;
+    private String link = "";
 
     /** {@code assumedDate} is the best guess at the day of a recording that has no dates. */
     public Decoding(DecodeOptions options, LocalDate assumedDate, Sink sink) {
@@ -63,6 +68,15 @@ public final class Decoding {
 
     public void setArrival(long timeMs) {
         arrivalMs = timeMs;
+    }
+
+    /** Who sent the bytes now being read, as in "10.0.0.7:14550"; empty for a file. */
+    public String link() {
+        return link;
+    }
+
+    public void setLink(String sender) {
+        link = sender;
     }
 
     /** The midnight before a recording that has no dates. {@code lack} tells the user why it is needed. */

@@ -13,6 +13,8 @@ public record Skip(Cause cause, String reason) {
     /** The source itself says that the object does not exist. */
     public static final Skip NOT_REAL = noPosition("a simulated, test or field monitor target");
 
+    public static final Skip OBSTACLE = noPosition("a mast or another obstacle that announces itself");
+
     public static Skip noPosition(String reason) {
         return new Skip(Cause.NO_POSITION, reason);
     }

@@ -38,6 +38,16 @@ public final class Transponders {
         };
     }
 
+    /** For a squawk whose four digits are given as a decimal number. */
+    public static Emergency emergencyOfDigits(int digits) {
+        return switch (digits) {
+            case 7500 -> Emergency.SQUAWK_7500;
+            case 7600 -> Emergency.SQUAWK_7600;
+            case 7700 -> Emergency.SQUAWK_7700;
+            default -> Emergency.NONE;
+        };
+    }
+
     /** The first if it is an emergency, or else the second. */
     public static Emergency either(Emergency first, Emergency second) {
         return first == Emergency.NONE ? second : first;

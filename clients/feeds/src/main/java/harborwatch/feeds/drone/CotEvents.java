@@ -1,34 +1,33 @@
 package harborwatch.feeds.drone;
 
 import static harborwatch.feeds.decode.Decoding.NO_TIME;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.aalto.stax.InputFactoryImpl;
 import harborwatch.feeds.decode.Decoding;
 import harborwatch.feeds.decode.Decoding.Sensor;
 import harborwatch.feeds.decode.Recent;
 import harborwatch.feeds.decode.Skip;
-import harborwatch.feeds.text.Ascii;
+import harborwatch.feeds.decode.Transponders;
+import harborwatch.feeds.decode.Units;
+import harborwatch.feeds.drone.CotParser.Event;
 import harborwatch.feeds.text.Timestamps;
+import harborwatch.model.Condition;
 import harborwatch.model.CotIds;
-import harborwatch.model.Identity;
+import harborwatch.model.Emergency;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Supplier;
-import javax.xml.stream.XMLInputFactory;
-import javax.xml.stream.XMLStreamConstants;
 import javax.xml.stream.XMLStreamException;
-import javax.xml.stream.XMLStreamReader;
-import org.codehaus.stax2.XMLInputFactory2;
-import org.codehaus.stax2.io.Stax2ByteArraySource;
 
-/** What one Cursor-on-Target event says. */
+/** Turns Cursor-on-Target events into observations, and joins alerts to their senders. */
 final class CotEvents {
-    /** Senders write 9999999 for a value that they do not know. */
-    private static final double UNKNOWN_FROM = 999_999;
+    private static final String GEOFENCE_TYPE = "b-a-g";
+    private static final String ALERT_SUFFIX = "-9-1-1";
+    /** An alert stands until it is cancelled. In case that is lost, it ends this long after it was last current. */
+    private static final long ALERT_LIFE_MS = 10 * Units.MINUTE;
+    /** Times that differ by more than this were written in different zones. */
+    private static final long ZONE_FAULT_MS = 25 * Units.MINUTE;
 
     private static final Skip BAD_XML = Skip.damaged("the event is not well-formed XML");
     private static final Skip INCOMPLETE = Skip.damaged("the event lacks a uid, a time or a point");
@@ -37,117 +36,111 @@ final class CotEvents {
 
     private static final Skip NOT_CURRENT = Skip.noPosition("an event that is stale already, or starts in the future");
 
-    private static final class Event {
-        String uid = "";
-        String type = "";
-        String callsign = "";
-        boolean simulated;
-        long timeMs = NO_TIME;
-        long startMs = NO_TIME;
-        long staleMs = NO_TIME;
-        double lat = Double.NaN;
-        double lon = Double.NaN;
-        double height = Double.NaN;
-        double error = Double.NaN;
-        double heightError = Double.NaN;
-        double speed = Double.NaN;
-        double course = Double.NaN;
-    }
+    private static final Skip PREDICTED = Skip.noPosition("a position that its source only extrapolated");
+    private static final Skip ALERT_ONLY = Skip.noPosition("an alert without a new position, or its cancellation");
 
-    private record Start(long startMs, double lat, double lon) {}
+    /** {@code movedMs} is when it last gave a new position. */
+    private record Alert(long untilMs, double lat, double lon, long movedMs) {}
 
     private final Decoding out;
     private final Supplier<String> place;
     private final Sensor sensor;
-    private final Timestamps timestamps;
-    private final Map<Long, Start> previous = new Recent<>(50_000);
-    private final XMLInputFactory2 xml = new InputFactoryImpl();
+    private final CotParser parser;
+    private final Map<String, Event> previous = new Recent<>(50_000);
+    private final Map<String, Alert> alerts = new Recent<>(10_000);
+    private final Map<String, String> senderOfAlert = new Recent<>(10_000);
 
     CotEvents(Decoding out, Supplier<String> place) {
         this.out = out;
         this.place = place;
         this.sensor = out.sensor("cot", "");
-        this.timestamps = new Timestamps(out, place);
-        xml.setProperty(XMLInputFactory.SUPPORT_DTD, false);
-        xml.setProperty(XMLInputFactory.IS_SUPPORTING_EXTERNAL_ENTITIES, false);
-        // Lazy parsing would report damage through unchecked exceptions.
-        xml.setProperty(XMLInputFactory2.P_LAZY_PARSING, false);
+        this.parser = new CotParser(new Timestamps(out, place));
     }
 
     void decode(byte[] bytes, int from, int length) {
         Event event;
         try {
-            event = parse(xml.createXMLStreamReader(new Stax2ByteArraySource(bytes, from, length)));
+            event = parser.parse(bytes, from, length);
         } catch (XMLStreamException e) {
             out.skip(BAD_XML, place);
             return;
         }
-        if (!event.type.startsWith("a-")) {
+        boolean isObject = event.type.startsWith("a-");
+        boolean isAlert = (event.alerts || event.cancels) && !event.type.startsWith(GEOFENCE_TYPE);
+        if (!isObject && !isAlert) {
             out.skip(NOT_AN_OBJECT, place);
         } else if (event.uid.startsWith(CotIds.OWN_UID_PREFIX)) {
             out.skip(OUR_OWN, place);
-        } else if (event.uid.isEmpty() || event.timeMs == NO_TIME || Double.isNaN(event.lat + event.lon)) {
+        } else if (event.uid.isEmpty()
+                || event.timeMs == NO_TIME
+                || (isObject && Double.isNaN(event.lat + event.lon))) {
             out.skip(INCOMPLETE, place);
         } else if (event.simulated) {
             out.skip(Skip.NOT_REAL, place);
-        } else if (event.startMs > event.timeMs + Verdict.FUTURE_AFTER_MS
-                || (event.staleMs != NO_TIME && event.staleMs < event.timeMs)) {
-            out.skip(NOT_CURRENT, place);
+        } else if (isObject) {
+            onObject(event);
         } else {
-            report(event);
+            onAlert(event);
         }
     }
 
-    private Event parse(XMLStreamReader reader) throws XMLStreamException {
-        var event = new Event();
-        try {
-            while (reader.hasNext()) {
-                if (reader.next() == XMLStreamConstants.START_ELEMENT) {
-                    readElement(reader, event);
-                }
-            }
-        } finally {
-            reader.close();
+    private void onObject(Event event) {
+        event.positionMs = timeOfPosition(event);
+        if (event.cancels) {
+            alerts.remove(event.uid);
         }
-        return event;
+        if (event.positionMs == NO_TIME || event.how.startsWith("m-p")) {
+            out.skip(event.positionMs == NO_TIME ? NOT_CURRENT : PREDICTED, place);
+            return;
+        }
+        previous.put(event.uid, event);
+        Alert alert = alerts.get(event.uid);
+        report(event, (event.alerts && !event.cancels) || (alert != null && event.timeMs <= alert.untilMs));
     }
 
-    private void readElement(XMLStreamReader element, Event event) {
-        switch (element.getLocalName()) {
-            case "event" -> {
-                event.uid = text(element, "uid");
-                event.type = text(element, "type");
-                event.simulated = text(element, "opex").startsWith("s")
-                        || text(element, "how").startsWith("m-s");
-                event.timeMs = time(element, "time");
-                event.startMs = time(element, "start");
-                event.staleMs = time(element, "stale");
-            }
-            case "point" -> {
-                event.lat = number(element, "lat");
-                event.lon = number(element, "lon");
-                event.height = number(element, "hae");
-                event.error = number(element, "ce");
-                event.heightError = number(element, "le");
-            }
-            case "track" -> {
-                event.speed = number(element, "speed");
-                event.course = number(element, "course");
-            }
-            case "contact" -> event.callsign = text(element, "callsign");
-            default -> {}
+    /** An alert is an event of its own, which names its sender. The sender's later events say nothing of it. */
+    private void onAlert(Event event) {
+        String byUid = event.uid.endsWith(ALERT_SUFFIX)
+                ? event.uid.substring(0, event.uid.length() - ALERT_SUFFIX.length())
+                : event.uid;
+        String sender = event.linkedUid.isEmpty() ? senderOfAlert.getOrDefault(event.uid, byUid) : event.linkedUid;
+        Alert before = alerts.remove(sender);
+        if (event.cancels || sender.startsWith(CotIds.OWN_UID_PREFIX)) {
+            out.skip(ALERT_ONLY, place);
+            return;
+        }
+        boolean moved = before == null || before.lat != event.lat || before.lon != event.lon;
+        long untilMs = Math.max(event.timeMs, event.staleMs) + ALERT_LIFE_MS;
+        var alert = new Alert(untilMs, event.lat, event.lon, (before == null || moved) ? event.timeMs : before.movedMs);
+        alerts.put(sender, alert);
+        senderOfAlert.put(event.uid, sender);
+        Event own = previous.get(sender);
+        boolean hasPosition = Math.abs(event.lat) + Math.abs(event.lon) > 0;
+        // A server repeats an alert with its first position, which the sender may have left since.
+        if (hasPosition && (own == null || moved || own.timeMs <= alert.movedMs)) {
+            event.uid = sender;
+            event.type = own == null ? event.linkedType : own.type;
+            event.callsign = own == null ? event.callsign.replaceFirst("-Alert$", "") : "";
+            event.positionMs = event.timeMs;
+            report(event, true);
+        } else if (own != null && before == null) {
+            report(own, true);
+        } else {
+            out.skip(ALERT_ONLY, place);
         }
     }
 
-    private void report(Event event) {
+    private void report(Event event, boolean inDistress) {
         Kind kind = CotIds.kindOf(event.type);
-        int row = out.begin(sensor, timeOfPosition(event), event.lat, event.lon, kind, place);
+        int row = out.begin(sensor, event.positionMs, event.lat, event.lon, kind, place);
         if (row < 0) {
             return;
         }
         Observations batch = out.batch();
         String identity = CotIds.identityOf(event.uid, kind);
+        Emergency emergency = Transponders.either(event.emergency, inDistress ? Emergency.DISTRESS : Emergency.NONE);
         batch.setIdentity(row, identity);
+        batch.condition[row] = Condition.withBeacon(Condition.with(Condition.NONE, emergency), batch.identity[row]);
         batch.errM[row] = event.error > 0 ? (float) event.error : Float.NaN;
         batch.altM[row] = (float) event.height;
         batch.errAltM[row] =
@@ -162,28 +155,31 @@ final class CotEvents {
     /**
      * An event's time is when it was made, and its start is when its position held. But some senders keep one start for
      * an object's whole life, which shows when it comes again with a new position, or for something that stands still.
+     * {@link Decoding#NO_TIME} for an event that is not current.
      */
     private long timeOfPosition(Event event) {
-        Start before = previous.put(Identity.keyOf(event.uid), new Start(event.startMs, event.lat, event.lon));
+        boolean hasSpan = event.startMs != NO_TIME && event.staleMs != NO_TIME;
+        boolean measured = event.how.startsWith("m-");
+        if (event.staleMs != NO_TIME && event.staleMs < event.timeMs) {
+            boolean zoneFault = measured && hasSpan && event.timeMs - event.staleMs > ZONE_FAULT_MS;
+            return zoneFault && event.startMs < event.staleMs ? despiteFault(event.startMs, "start") : NO_TIME;
+        }
+        if (event.startMs > event.timeMs + Verdict.FUTURE_AFTER_MS) {
+            // A person may plan ahead, but nothing is measured ahead, or starts after it ends.
+            return measured || (hasSpan && event.startMs > event.staleMs)
+                    ? despiteFault(event.timeMs, "time")
+                    : NO_TIME;
+        }
+        Event before = previous.get(event.uid);
         boolean keepsStart = before != null
                 && before.startMs == event.startMs
                 && (before.lat != event.lat || before.lon != event.lon || !(event.speed > 0));
         return event.startMs == NO_TIME || keepsStart ? event.timeMs : Math.min(event.startMs, event.timeMs);
     }
 
-    private long time(XMLStreamReader element, String attribute) {
-        byte[] time = text(element, attribute).getBytes(UTF_8);
-        return timestamps.parse(time, 0, time.length);
-    }
-
-    private static String text(XMLStreamReader element, String attribute) {
-        return Objects.requireNonNullElse(element.getAttributeValue(null, attribute), "")
-                .strip();
-    }
-
-    private static double number(XMLStreamReader element, String attribute) {
-        byte[] text = text(element, attribute).getBytes(UTF_8);
-        double value = Ascii.decimal(text, 0, text.length);
-        return Math.abs(value) < UNKNOWN_FROM ? value : Double.NaN;
+    private long despiteFault(long timeMs, String attribute) {
+        out.assume("some CoT events' time, start and stale contradict each other, so they are dated by their "
+                + attribute + "; check the sender's time zone");
+        return timeMs;
     }
 }

@@ -1,5 +1,6 @@
 package harborwatch.feeds.live;
 
+import harborwatch.feeds.Datagrams;
 import harborwatch.feeds.Format;
 import harborwatch.feeds.decode.DecodeOptions;
 import harborwatch.feeds.live.Feed.Input;
@@ -30,12 +31,14 @@ public record LiveInputs(@Nullable Format format, DecodeOptions options) {
         }
         return feed -> endpoint.forEachConnection((socket, peer) -> {
             socket.setSoTimeout(SILENCE_TIMEOUT_MS);
-            new Receiver(feed, peer, format, options).readStream(socket.getInputStream());
+            new Receiver(feed, peer, format, options)
+                    .readStream(socket.getInputStream(), Datagrams.linkOf((InetSocketAddress)
+                            socket.getRemoteSocketAddress()));
         });
     }
 
     public Input stream(String origin, InputStream in) {
-        return feed -> new Receiver(feed, origin, format, options).readStream(in);
+        return feed -> new Receiver(feed, origin, format, options).readStream(in, "");
     }
 
     private void receiveDatagrams(Feed feed, Endpoint endpoint) throws IOException {

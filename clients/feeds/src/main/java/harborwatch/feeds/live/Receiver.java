@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
+import java.net.InetSocketAddress;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.function.Supplier;
@@ -39,7 +40,9 @@ final class Receiver implements Sink {
         this.decoding = new Decoding(options, LocalDate.ofInstant(feed.clock().instant(), ZoneOffset.UTC), this);
     }
 
-    void readStream(InputStream in) throws IOException {
+    /** {@code link} is as {@link Decoding#link} gives it. */
+    void readStream(InputStream in, String link) throws IOException {
+        decoding.setLink(link);
         var arriving = new FilterInputStream(in) {
             @Override
             public int read(byte[] into, int offset, int length) throws IOException {
@@ -66,7 +69,13 @@ final class Receiver implements Sink {
             socket.receive(packet);
             decoding.setArrival(feed.clock().millis());
             long flow = (long) packet.getAddress().hashCode() << 16 | packet.getPort();
-            datagrams.decode(flow, packet.getData(), 0, packet.getLength(), () -> "from " + packet.getSocketAddress());
+            datagrams.decode(
+                    flow,
+                    () -> (InetSocketAddress) packet.getSocketAddress(),
+                    packet.getData(),
+                    0,
+                    packet.getLength(),
+                    () -> "from " + packet.getSocketAddress());
             decoding.flush();
         }
     }

@@ -35,6 +35,11 @@ public final class Ascii {
         return true;
     }
 
+    /** Text in a field of fixed length, up to its first zero byte. */
+    public static String padded(byte[] bytes, int from, int length) {
+        return new String(bytes, from, find(bytes, from, from + length, '\0') - from, UTF_8);
+    }
+
     public static boolean isDigit(int character) {
         return character >= '0' && character <= '9';
     }

@@ -27,9 +27,9 @@ public final class Timestamps {
     private static final long SPREADSHEET_EPOCH_DAY = LocalDate.of(1899, 12, 30).toEpochDay();
     private static final Month[] MONTHS = Month.values();
 
-    private final Decoding context;
     private final Supplier<String> place;
     private @Nullable DateOrder order;
+    private @Nullable ZoneId zone;
 
     // The parts of the text being read. A number's mark is the character before it.
     private final long[] values = new long[MAX_NUMBERS];
@@ -41,7 +41,7 @@ public final class Timestamps {
     private boolean zoned;
 
     public Timestamps(Decoding context, Supplier<String> place) {
-        this.context = context;
+        this.zone = context.options().zone();
         this.place = place;
         this.order = context.options().dateOrder();
     }
@@ -49,6 +49,11 @@ public final class Timestamps {
     /** Sets the order that the format is known to use, unless the user gave one. */
     public void expect(DateOrder usual) {
         order = order == null ? usual : order;
+    }
+
+    /** Sets the zone of times that name none; null is UTC. */
+    public void setZone(@Nullable ZoneId stated) {
+        zone = stated;
     }
 
     /**
@@ -63,7 +68,6 @@ public final class Timestamps {
 
     /** Corrects a time that was read as UTC. */
     long fromUsersZone(long time) {
-        ZoneId zone = context.options().zone();
         if (zone == null) {
             return time;
         }

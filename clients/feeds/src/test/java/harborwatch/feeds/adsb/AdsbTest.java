@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import harborwatch.feeds.Heard;
 import harborwatch.feeds.decode.DecodeOptions;
+import harborwatch.model.Emergency;
 import harborwatch.model.Name;
 import java.time.ZoneId;
 import java.util.Map;
@@ -80,6 +81,17 @@ final class AdsbTest {
     }
 
     @Test
+    void madeUpAddressesAreAGroundStationsAndMayHoldTheSquawk() {
+        Heard heard = Heard.in(message(3, "@FF1234", "12:00:01", POSITION)
+                + message(3, "@FF7700", "12:00:01", POSITION)
+                + message(3, "~2B0001", "12:00:01", POSITION));
+
+        assertThat(heard.identities()).containsExactly("icao:~ff1234", "icao:~ff7700", "icao:~2b0001");
+        assertThat(heard.rows.sensor).startsWith("adsb-mlat", "adsb-mlat", "adsb-mlat");
+        assertThat(heard.emergencies()).containsExactly(Emergency.NONE, Emergency.SQUAWK_7700, Emergency.NONE);
+    }
+
+    @Test
     void aRawFrameWithOneWrongBitIsRefused() {
         Heard heard = Heard.in("1710504000 *8D" + "0".repeat(25) + "1;");
 
@@ -89,7 +101,8 @@ final class AdsbTest {
     private static boolean add(CompactPosition position, long timeMs, int parity, double lat, double lon) {
         int latBits = (int) Math.round(lat / 360 * (60 - parity) * 131_072) & 131_071;
         int lonBits = (int) Math.round(lon / 360 * (zones(lat) - parity) * 131_072) & 131_071;
-        return position.add(timeMs, parity, latBits, lonBits);
+        var frame = new CompactPosition.Frame(timeMs, parity, latBits, lonBits, false);
+        return position.follow(frame) || position.pair(frame, 0, 0);
     }
 
     private static int zones(double lat) {

@@ -43,7 +43,7 @@ final class DecoderPropertiesTest {
         Decoded whole = Decoded.of(recording, null, DecodeOptions.NONE);
 
         assertThat(Format.detect(recording, 4096)).isEqualTo(sample.format);
-        assertThat(missing(fixes, whole.rows)).isEmpty();
+        assertThat(missing(sample, fixes, whole.rows)).isEmpty();
         assertThat(whole.skips.total(Skip.Cause.DAMAGED)).isZero();
         assertThat(trickled.rows.latE7).startsWith(Arrays.copyOf(whole.rows.latE7, whole.rows.size()));
     }
@@ -65,7 +65,7 @@ final class DecoderPropertiesTest {
 
             Decoded decoded = Decoded.of(recording.toByteArray(), sample.format, DecodeOptions.NONE);
 
-            assertThat(missing(fixes, decoded.rows)).as("seed %d", seed).isEmpty();
+            assertThat(missing(sample, fixes, decoded.rows)).as("seed %d", seed).isEmpty();
         }
     }
 
@@ -89,10 +89,11 @@ final class DecoderPropertiesTest {
         }
     }
 
-    /** The fixes that no row has the time and place of. Rows come in the order of the fixes, with few others between. */
-    private static List<Fix> missing(List<Fix> fixes, Observations rows) {
+    /** The fixes that no row has the time and place of. Rows come in the order of the fixes, with few others between, but for
+     * Mode S, whose first positions wait for later frames. */
+    private static List<Fix> missing(Sample sample, List<Fix> fixes, Observations rows) {
         return IntStream.range(0, fixes.size())
-                .filter(index -> IntStream.range(Math.max(0, index - 3), rows.size())
+                .filter(index -> IntStream.range(sample == Sample.MODE_S ? 0 : Math.max(0, index - 3), rows.size())
                         .noneMatch(row -> matches(fixes.get(index), rows, row)))
                 .mapToObj(fixes::get)
                 .toList();

@@ -1,0 +1,131 @@
+package harborwatch.feeds.adsb;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import harborwatch.feeds.Heard;
+import harborwatch.feeds.decode.Bits;
+import harborwatch.feeds.decode.Skip;
+import harborwatch.model.Emergency;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class ModeSDecoderTest {
+    private static final int ADDRESS = 0x4ca001;
+    /** As C1 A1 C2 A2 C4 A4 X B1 D1 B2 D2 B4 D4. */
+    private static final int SQUAWK_7700 = 0b0101010101010;
+
+    @Test
+    void aWrongFrameWithGoodParityPlacesNothingWhereverItFalls() {
+        for (int seed = 0; seed < 500; seed++) {
+            var random = new SplittableRandom(seed);
+            int wrong = random.nextInt(12);
+            int fadesUntil = wrong + random.nextInt(30);
+            var log = new StringBuilder();
+            for (int step = 0; step < 60; step++) {
+                if (step == wrong) {
+                    String frame = position(step, random.nextDouble(-60, 60), random.nextDouble(-180, 180));
+                    log.append(frame.repeat(1 + random.nextInt(2)));
+                } else if (step > fadesUntil || step < wrong || (step - wrong) % 2 == 1) {
+                    log.append(position(step, 54.2, 7.6 + step * 1e-3));
+                }
+            }
+            Heard heard = Heard.in(log.toString());
+
+            assertThat(heard.rows.size()).as("seed %d", seed).isGreaterThan(18);
+            for (int row = 0; row < heard.rows.size(); row++) {
+                assertThat(Math.hypot(heard.lat(row) - 54.2, heard.lon(row) - 7.6))
+                        .as("seed %d", seed)
+                        .isLessThan(0.2);
+            }
+        }
+    }
+
+    @Test
+    void anAircraftThatIsHeardSeldomOrFarFromBeforeIsStillPlaced() {
+        Heard seldom = Heard.in(flight(0, 2, 54.2) + flight(200, 2, 54.3) + flight(400, 2, 54.4));
+        Heard elsewhere = Heard.in(flight(0, 6, 54.2) + flight(6, 6, 51));
+
+        assertThat(seldom.rows.size()).isEqualTo(3);
+        assertThat(elsewhere.rows.size()).isEqualTo(10);
+        assertThat(elsewhere.lat(5)).isCloseTo(51, within(1e-3));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 3", "3, 0", "4, 0", "5, 0"})
+    void anObstacleIsNoCraft(int category, int observations) {
+        Heard heard =
+                Heard.in(line(0, header().append(2, 5).append(category, 3).appendText("MAST", 8)) + flight(0, 4, 54.2));
+
+        assertThat(heard.rows.size()).isEqualTo(observations);
+        assertThat(heard.skipped(Skip.Cause.NO_POSITION))
+                .filteredOn(Skip.OBSTACLE.reason()::equals)
+                .hasSize(3 - observations);
+    }
+
+    @Test
+    void olderTranspondersSignalDistressInOtherMessages() {
+        Bits reply =
+                new Bits().append(21, 5).append(0, 14).append(SQUAWK_7700, 13).append(0, 56);
+        // Leading zeros leave a remainder as it is.
+        Bits padded = new Bits().append(0, 56).append(5, 5).append(0, 14).append(SQUAWK_7700, 13);
+        String shortReply =
+                "1710504002 *%08X%06X;\n".formatted(5 << 27 | SQUAWK_7700, ModeSDecoder.parity(padded) ^ ADDRESS);
+
+        assertThat(after(shortReply)).isEqualTo(Emergency.SQUAWK_7700);
+        assertThat(after(shortReply.replace("*28", "*29"))).isEqualTo(Emergency.NONE);
+        assertThat(after(hex(4, reply.append(ModeSDecoder.parity(reply) ^ ADDRESS, 24))))
+                .isEqualTo(Emergency.SQUAWK_7700);
+        assertThat(after(line(
+                        4,
+                        header().append(23 << 3 | 7, 8).append(SQUAWK_7700, 13).append(0, 35))))
+                .isEqualTo(Emergency.SQUAWK_7700);
+        assertThat(after(line(4, header().append(29, 5).append(1, 51)))).isEqualTo(Emergency.DISTRESS);
+    }
+
+    private static Emergency after(String message) {
+        return Heard.in(flight(0, 4, 54.2) + message + flight(4, 1, 54.2))
+                .emergencies()
+                .getLast();
+    }
+
+    private static String flight(int firstStep, int frames, double lat) {
+        return IntStream.range(firstStep, firstStep + frames)
+                .mapToObj(step -> position(step, lat, 7.6))
+                .collect(Collectors.joining());
+    }
+
+    /** A step is half a second, and the parities take turns. */
+    private static String position(int step, double lat, double lon) {
+        int parity = step % 2;
+        return line(
+                step,
+                header().append(11, 5)
+                        .append(0x1f0, 15)
+                        .append(parity, 2)
+                        .append(Math.round(lat / 360 * (60 - parity) * 131_072), 17)
+                        .append(Math.round(lon / 360 * (CompactPosition.longitudeZones(lat) - parity) * 131_072), 17));
+    }
+
+    private static Bits header() {
+        return new Bits().append(0x8d, 8).append(ADDRESS, 24);
+    }
+
+    private static String line(int step, Bits frame) {
+        return hex(step, frame.append(ModeSDecoder.parity(frame), 24));
+    }
+
+    private static String hex(int step, Bits frame) {
+        return "%d *%07X%07X%07X%07X;\n"
+                .formatted(
+                        Heard.NOON + 500L * step,
+                        frame.unsigned(0, 28),
+                        frame.unsigned(28, 28),
+                        frame.unsigned(56, 28),
+                        frame.unsigned(84, 28));
+    }
+}

@@ -1,0 +1,78 @@
+package harborwatch.feeds.ais;
+
+import static harborwatch.feeds.Heard.NOON;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import harborwatch.feeds.Heard;
+import harborwatch.model.Emergency;
+import harborwatch.model.Outline;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class CsvHeadingsTest {
+    @ParameterizedTest
+    @CsvSource({
+        "SOG_knots, 19.44, COG_degrees, 90",
+        "speed_mps, 10, course_deg, 90",
+        "Speed (kph), 36, Course [°T], 90",
+        "speedKmH, 36, cog_rad, 1.5708",
+        "Speed in m/s, 10, COG (0.1 deg), 900",
+        "SOG [mph], 22.37, Course over ground (COG), 90",
+        "SPEED_KNOTSX10, 194.4, COG x10, 900",
+        "ais.sog (1/10 kn), 194.4, vessel_course, 90",
+        "Ground speed cm/s, 1000, COG°, 90"
+    })
+    void valuesAreReadInTheUnitsOfTheirHeadings(String speed, String speedCell, String course, String courseCell) {
+        Heard heard = table(speed + "," + course, speedCell + "," + courseCell);
+
+        assertThat(heard.rows.speedMps[0]).isCloseTo(10, within(0.01f));
+        assertThat(heard.rows.courseDeg[0]).isCloseTo(90, within(0.01f));
+        assertThat(heard.assumptions).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Speed (furlongs), 9", "speed_mach, 9", "avg_speed, 9", "COG (magnetic), 9", "SOG, 185", "COG, 2562"})
+    void whatIsNotUnderstoodIsLeftOutAndNamed(String heading, String cell) {
+        Heard heard = table(heading, cell);
+
+        assertThat(heard.rows.speedMps[0]).isNaN();
+        assertThat(heard.rows.courseDeg[0]).isNaN();
+        assertThat(heard.assumptions).singleElement().asString().contains(heading);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Time (UTC+2), 14:00", "Time [Europe/Oslo], 13:00", "timestamp_utc, 12:00", "Time (GMT-3:30), 08:30"})
+    void aHeadingMayNameTheZone(String heading, String time) {
+        assertThat(Heard.in("lat,lon," + heading + "\n54,11,2024-03-15 " + time + "\n")
+                        .times())
+                .containsExactly(NOON);
+    }
+
+    @Test
+    void aRescueAircraftMayBeFastAndHigh() {
+        Heard heard = table("Type of mobile,SOG,Altitude (ft)", "SAR Airborne,140,1000");
+
+        assertThat(heard.rows.speedMps[0]).isCloseTo(72.02f, within(0.01f));
+        assertThat(heard.rows.altM[0]).isEqualTo(304.8f);
+    }
+
+    @Test
+    void dimensionsGiveTheOutlineAndALengthAloneNoAntenna() {
+        assertThat(table("A,B,C,D", "330,70,20,39").rows.outline).startsWith(Outline.of(330, 70, 20, 39));
+        assertThat(table("Length (ft),Beam", "328,12").rows.outline).startsWith(Outline.of(0, 100, 0, 12));
+    }
+
+    @Test
+    void distressMayBeSpeltOut() {
+        assertThat(table("Status", "AIS-SART (active)").emergencies()).containsExactly(Emergency.SART);
+        assertThat(table("Type of mobile", "Man Overboard Device").emergencies())
+                .containsExactly(Emergency.MAN_OVERBOARD);
+    }
+
+    private static Heard table(String headings, String cells) {
+        return Heard.in(
+                "MMSI,Time,Lat_deg,Lon (WGS84)," + headings + "\n219000001,2024-03-15 12:00,54,11," + cells + "\n");
+    }
+}
