@@ -1,0 +1,32 @@
+# Telling a repeat from a reused `seq`
+
+## The problem
+
+Up to 0.5.0 a saved id was one bit, in a group of one sensor, one base cell and 8 s of event time. A sensor that restarts its
+counter sends a new report under an old id. If that fell into the same group, it was answered as saved and never applied. The
+interface forbids such a sensor, but a silent loss is the wrong answer to bad input.
+
+## Options
+
+| option | cost | why not |
+| --- | --- | --- |
+| On a repeat, compare with the stored observation | Nothing for a new report | A retry of 10,000 rows would decode half a minute of segments on the worker's thread, and after a cell move the original is on another shard. |
+| Fingerprints in the worker's memory alone | No bytes in the log | The loss comes back for 60 s after each takeover or cell move. |
+| A range of times for each 64 ids | Under a byte an id | It catches a restarted counter, but not two reports of one scan under one number. |
+| 16 bits an id | 2 bytes | A radar's restart can collide on 30,000 ids, so about one restart in three would still lose a report. |
+| **32 bits an id, in the record** | 4 bytes in the log, and for 68 s in memory and checkpoints | Chosen. |
+
+Thirteen of the bits are the report's exact time within its group, so two reports that differ in time always differ. The other
+nineteen are a hash of every other field. Two reports with the same sensor, `seq`, cell and millisecond pass for one once in 524,288.
+
+The second report is refused, and not kept too. Lineage names an observation by sensor and `seq`, and "listed exactly once" could
+not be checked otherwise. The reply says `invalid`, with the cause in `detail`, because the 0.5.0 client throws on a reason that it
+does not know. Metrics count it as `reused`. A reused id in another cell or 8 s away is still saved beside the first.
+
+## What came with it
+
+The bitmaps were hash maps, which a standby merged word by word. They are now runs that are only appended, so a merge is a copy, and a
+`seq` above the group's highest needs no lookup. Appending would multiply ids as a cell went to and fro, so the receiver of a cell
+leaves out those that it knows.
+
+A cell move now carries 4 bytes an id where it carried about a fifth of one: some 10 MB for the harbor mouth.
