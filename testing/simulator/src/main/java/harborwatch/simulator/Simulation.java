@@ -30,7 +30,7 @@ public final class Simulation {
     public Simulation(Scenario scenario, long startMs) {
         Plane plane = planeOf(scenario);
         var random = new SplittableRandom(scenario.seed() * 1_000_003 + scenario.coast());
-        world = new World(scenario.traffic(), plane, startMs, random.split());
+        world = new World(scenario, plane, startMs, random.split());
         sensors = new SensorNetwork(scenario, plane, world, random.split(), packet -> {
             if (!scenario.suffers(Mishap.OUTAGE, packet.sendMs() - startMs)) {
                 unsent.add(packet);

@@ -52,6 +52,9 @@ class SimulationTest {
                 }
             }
         }
+        // With real effects, a long hull gives two plots now and then.
+        boolean splits = Scenarios.named(name).hasRealEffects();
+        assertThat(repeated.removeIf(key -> splits && key.contains(" scan "))).isEqualTo(splits);
         assertThat(repeated).isEmpty();
     }
 

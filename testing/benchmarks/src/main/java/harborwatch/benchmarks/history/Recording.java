@@ -29,7 +29,7 @@ final class Recording {
 
     Recording(Scenario scenario) {
         Plane plane = Simulation.planeOf(scenario);
-        var world = new World(scenario.traffic(), plane, 0, new SplittableRandom(scenario.seed()));
+        var world = new World(scenario, plane, 0, new SplittableRandom(scenario.seed()));
         var truths = new ArrayList<Truth>();
         while (truths.size() <= FRAMES) {
             world.advanceOneSecond();

@@ -53,6 +53,7 @@ public final class PictureScorer {
     private final Doubles doubles = new Doubles();
     private final ScreenScorer screen = new ScreenScorer();
     private final NameScorer names = new NameScorer();
+    private final Classes classes;
 
     private final List<SeenTrack> appliedTo = new ArrayList<>();
     private final IntArrayList appliedFrom = new IntArrayList();
@@ -75,6 +76,7 @@ public final class PictureScorer {
 
     public PictureScorer(Scenario scenario, long startMs) {
         this.startMs = startMs;
+        classes = new Classes(scenario.hasRealEffects());
         plane = Simulation.planeOf(scenario);
         grid = new Grid(scenario.traffic().lengthM());
         reachX = scenario.traffic().lengthM() / 2 + MARGIN_M;
@@ -93,6 +95,9 @@ public final class PictureScorer {
             long fix = rows.identity[row] != Identity.NONE && !Float.isNaN(errorM) ? SOUND_FIX : 0;
             long label = LABELLED | timely | fix | Integer.toUnsignedLong(object);
             labels.put(rows.sensor[row], rows.seq[row], label, packet.sendMs());
+            if (fix != 0) {
+                classes.noteFixOf(object);
+            }
             if (!Float.isNaN(errorM)) {
                 careers.reported(object, packet.sendMs());
                 rawSquaredError.add(errorM * errorM, 1);
@@ -131,7 +136,8 @@ public final class PictureScorer {
     public void sample(Truth truth) {
         boolean warm = truth.timeMs() > startMs + WARM_UP_MS;
         List<Shown> onScreen = shownAt(truth.timeMs());
-        screen.add(truth, onScreen, new Sample(truth, onScreen, grid), careers, truth.timeMs() - startMs, warm);
+        var seen = new Sample(truth, onScreen, grid);
+        screen.add(truth, onScreen, seen, careers, truth.timeMs() - startMs, warm);
         List<Shown> shown = onScreen.stream()
                 .filter(one -> one.track().status == Status.LIVE)
                 .toList();
@@ -140,6 +146,9 @@ public final class PictureScorer {
         for (int slot = 0; slot < truth.ids().length; slot++) {
             if (truth.ids()[slot] != Truth.NOBODY && careers.wasReported(truth.ids()[slot])) {
                 countObject(truth, sample, slot, warm);
+                if (warm) {
+                    classes.add(truth, slot, seen.trackOf(slot) != null, sample.trackOf(slot) != null);
+                }
             }
         }
         if (warm) {
@@ -185,7 +194,9 @@ public final class PictureScorer {
                 careers.medianWarmWaitS(),
                 careers.medianColdWaitS(),
                 screen.score(),
-                names.score());
+                names.score(),
+                classes.onScreen(),
+                classes.live());
     }
 
     private SeenTrack update(TrackRows rows, int row, long nowMs) {

@@ -24,7 +24,7 @@ final class Sample {
     private final @Nullable Shown[] bySlot;
     private final List<Shown> unmatched = new ArrayList<>();
     private final Set<Long> surplus = new HashSet<>();
-    private final BitSet nearAircraft = new BitSet();
+    private final BitSet nearWideGate = new BitSet();
 
     record Shown(SeenTrack track, Point at) {}
 
@@ -33,12 +33,12 @@ final class Sample {
         this.truth = truth;
         this.shown = shown;
         this.grid = grid;
-        markTracksNearAircraft();
+        markTracksNearWideGates();
         grid.fill(truth.x(), truth.y(), truth.ids().length);
         var matching = new Matching(truth.ids().length);
         for (int index = 0; index < shown.size(); index++) {
             Point at = shown.get(index).at();
-            double reachM = nearAircraft.get(index) ? AIR_GATE_M : SURFACE_GATE_M;
+            double reachM = nearWideGate.get(index) ? AIR_GATE_M : SURFACE_GATE_M;
             forEachInGate(at, reachM, slot -> matching.offer(slot, missSquared(at, slot) / gateSquared(slot)));
             matching.endRow();
         }
@@ -65,9 +65,7 @@ final class Sample {
     }
 
     double missSquared(Point at, int slot) {
-        double dx = at.x() - truth.x()[slot];
-        double dy = at.y() - truth.y()[slot];
-        return dx * dx + dy * dy;
+        return truth.missSquared(at.x(), at.y(), slot);
     }
 
     double gateSquared(int slot) {
@@ -151,7 +149,7 @@ final class Sample {
     }
 
     /** Only these tracks need the wide search. */
-    private void markTracksNearAircraft() {
+    private void markTracksNearWideGates() {
         float[] x = new float[shown.size()];
         float[] y = new float[shown.size()];
         for (int index = 0; index < x.length; index++) {
@@ -160,8 +158,9 @@ final class Sample {
         }
         grid.fill(x, y, x.length);
         for (int slot = 0; slot < truth.ids().length; slot++) {
-            if (truth.kinds()[slot] == Kind.AIRCRAFT) {
-                grid.forEachNear(truth.x()[slot], truth.y()[slot], AIR_GATE_M, nearAircraft::set);
+            if (truth.kinds()[slot] == Kind.AIRCRAFT || truth.lengthsM()[slot] > 0) {
+                double reachM = Math.sqrt(gateSquared(slot)) + truth.lengthsM()[slot] / 2;
+                grid.forEachNear(truth.x()[slot], truth.y()[slot], reachM, nearWideGate::set);
             }
         }
     }

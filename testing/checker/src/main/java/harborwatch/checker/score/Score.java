@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * How good a picture was. Shares run from 0 to 1, and a figure with nothing to measure is NaN. Doubles and the
@@ -36,7 +37,9 @@ public record Score(
         double secondsToLive,
         double secondsToLiveAtColdStart,
         Screen screen,
-        Names names) {
+        Names names,
+        List<Figure> onScreenByClass,
+        List<Figure> liveByClass) {
     static final int PROMISED_S = 10;
 
     /**
@@ -102,6 +105,12 @@ public record Score(
     }
 
     public List<Figure> figures() {
+        return Stream.of(onScreenFigures(), onScreenByClass, liveFigures(), liveByClass, otherFigures())
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    private List<Figure> onScreenFigures() {
         return List.of(
                 new Figure("objects shown twice for over 10 s", (double) spellsOverPromise(), false, 0),
                 new Figure(
@@ -115,11 +124,19 @@ public record Score(
                 new Figure("spells of any length", (double) allSpells, false, Double.NaN),
                 new Figure("objects on the screen, %", 100 * screen.completeness, true, 99.7),
                 new Figure("  in the harbor mouth", 100 * screen.harborCompleteness, true, 99.3),
-                new Figure("  of aircraft", 100 * screen.aircraftCompleteness, true, 97),
+                new Figure("  of aircraft", 100 * screen.aircraftCompleteness, true, 97));
+    }
+
+    private List<Figure> liveFigures() {
+        return List.of(
                 new Figure("objects with a live track, %", 100 * completeness, true, 98.5),
                 new Figure("  in the harbor mouth", 100 * harborCompleteness, true, 93),
                 new Figure("  of aircraft", 100 * aircraftCompleteness, true, 95),
-                new Figure("  with the cold start", 100 * completenessWithColdStart, true, Double.NaN),
+                new Figure("  with the cold start", 100 * completenessWithColdStart, true, Double.NaN));
+    }
+
+    private List<Figure> otherFigures() {
+        return List.of(
                 new Figure("spurious live tracks, %", 100 * spurious, false, 0.5),
                 new Figure("unconfirmed tracks, % of those on the screen", 100 * screen.unconfirmed, false, Double.NaN),
                 new Figure("  of which match no object, %", 100 * screen.unmatchedUnconfirmed, false, Double.NaN),

@@ -17,7 +17,12 @@ public enum Mishap {
     /** Every aircraft switches on a ship's transponder beside its own, as a rescue helicopter does. */
     SECOND_TRANSPONDERS(Long.MAX_VALUE),
     /** One ship in twenty has the same factory identity. This holds from the start. */
-    FACTORY_IDENTITY(Long.MAX_VALUE);
+    FACTORY_IDENTITY(Long.MAX_VALUE),
+    /**
+     * Ships have hulls, transponders their bad habits, and radars their shadows; some radars are slow, on boats, or
+     * moved. Half of the aircraft have no identity. This holds from the start.
+     */
+    REAL_EFFECTS(Long.MAX_VALUE);
 
     public static final long START_MS = 45_000;
 

@@ -67,6 +67,10 @@ public record Scenario(
         return new Scenario(seed, coast, site, traffic, sensors, quirks, storms, hotSpot, Set.of(values));
     }
 
+    public boolean hasRealEffects() {
+        return mishaps.contains(Mishap.REAL_EFFECTS);
+    }
+
     public boolean suffers(Mishap mishap, long elapsedMs) {
         return mishap.covers(elapsedMs) && mishaps.contains(mishap);
     }

@@ -20,6 +20,7 @@ public final class Scenarios {
     static {
         add("tessaly", TESSALY_OBJECTS, Scenarios::mixed);
         add("tessaly-storm", TESSALY_OBJECTS, n -> mixed(n).with(Storms.USUAL));
+        add("real-coast", TESSALY_OBJECTS, n -> mixed(n).with(Mishap.REAL_EFFECTS));
         add("harbor", 5_000, n -> Scenario.of(Traffic.harborOnly(n, 0)));
         add("crowd-appears", 5_000, n -> Scenario.of(Traffic.harborOnly(n, 40_000)));
         add("open-sea", SMALL, Scenarios::openSea);

@@ -1,6 +1,7 @@
 package harborwatch.simulator.sensor;
 
 import harborwatch.model.Identity;
+import harborwatch.model.Kind;
 
 /** What simulated objects call themselves. */
 public final class Identities {
@@ -18,6 +19,12 @@ public final class Identities {
 
     static String drone(int coast, int object) {
         return "uas:TSL" + number(coast, object);
+    }
+
+    static String second(Kind kind, int coast, int object) {
+        return kind == Kind.AIRCRAFT
+                ? "icao:~%06x".formatted(number(coast, object) & 0xffffff)
+                : "uas:RID" + number(coast, object);
     }
 
     private static int number(int coast, int object) {

@@ -29,6 +29,8 @@ final class Radar implements Sensor {
     private static final double TURN_RAD = 2 * Math.PI;
     private static final double USUAL_PERIOD_MS = 2_500;
     private static final double SECTOR_MS = 100;
+    private static final double SHORTEST_SPLIT_HULL_M = 100;
+    private static final double SPLIT_SHARE = 0.15;
     private static final double KNOCK_RAD = Math.toRadians(0.7);
     private static final double SQUALL_SIDE_M = 4_000;
     private static final double SQUALL_NEAR_Y = 2_000;
@@ -41,8 +43,9 @@ final class Radar implements Sensor {
     private final List<Craft> aircraft;
     private final RandomGenerator random;
     private final Feed feed;
-    private final Point site;
     private final double usualPeriodMs;
+    private final Point firstSite;
+    private final Mounting mounting;
     private final double bearingErrorRad;
     private final double rangeBiasM;
     private final double bearingBiasRad;
@@ -52,6 +55,7 @@ final class Radar implements Sensor {
     private final Int2ObjectOpenHashMap<Echo> byResolutionCell = new Int2ObjectOpenHashMap<>();
     private final List<Echo> plots = new ArrayList<>();
     private double periodMs;
+    private Point site;
     private double scanStartMs;
     private long scan;
     private int sector;
@@ -60,11 +64,15 @@ final class Radar implements Sensor {
     private static final class Echo {
         final Craft craft;
         final double bearingAtStart;
+        /** From the middle of the hull. */
+        final double aheadM;
+
         long timeMs;
         double range;
         double bearing;
 
-        Echo(Craft craft, double bearingAtStart) {
+        Echo(Craft craft, double bearingAtStart, double aheadM) {
+            this.aheadM = aheadM;
             this.craft = craft;
             this.bearingAtStart = bearingAtStart;
         }
@@ -77,10 +85,13 @@ final class Radar implements Sensor {
         this.world = world;
         this.aircraft = aircraft;
         this.site = site;
+        firstSite = site;
         plane = context.plane();
         random = context.random();
+        mounting = context.scenario().hasRealEffects() ? Mounting.draw(random) : Mounting.USUAL;
         feed = new Feed(name, random.nextDouble() < quirks.shuffledShare(), context);
         usualPeriodMs = USUAL_PERIOD_MS
+                * mounting.slowness()
                 * random.nextDouble(0.9, 1.1)
                 / context.scenario().sensors().tempo();
         periodMs = usualPeriodMs;
@@ -108,7 +119,7 @@ final class Radar implements Sensor {
     @Override
     public void observe(long nowMs) {
         while (nowMs >= scanStartMs + periodMs * (sector + 1) / sectors.size()) {
-            if (!context.suffers(Mishap.SILENT_RADARS, nowMs)) {
+            if (!context.suffers(Mishap.SILENT_RADARS, nowMs) && !mounting.isOff(nowMs - context.startMs())) {
                 sweep(sectors.get(sector), nowMs);
             }
             feed.send(nowMs);
@@ -124,6 +135,7 @@ final class Radar implements Sensor {
 
     /** Fixing each object's sector once a scan keeps it from being seen twice in that scan. */
     private void findEchoes(long nowMs) {
+        site = mounting.site(firstSite, nowMs - context.startMs());
         sectors.forEach(List::clear);
         world.forEachNear(site.x(), site.y(), SURFACE_RANGE_M, craft -> {
             if (craft.kind() != Kind.AIRCRAFT) {
@@ -142,7 +154,18 @@ final class Radar implements Sensor {
                 && random.nextDouble() < DETECTION) {
             double bearing = Math.atan2(-dx, -dy) + Math.PI;
             int index = Math.min((int) (bearing / TURN_RAD * sectors.size()), sectors.size() - 1);
-            sectors.get(index).add(new Echo(craft, bearing));
+            if (!mounting.hides(bearing)) {
+                addEchoes(craft, bearing, sectors.get(index));
+            }
+        }
+    }
+
+    private void addEchoes(Craft craft, double bearing, List<Echo> echoes) {
+        if (craft.lengthM() > SHORTEST_SPLIT_HULL_M && random.nextDouble() < SPLIT_SHARE) {
+            echoes.add(new Echo(craft, bearing, 0.3 * craft.lengthM()));
+            echoes.add(new Echo(craft, bearing, -0.3 * craft.lengthM()));
+        } else {
+            echoes.add(new Echo(craft, bearing, 0));
         }
     }
 
@@ -191,6 +214,10 @@ final class Radar implements Sensor {
     private void resolve(Echo echo) {
         double dx = echo.craft.xAt(echo.timeMs) - site.x();
         double dy = echo.craft.yAt(echo.timeMs) - site.y();
+        if (echo.aheadM != 0) {
+            dx += echo.aheadM * Math.sin(echo.craft.headingAt(echo.timeMs));
+            dy += echo.aheadM * Math.cos(echo.craft.headingAt(echo.timeMs));
+        }
         echo.range = Math.sqrt(dx * dx + dy * dy);
         echo.bearing = Math.atan2(-dx, -dy) + Math.PI;
         int cell = (int) (echo.range / RANGE_RESOLUTION_M) << 12 | (int) (echo.bearing / BEAM_WIDTH_RAD);

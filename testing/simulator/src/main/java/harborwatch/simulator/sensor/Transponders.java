@@ -34,8 +34,10 @@ final class Transponders implements Sensor {
     private final Plane plane;
     private final RandomGenerator random;
     private final List<Receiver> receivers = new ArrayList<>();
+    private final List<Feed> stations;
     private final List<Relay> relays = new ArrayList<>();
     private final Craft[] carriers;
+    private final Habits[] habits;
     private final long[] nextFixMs;
     /** The carrier whose identity each one uses: nearly always itself. */
     private final int[] namesake;
@@ -48,7 +50,17 @@ final class Transponders implements Sensor {
 
     private record Message(int object, Kind kind, int namedAfter, Fix fix) {}
 
-    private record Fix(long timeMs, double x, double y, double errorM, float speedMps, float courseDeg, float altM) {}
+    private record Fix(
+            long timeMs,
+            double x,
+            double y,
+            double errorM,
+            float speedMps,
+            float courseDeg,
+            float altM,
+            float headingDeg,
+            boolean isAtAnchor,
+            Habits habits) {}
 
     Transponders(List<Craft> fleet, Feed.Context context) {
         this.context = context;
@@ -61,12 +73,17 @@ final class Transponders implements Sensor {
             receivers.add(new Receiver(
                     feed, ((index + 0.5) / count - 0.5) * scenario.traffic().lengthM()));
         }
+        stations = scenario.hasRealEffects() ? List.of(new Feed("station", false, context)) : List.of();
         carriers = fleet.stream().filter(this::carriesTransponder).toArray(Craft[]::new);
+        habits = Arrays.stream(carriers)
+                .map(craft -> scenario.hasRealEffects() ? Habits.draw(craft, random) : Habits.NONE)
+                .toArray(Habits[]::new);
         nextFixMs = new long[carriers.length];
         namesake = new int[carriers.length];
         for (int carrier = 0; carrier < carriers.length; carrier++) {
             Craft craft = carriers[carrier];
-            nextFixMs[carrier] = context.startMs() + random.nextLong(intervalMs(craft, context.startMs()));
+            nextFixMs[carrier] =
+                    context.startMs() + random.nextLong(intervalMs(craft, habits[carrier], context.startMs()));
             int other = random.nextInt(carriers.length);
             boolean borrows = random.nextDouble() < scenario.quirks().sharedIdentityShare();
             namesake[carrier] = borrows && carriers[other].kind() == craft.kind() ? other : carrier;
@@ -96,24 +113,37 @@ final class Transponders implements Sensor {
             while (nextFixMs[carrier] <= nowMs) {
                 Craft craft = carriers[carrier];
                 if (craft.isPresent(nextFixMs[carrier])) {
-                    transmit(craft, carriers[namesake[carrier]].id(), fix(craft, nextFixMs[carrier]));
+                    transmit(craft, carriers[namesake[carrier]].id(), fix(craft, habits[carrier], nextFixMs[carrier]));
+                    if (habits[carrier].hasSecondIdentity()) {
+                        transmitAgain(craft, nextFixMs[carrier]);
+                    }
                     transmitAsShipIfDue(craft, nextFixMs[carrier]);
                 }
-                nextFixMs[carrier] += intervalMs(craft, nowMs);
+                nextFixMs[carrier] += intervalMs(craft, habits[carrier], nowMs);
             }
         }
         receivers.forEach(receiver -> receiver.feed().send(nowMs));
+        stations.forEach(station -> station.send(nowMs));
         relays.forEach(relay -> passOn(relay, nowMs));
     }
 
     private void transmitAsShipIfDue(Craft craft, long timeMs) {
         if (craft.kind() == Kind.AIRCRAFT
                 && context.suffers(Mishap.SECOND_TRANSPONDERS, timeMs)
-                && timeMs % SECOND_TRANSPONDER_MS < intervalMs(craft, timeMs)) {
+                && timeMs % SECOND_TRANSPONDER_MS < intervalMs(craft, Habits.NONE, timeMs)) {
             Feed feed = receivers.get(craft.id() % receivers.size()).feed();
-            int row = report(feed, timeMs, new Message(craft.id(), craft.kind(), craft.id(), fix(craft, timeMs)));
+            int row = report(
+                    feed, timeMs, new Message(craft.id(), craft.kind(), craft.id(), fix(craft, Habits.NONE, timeMs)));
             feed.rows().identity[row] = Identities.vessel(scenario.coast(), craft.id());
         }
+    }
+
+    /** As a ground station's TIS-B shadows an aircraft, and as Remote ID runs beside a drone's telemetry. */
+    private void transmitAgain(Craft craft, long timeMs) {
+        Feed station = stations.getFirst();
+        int row = report(
+                station, timeMs, new Message(craft.id(), craft.kind(), craft.id(), fix(craft, Habits.NONE, timeMs)));
+        station.rows().setIdentity(row, Identities.second(craft.kind(), scenario.coast(), craft.id()));
     }
 
     private void passOn(Relay relay, long nowMs) {
@@ -126,32 +156,47 @@ final class Transponders implements Sensor {
 
     private boolean carriesTransponder(Craft craft) {
         double share = scenario.sensors().transponderShare();
-        return random.nextDouble() < (craft.kind() == Kind.VESSEL ? share : Math.max(share, 0.8));
+        return random.nextDouble()
+                < (craft.kind() == Kind.VESSEL || scenario.hasRealEffects() ? share : Math.max(share, 0.8));
     }
 
-    /** The reporting rates of class A transponders at sea, and of ADS-B and remote ID in the air. */
-    private long intervalMs(Craft craft, long nowMs) {
+    /** The reporting rates of transponders at sea, and of ADS-B and remote ID in the air. */
+    private long intervalMs(Craft craft, Habits own, long nowMs) {
         Point velocity = craft.velocityAt(nowMs);
         double speedSquared = velocity.x() * velocity.x() + velocity.y() * velocity.y();
-        int underWayMs = speedSquared < 7.2 * 7.2 ? 10_000 : speedSquared < 11.8 * 11.8 ? 6_000 : 2_000;
+        int classAMs = speedSquared < 7.2 * 7.2 ? 10_000 : speedSquared < 11.8 * 11.8 ? 6_000 : 2_000;
+        int underWayMs = own.isClassB() ? 30_000 : classAMs;
         int usualMs = craft.kind() != Kind.VESSEL ? 1_000 : craft.isAtAnchor() ? 180_000 : underWayMs;
         return Math.max(1, (long) (usualMs / scenario.sensors().tempo() / context.surgeAt(nowMs)));
     }
 
-    private Fix fix(Craft craft, long timeMs) {
+    private Fix fix(Craft craft, Habits own, long timeMs) {
         boolean wild = random.nextDouble() < scenario.quirks().wildFixShare();
         double dx = FIX_ERROR_M * random.nextGaussian();
         double dy = FIX_ERROR_M * random.nextGaussian();
         double errorM = Math.sqrt(dx * dx + dy * dy);
         double stretch = wild ? random.nextDouble(500, 5_000) / errorM : 1;
-        double x = craft.xAt(timeMs) + dx * stretch;
-        double y = craft.yAt(timeMs) + dy * stretch;
+        double bowX = Math.sin(craft.headingAt(timeMs));
+        double bowY = Math.cos(craft.headingAt(timeMs));
+        double x = craft.xAt(timeMs) + dx * stretch + own.antennaAheadM() * bowX;
+        double y = craft.yAt(timeMs) + dy * stretch + own.antennaAheadM() * bowY;
+        float headingDeg = own.statesHeading() ? plane.bearingDeg(x, y, bowX, bowY) : Float.NaN;
         Point velocity = craft.velocityAt(timeMs);
         double vx = velocity.x() + 0.1 * random.nextGaussian();
         double vy = velocity.y() + 0.1 * random.nextGaussian();
         float speedMps = Math.round(Math.sqrt(vx * vx + vy * vy) * 10) / 10f;
         float altM = (float) Math.rint(craft.altM() + ALTITUDE_ERROR_M * random.nextGaussian());
-        return new Fix(timeMs, x, y, wild ? Double.NaN : errorM, speedMps, plane.bearingDeg(x, y, vx, vy), altM);
+        return new Fix(
+                timeMs,
+                x,
+                y,
+                wild ? Double.NaN : errorM,
+                speedMps,
+                plane.bearingDeg(x, y, vx, vy),
+                altM,
+                headingDeg,
+                craft.isAtAnchor(),
+                own);
     }
 
     private void transmit(Craft craft, int namedAfter, Fix fix) {
@@ -173,6 +218,9 @@ final class Transponders implements Sensor {
         int row = feed.report(timeMs, fix.x(), fix.y(), message.object, fix.errorM());
         feed.stateError(row, FIX_ERROR_M);
         describe(feed.rows(), row, message.kind, message.namedAfter, fix);
+        if (scenario.hasRealEffects()) {
+            fix.habits.spoil(feed.rows(), row, fix.headingDeg, fix.isAtAnchor);
+        }
         return row;
     }
 

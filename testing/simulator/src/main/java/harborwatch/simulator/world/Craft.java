@@ -24,10 +24,13 @@ public final class Craft {
     long appearsMs;
     long leavesMs;
     boolean inHarbor;
+    double lengthM;
 
     private final Kind kind;
     private final float altM;
     private final double greatestAcceleration;
+    private double headingRad;
+    private double turnRadPerS;
 
     Craft(Kind kind, Route route, Point start, double cruiseMps, double turnDegPerS, double altM) {
         this.kind = kind;
@@ -40,6 +43,7 @@ public final class Craft {
         Point velocity = route.wantedVelocity(this);
         vx = velocity.x();
         vy = velocity.y();
+        headingRad = Math.atan2(vx, vy);
     }
 
     /** The truth label. Its remainder by the number of objects is the object's slot in the fleet. */
@@ -53,6 +57,15 @@ public final class Craft {
 
     public float altM() {
         return altM;
+    }
+
+    public double lengthM() {
+        return lengthM;
+    }
+
+    /** Clockwise from the y axis. Only an object with a length keeps it up to date. */
+    public double headingAt(long timeMs) {
+        return headingRad + turnRadPerS * (timeMs - stateMs) / 1000;
     }
 
     public boolean isPresent(long timeMs) {
@@ -84,6 +97,13 @@ public final class Craft {
         vx += ax;
         vy += ay;
         stateMs += 1000;
+        if (lengthM > 0) {
+            // The bow follows the course, but no faster than in a circle two lengths across.
+            headingRad += turnRadPerS;
+            double fastest = Math.sqrt(vx * vx + vy * vy) / lengthM;
+            turnRadPerS =
+                    Math.clamp(Math.IEEEremainder(Math.atan2(vx, vy) - headingRad, 2 * Math.PI), -fastest, fastest);
+        }
     }
 
     Point cruiseTowards(Point goal) {

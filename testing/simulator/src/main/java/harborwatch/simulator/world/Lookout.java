@@ -7,6 +7,7 @@ import java.util.function.IntConsumer;
 /** Keeps vessels apart: each gives way to every neighbour that it would soon pass too close. */
 final class Lookout implements IntConsumer {
     private static final double CLEARANCE_M = 52;
+    private static final double HULL_GAP_M = 30;
     private static final double HORIZON_S = 20;
 
     private final Craft[] fleet;
@@ -26,7 +27,7 @@ final class Lookout implements IntConsumer {
         swerveX = 0;
         swerveY = 0;
         if (craft.kind() == Kind.VESSEL && !craft.isAtAnchor()) {
-            grid.forEachNear(craft.x, craft.y, CLEARANCE_M + HORIZON_S * craft.cruiseMps, this);
+            grid.forEachNear(craft.x, craft.y, CLEARANCE_M + craft.lengthM + HORIZON_S * craft.cruiseMps, this);
         }
         Point wanted = craft.route.wantedVelocity(craft);
         double urgency = Math.min(1, Math.sqrt(swerveX * swerveX + swerveY * swerveY));
@@ -49,9 +50,10 @@ final class Lookout implements IntConsumer {
         double missX = dx + dvx * closestInS;
         double missY = dy + dvy * closestInS;
         double missSquared = missX * missX + missY * missY;
-        if (missSquared < CLEARANCE_M * CLEARANCE_M) {
+        double clearanceM = Math.max(CLEARANCE_M, (own.lengthM + other.lengthM) / 2 + HULL_GAP_M);
+        if (missSquared < clearanceM * clearanceM) {
             double miss = Math.sqrt(missSquared) + 1e-6;
-            double speed = 2 * (CLEARANCE_M - miss) / (closestInS + 4);
+            double speed = 2 * (clearanceM - miss) / (closestInS + 4);
             swerveX += speed * missX / miss;
             swerveY += speed * missY / miss;
         }

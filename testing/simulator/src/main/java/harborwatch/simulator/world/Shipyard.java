@@ -27,17 +27,20 @@ final class Shipyard {
     private static final double FAIRWAY_Y = -2_500;
 
     static final int SEA_LANES = 4;
+    private static final int LONG_HULL_ONE_IN = 20;
     private static final int CONVOY_VESSELS = 8;
     private static final double CONVOY_GAP_M = 60;
 
     private final Traffic traffic;
+    private final boolean withHulls;
     private final Plane plane;
     private final RandomGenerator random;
     private final double harborRadiusM;
     private final List<Craft> fleet = new ArrayList<>();
     private final Set<Point> takenCorners = new HashSet<>();
 
-    Shipyard(Traffic traffic, Plane plane, RandomGenerator random) {
+    Shipyard(Traffic traffic, boolean withHulls, Plane plane, RandomGenerator random) {
+        this.withHulls = withHulls;
         this.traffic = traffic;
         this.plane = plane;
         this.random = random;
@@ -48,8 +51,14 @@ final class Shipyard {
     Craft[] build() {
         harbor();
         fleet.forEach(craft -> craft.inHarbor = true);
+        giveHulls(6, 25);
         seaAnchorages();
-        repeat(traffic.inLanes(), () -> vessel(seaLane(), random.nextDouble(), random.nextDouble(4, 11)));
+        giveHulls(10, 90);
+        Runnable inLane = () -> vessel(seaLane(), random.nextDouble(), random.nextDouble(4, 11));
+        repeat(traffic.inLanes() / LONG_HULL_ONE_IN, inLane);
+        giveHulls(100, 400);
+        repeat(traffic.inLanes() - traffic.inLanes() / LONG_HULL_ONE_IN, inLane);
+        giveHulls(12, 100);
         for (int left = traffic.inConvoys(); left > 0; left -= CONVOY_VESSELS) {
             convoy(Math.min(left, CONVOY_VESSELS));
         }
@@ -59,8 +68,16 @@ final class Shipyard {
         repeat(traffic.aircraft(), this::aircraft);
         repeat(traffic.drones(), this::drone);
         repeat(traffic.onEdges(), this::onEdge);
+        giveHulls(6, 30);
         fleet.sort(Comparator.comparingDouble(craft -> craft.x));
         return fleet.toArray(Craft[]::new);
+    }
+
+    /** To the vessels that have none yet. Short ones are commoner. */
+    private void giveHulls(double shortestM, double longestM) {
+        fleet.stream()
+                .filter(craft -> withHulls && craft.kind() == Kind.VESSEL && craft.lengthM == 0)
+                .forEach(craft -> craft.lengthM = shortestM * Math.pow(longestM / shortestM, random.nextDouble()));
     }
 
     private void harbor() {

@@ -1,6 +1,7 @@
 package harborwatch.simulator.world;
 
 import harborwatch.model.Kind;
+import harborwatch.simulator.scenario.Scenario;
 import harborwatch.simulator.scenario.Traffic;
 import java.util.Arrays;
 import java.util.List;
@@ -23,23 +24,27 @@ public final class World {
     private final Lookout lookout;
     private final float[] x;
     private final float[] y;
+    private final float[] lengthsM;
     private final Kind[] kinds;
     private final boolean[] inHarbor;
     private long timeMs;
 
-    public World(Traffic traffic, Plane plane, long startMs, RandomGenerator random) {
+    public World(Scenario scenario, Plane plane, long startMs, RandomGenerator random) {
+        Traffic traffic = scenario.traffic();
         this.random = random;
-        fleet = new Shipyard(traffic, plane, random).build();
+        fleet = new Shipyard(traffic, scenario.hasRealEffects(), plane, random).build();
         grid = new Grid(traffic.lengthM());
         lookout = new Lookout(fleet, grid);
         x = new float[fleet.length];
         y = new float[fleet.length];
+        lengthsM = new float[fleet.length];
         kinds = Arrays.stream(fleet).map(Craft::kind).toArray(Kind[]::new);
         inHarbor = new boolean[fleet.length];
         timeMs = startMs - SETTLING_MS;
         for (int slot = 0; slot < fleet.length; slot++) {
             Craft craft = fleet[slot];
             craft.id = slot;
+            lengthsM[slot] = (float) craft.lengthM;
             craft.stateMs = timeMs;
             inHarbor[slot] = craft.inHarbor;
             scheduleStay(craft, startMs + (craft.inHarbor ? traffic.harborAppearsMs() : 0));
@@ -84,7 +89,11 @@ public final class World {
     public Truth truth() {
         int[] ids = new int[fleet.length];
         Arrays.setAll(ids, slot -> fleet[slot].isPresent(timeMs) ? fleet[slot].id : Truth.NOBODY);
-        return new Truth(timeMs, ids, x.clone(), y.clone(), kinds, inHarbor);
+        float[] headingsRad = new float[fleet.length];
+        for (int slot = 0; slot < fleet.length; slot++) {
+            headingsRad[slot] = (float) fleet[slot].headingAt(timeMs);
+        }
+        return new Truth(timeMs, ids, x.clone(), y.clone(), lengthsM, headingsRad, kinds, inHarbor);
     }
 
     private void scheduleStay(Craft craft, long appearsMs) {
