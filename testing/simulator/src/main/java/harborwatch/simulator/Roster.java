@@ -27,14 +27,14 @@ public final class Roster {
         int objects = scenario.traffic().objects();
         for (int first = 0; first < objects; first += NAMES_PER_REQUEST) {
             List<Map<String, String>> names = IntStream.range(first, Math.min(objects, first + NAMES_PER_REQUEST))
-                    .mapToObj(object -> entry(scenario.coast(), object))
+                    .mapToObj(object -> entry(scenario, object))
                     .toList();
             client.post("/v1/names", JsonMapper.shared().writeValueAsBytes(Map.of("names", names)));
         }
     }
 
-    private static Map<String, String> entry(int coast, int object) {
-        String identity = Objects.requireNonNull(Identity.text(Identities.vessel(coast, object), null));
+    private static Map<String, String> entry(Scenario scenario, int object) {
+        String identity = Objects.requireNonNull(Identity.text(Identities.vessel(scenario, object), null));
         // The lists' lengths share no factor, so every pair comes up before the number rises.
         String name = "%s %s %d"
                 .formatted(

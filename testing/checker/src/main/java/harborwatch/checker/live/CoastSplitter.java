@@ -6,14 +6,20 @@ import harborwatch.model.Lineage;
 import harborwatch.model.TrackRows;
 import harborwatch.model.UpdateFrame.Updates;
 import harborwatch.simulator.scenario.Scenario;
+import harborwatch.simulator.sensor.SensorNames;
 import harborwatch.simulator.world.Coast;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 
-/** Deals updates out to checkers, by the nearest coast. Coast {@code c} belongs to checker {@code c % checkers}. */
+/**
+ * Deals updates out to checkers. An update goes to the checker of the nearest coast, which scores it. Its observations go
+ * to the checkers that sent them, however far the track has strayed. Coast {@code c} is checker {@code c % checkers}'s.
+ */
 public final class CoastSplitter {
     /** Places are looked up by squares of about 3 km. */
     private static final int SQUARE_BITS = 18;
@@ -21,6 +27,9 @@ public final class CoastSplitter {
     private final List<S2Point> coasts;
     private final int checkers;
     private final Long2IntOpenHashMap checkerBySquare = new Long2IntOpenHashMap();
+    private final Object2IntOpenHashMap<String> checkerBySensor = new Object2IntOpenHashMap<>();
+
+    private record Stray(int checker, int row) {}
 
     public CoastSplitter(List<Scenario> allCoasts, int checkers) {
         this.checkers = checkers;
@@ -41,10 +50,18 @@ public final class CoastSplitter {
             checkerOf[row] = checkerAt(rows.latE7(row), rows.lonE7(row));
             rowInShare[row] = shares.get(checkerOf[row]).tracks().add(rows, row);
         }
+        var strayRows = new HashMap<Stray, Integer>();
         Lineage lineage = updates.lineage();
         for (int entry = 0; entry < lineage.size(); entry++) {
             int row = lineage.trackRow(entry);
-            shares.get(checkerOf[row]).lineage().add(rowInShare[row], lineage.sensor(entry), lineage.seq(entry));
+            int sender = checkerBySensor.computeIfAbsent(
+                    lineage.sensor(entry), (String name) -> SensorNames.coastOf(name) % checkers);
+            Updates share = shares.get(sender);
+            int place = sender == checkerOf[row]
+                    ? rowInShare[row]
+                    : strayRows.computeIfAbsent(
+                            new Stray(sender, row), _ -> share.tracks().add(rows, row));
+            share.lineage().add(place, lineage.sensor(entry), lineage.seq(entry));
         }
         for (int checker = 0; checker < checkers; checker++) {
             if (shares.get(checker).tracks().size() > 0) {

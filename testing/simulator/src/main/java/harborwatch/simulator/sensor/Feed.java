@@ -43,8 +43,7 @@ final class Feed {
     }
 
     Feed(String name, boolean shuffles, Context context) {
-        int coast = context.scenario().coast();
-        this.name = context.scenario().sensors().prefix() + (coast == 0 ? name : "coast" + coast + "-" + name);
+        this.name = SensorNames.of(context.scenario(), name);
         quirks = context.scenario().quirks();
         plane = context.plane();
         random = context.random();

@@ -134,7 +134,7 @@ final class Transponders implements Sensor {
             Feed feed = receivers.get(craft.id() % receivers.size()).feed();
             int row = report(
                     feed, timeMs, new Message(craft.id(), craft.kind(), craft.id(), fix(craft, Habits.NONE, timeMs)));
-            feed.rows().identity[row] = Identities.vessel(scenario.coast(), craft.id());
+            feed.rows().identity[row] = Identities.vessel(scenario, craft.id());
         }
     }
 
@@ -143,7 +143,7 @@ final class Transponders implements Sensor {
         Feed station = stations.getFirst();
         int row = report(
                 station, timeMs, new Message(craft.id(), craft.kind(), craft.id(), fix(craft, Habits.NONE, timeMs)));
-        station.rows().setIdentity(row, Identities.second(craft.kind(), scenario.coast(), craft.id()));
+        station.rows().setIdentity(row, Identities.second(craft.kind(), scenario, craft.id()));
     }
 
     private void passOn(Relay relay, long nowMs) {
@@ -230,9 +230,9 @@ final class Transponders implements Sensor {
         rows.courseDeg[row] = fix.courseDeg();
         rows.kind[row] = kind.code();
         switch (kind) {
-            case AIRCRAFT -> rows.identity[row] = Identities.aircraft(scenario.coast(), namedAfter);
-            case DRONE -> rows.setIdentity(row, Identities.drone(scenario.coast(), namedAfter));
-            case VESSEL, UNKNOWN -> rows.identity[row] = Identities.vessel(scenario.coast(), namedAfter);
+            case AIRCRAFT -> rows.identity[row] = Identities.aircraft(scenario, namedAfter);
+            case DRONE -> rows.setIdentity(row, Identities.drone(scenario, namedAfter));
+            case VESSEL, UNKNOWN -> rows.identity[row] = Identities.vessel(scenario, namedAfter);
         }
         if (kind != Kind.VESSEL) {
             rows.altM[row] = fix.altM();
