@@ -43,6 +43,10 @@ public final class TrackerGroup {
         members.get(cells.ownerAt(batch.latE7[row], batch.lonE7[row])).admitted.add(batch, row);
     }
 
+    public int ownerAt(int latE7, int lonE7) {
+        return cells.ownerAt(latE7, lonE7);
+    }
+
     /** Gives every tracker what has reached it, and passes on what each then does. */
     public void step(long nowMs, Consumer<Step> published) {
         long began = System.nanoTime();

@@ -23,6 +23,7 @@ final class Dossier {
     @Nullable
     Claim claim;
 
+    private @Nullable Merge merge;
     private final Map<String, Series> bySource = new LinkedHashMap<>();
 
     /** Seconds in a row in which something was wrong. It bridges gaps of 2 s, so blinking hides nothing. */
@@ -50,6 +51,14 @@ final class Dossier {
     }
 
     void renewClaim(long nowMs) {
-        claim = Claim.of(body, bySource, nowMs);
+        claim = merge != null && merge.stands(nowMs) ? null : Claim.of(body, bySource, nowMs);
+    }
+
+    long slowestIntervalMs() {
+        return bySource.values().stream().mapToLong(Series::intervalMs).max().orElse(0);
+    }
+
+    void mergeInto(Dossier survivor, long nowMs) {
+        merge = new Merge(this, survivor, nowMs);
     }
 }

@@ -1,6 +1,10 @@
 package harborwatch.checker.worlds;
 
+import harborwatch.model.Correction;
+import harborwatch.model.Correction.Action;
+import harborwatch.model.Correction.Target;
 import harborwatch.model.Identity;
+import harborwatch.model.Observations;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.simulator.small.Body;
@@ -10,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.IntBinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A published track, and the true sources of its last reports. */
@@ -56,6 +61,15 @@ final class Symbol {
             }
         }
         return best;
+    }
+
+    Observations orderToMergeInto(Symbol survivor, long timeMs, IntBinaryOperator ownerAt) {
+        return new Correction(Action.MERGE, target(ownerAt), survivor.target(ownerAt), null)
+                .toObservation("supervisor", 1, timeMs, last.latE7(0), last.lonE7(0));
+    }
+
+    private Target target(IntBinaryOperator ownerAt) {
+        return new Target(id(), ownerAt.applyAsInt(last.latE7(0), last.lonE7(0)));
     }
 
     /** Where a map would draw it, by dead reckoning. */

@@ -5,6 +5,7 @@ import harborwatch.checker.worlds.Verdict.Breach;
 import harborwatch.checker.worlds.Verdict.Standing;
 import harborwatch.checker.worlds.Verdict.Symptom;
 import harborwatch.model.Lineage;
+import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
 import harborwatch.simulator.small.Body;
 import harborwatch.simulator.small.Build;
@@ -20,8 +21,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntBinaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Judges a small world's picture each second. It asks only for what the reports that have arrived can prove: see
@@ -128,10 +132,23 @@ final class WorldJudge {
         return lines;
     }
 
-    List<Symbol> liveTracksOf(Body body) {
-        return symbols.values().stream()
-                .filter(one -> one.isLive() && body.equals(one.owner()))
+    /** A supervisor's order to merge the first two craft that are live, or null if there are not two. */
+    @Nullable
+    Observations orderWrongMerge(long nowMs, IntBinaryOperator ownerAt) {
+        List<Dossier> pair = world.scenes().getFirst().bodies().stream()
+                .map(this::dossierOf)
+                .filter(one -> one.claim != null
+                        && tracksFedBy(one.body).filter(Symbol::isLive).count() == 1)
+                .limit(2)
                 .toList();
+        if (pair.size() < 2) {
+            return null;
+        }
+        pair.getLast().mergeInto(pair.getFirst(), nowMs);
+        List<Symbol> tracks = pair.stream()
+                .flatMap(one -> tracksFedBy(one.body).filter(Symbol::isLive))
+                .toList();
+        return tracks.getLast().orderToMergeInto(tracks.getFirst(), world.startMs() + nowMs, ownerAt);
     }
 
     Verdict verdict() {
@@ -140,6 +157,10 @@ final class WorldJudge {
                 dossiers.values().stream().collect(Collectors.toMap(one -> one.body.name(), one -> one.standings)),
                 secondsOfStrays,
                 secondsOfSeconds);
+    }
+
+    private Stream<Symbol> tracksFedBy(Body body) {
+        return symbols.values().stream().filter(one -> body.equals(one.owner()));
     }
 
     private Dossier dossierOf(Body body) {
@@ -248,8 +269,7 @@ final class WorldJudge {
     private String tracksOf(Body body, Scene scene, long nowMs) {
         var pose = body.at(nowMs);
         return String.format(Locale.ROOT, "%n    at %d s it is at (%.0f, %.0f)", nowMs / 1000, pose.x(), pose.y())
-                + symbols.values().stream()
-                        .filter(one -> body.equals(one.owner()))
+                + tracksFedBy(body)
                         .limit(4)
                         .map(one -> "\n    " + one.describe(world.startMs() + nowMs, scene.plane()))
                         .collect(Collectors.joining());

@@ -88,6 +88,11 @@ public final class WorldRun {
             }
             if (nowMs % 1000 == 0) {
                 judge.sample(nowMs);
+                Observations order =
+                        world.isTimeForWrongMerge(nowMs) ? judge.orderWrongMerge(nowMs, trackers::ownerAt) : null;
+                if (order != null) {
+                    trackers.route(order, 0);
+                }
                 if (trace != null) {
                     trace.accept(nowMs / 1000 + " s\n  " + String.join("\n  ", judge.picture(nowMs)));
                 }

@@ -40,6 +40,8 @@ public enum Effect {
     WILD_FIXES(0.05, POSITIONS),
     /** A relay repeats the ships' messages 45 to 120 s late, stamped with its own time. */
     LATE_RELAY(0.04, POSITIONS),
+    /** A supervisor merges the live tracks of two different craft. */
+    WRONG_MERGE(0.06, POSITIONS),
     LOST_FIXES(0.5, SHOWN),
     WHOLE_SECONDS(0.4, SHOWN),
     /** Positions have four or five decimals. */

@@ -17,6 +17,7 @@ public final class SmallWorld {
     private final Setting setting;
     private final Dice dice;
     private final long durationMs;
+    private final boolean hasWrongMerge;
     private final Observations rows = new Observations();
     private final List<Scene> scenes = new ArrayList<>();
     private final List<Part> parts = new ArrayList<>();
@@ -28,6 +29,7 @@ public final class SmallWorld {
         this.setting = setting;
         dice = new Dice(recipe, "");
         durationMs = 1000L * (dice.chance(0.15) ? dice.nextInt(400, 900) : dice.nextInt(120, 300));
+        hasWrongMerge = dice.suffers(Effect.WRONG_MERGE);
         drawHome();
         if (dice.suffers(Effect.FAR_COAST)) {
             addCoast("far-", "far-radar", dice.of("far").scale(190_000, 3_000_000), 3, durationMs);
@@ -50,6 +52,11 @@ public final class SmallWorld {
 
     public long durationMs() {
         return durationMs;
+    }
+
+    /** Whether a supervisor is to merge two craft's tracks now. */
+    public boolean isTimeForWrongMerge(long nowMs) {
+        return hasWrongMerge && nowMs == durationMs / 3_000 * 1_000;
     }
 
     /** The first is the world's own place, and any others are far from it. */
