@@ -14,6 +14,12 @@
   <dependencies>
     <dependency>
       <groupId>org.harborwatch</groupId>
+      <artifactId>harbor-watch-raft</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.harborwatch</groupId>
       <artifactId>harbor-watch-node</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

@@ -24,18 +24,18 @@ final class Canvass {
 
     private final Raft raft;
     private final int lost;
-    private final long begunMs;
-    private final long insistFromMs;
+    private final long giveWayForMs;
     private final Map<Integer, Answer> answers = new HashMap<>();
     private long askAtMs;
+    private long backedSinceMs = Raft.NEVER;
+    private long winsAtMs = Raft.NEVER;
 
     /** The {@code lost} leader, or 0, is not waited for. */
     Canvass(Raft raft, int lost) {
         this.raft = raft;
         this.lost = lost;
-        begunMs = raft.nowMs;
-        askAtMs = begunMs;
-        insistFromMs = begunMs + GIVE_WAY_FOR_MS + randomWaitMs(raft);
+        askAtMs = raft.nowMs;
+        giveWayForMs = GIVE_WAY_FOR_MS + randomWaitMs(raft);
     }
 
     static long randomWaitMs(Raft raft) {
@@ -80,23 +80,30 @@ final class Canvass {
                 raft.sendToVoters(new Message.PreVoteRequest(raft.term(), raft.log.end(), rank(raft, lost)));
             }
         }
-        long dueMs = raft.nowMs < insistFromMs ? Math.min(askAtMs, insistFromMs) : askAtMs;
-        return raft.nowMs < begunMs + WAIT_FOR_ALL_MS ? Math.min(dueMs, begunMs + WAIT_FOR_ALL_MS) : dueMs;
+        count();
+        return Math.min(askAtMs, winsAtMs);
     }
 
-    boolean isWon() {
+    /** The waits run from when a majority is there. Rivals that have long lacked one would otherwise stand together. */
+    private void count() {
         int backers = 1;
+        long waitMs = 0;
         for (int voter : raft.log.voters()) {
             Answer answer = answers.get(voter);
             if (answer != null && raft.nowMs - answer.atMs < ANSWER_HOLDS_FOR_MS) {
-                if (answer.said.rival() && raft.nowMs < insistFromMs) {
-                    return false;
-                }
                 backers += answer.said.granted() ? 1 : 0;
-            } else if (voter != raft.self && voter != lost && raft.nowMs < begunMs + WAIT_FOR_ALL_MS) {
-                return false;
+                waitMs = answer.said.rival() ? giveWayForMs : waitMs;
+            } else if (voter != raft.self && voter != lost) {
+                waitMs = Math.max(waitMs, WAIT_FOR_ALL_MS);
             }
         }
-        return backers >= raft.log.majority() && raft.mayStand();
+        boolean backed = backers >= raft.log.majority() && raft.mayStand();
+        backedSinceMs = backed ? Math.min(backedSinceMs, raft.nowMs) : Raft.NEVER;
+        winsAtMs = backed ? backedSinceMs + waitMs : Raft.NEVER;
+    }
+
+    /** As of the last poll. */
+    boolean isWon() {
+        return raft.nowMs >= winsAtMs;
     }
 }

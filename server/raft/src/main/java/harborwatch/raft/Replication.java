@@ -244,8 +244,12 @@ final class Replication {
         return lastAck != null && silentForMs() < PROMPT_MS;
     }
 
+    /** It lacks only a few committed entries, or only what was sent a moment ago. */
     boolean isCaughtUp() {
-        return isPrompt() && !probing && stored >= Math.max(0, log.commitIndex() - CAUGHT_UP_ENTRIES);
+        boolean keepsPace = nextIndex > log.commitIndex()
+                && !unconfirmed.isEmpty()
+                && raft.nowMs - unconfirmed.getFirst().atMs < BEAT_MS;
+        return isPrompt() && !probing && stored >= 0 && (keepsPace || stored >= log.commitIndex() - CAUGHT_UP_ENTRIES);
     }
 
     boolean isWhole() {

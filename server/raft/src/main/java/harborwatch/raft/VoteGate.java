@@ -36,6 +36,9 @@ final class VoteGate {
     private static final long LISTEN_IF_ALONE_MS = 1500;
     private static final long LISTEN_BEFORE_WORD_MS = 1000;
 
+    /** A caller may have been a newcomer whose move was then called off. */
+    private static final long CALL_COUNTS_FOR_MS = 10_000;
+
     /** A fence costs an election, so slow peers and an election that is under way get this long. */
     private static final long FENCE_AFTER_MS = 300;
 
@@ -47,7 +50,7 @@ final class VoteGate {
     private final RaftLog log;
     private final long run;
     private final Set<Integer> nodesToAsk;
-    private final Set<Integer> callers = new TreeSet<>();
+    private final Map<Integer, Long> calledMs = new TreeMap<>();
     private final Map<Integer, Heard> heard = new TreeMap<>();
     private @Nullable Mark mark;
     private @Nullable Progress target;
@@ -96,7 +99,7 @@ final class VoteGate {
     /** Another node holds a replica of this log, whatever this disk says of the members. */
     void onCallFrom(int node) {
         if (!open) {
-            callers.add(node);
+            calledMs.put(node, raft.nowMs);
         }
     }
 
@@ -135,7 +138,8 @@ final class VoteGate {
         if (raft.nowMs >= askAtMs) {
             askAtMs = raft.nowMs + ASK_EVERY_MS;
             nodesToAsk.addAll(witnesses(Raft.NEVER).voters());
-            nodesToAsk.addAll(callers);
+            calledMs.values().removeIf(atMs -> raft.nowMs - atMs > CALL_COUNTS_FOR_MS);
+            nodesToAsk.addAll(calledMs.keySet());
             nodesToAsk.remove(raft.self);
             nodesToAsk.forEach(node -> raft.send(node, new Message.ReportRequest(fence, run)));
         }
@@ -204,7 +208,7 @@ final class VoteGate {
 
     private Set<Integer> silent(Witnesses fresh) {
         Set<Integer> silent = new TreeSet<>(witnesses(Raft.NEVER).voters());
-        silent.addAll(callers);
+        silent.addAll(calledMs.keySet());
         silent.removeAll(fresh.reports().keySet());
         return silent;
     }

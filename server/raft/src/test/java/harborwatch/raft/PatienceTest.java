@@ -1,0 +1,33 @@
+package harborwatch.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class PatienceTest {
+    private long nowMs;
+    private final Patience patience = new Patience();
+
+    @Test
+    void falseAlarmsStretchItUpToALimitAndForAMinute() {
+        for (long expectedMs : new long[] {1000, 2000, 4000, 4000}) {
+            loseAndHearAgainAfter(1);
+            assertThat(patience.silenceMs(nowMs)).isEqualTo(expectedMs);
+        }
+        nowMs += 61 * 1000L;
+        assertThat(patience.silenceMs(nowMs)).isEqualTo(500);
+    }
+
+    @Test
+    void aRealOutageDoesNot() {
+        loseAndHearAgainAfter(10);
+        assertThat(patience.silenceMs(nowMs)).isEqualTo(500);
+    }
+
+    private void loseAndHearAgainAfter(int seconds) {
+        patience.onGivenUp(2, nowMs);
+        nowMs += seconds * 1000L;
+        patience.onHeard(2, nowMs);
+        patience.onHeard(2, nowMs);
+    }
+}

@@ -1,0 +1,141 @@
+package harborwatch.clustersim.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.raft.Raft;
+import harborwatch.raft.Status;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a log does on quick links and disks, with one fault at a time. */
+class CalmLogTest {
+    private static final int SEEDS = 20;
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void aKilledLeaderIsReplacedAtOnce(int members) {
+        assertThat(longestTakeoverMs(members, (_, leader) -> leader.kill())).isLessThan(60);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void aFrozenLeaderIsReplacedAfterHalfASecond(int members) {
+        assertThat(longestTakeoverMs(members, (_, leader) -> leader.pause())).isLessThan(560);
+    }
+
+    @Test
+    void aLeaderThatIsStoppedHandsOver() {
+        assertThat(longestTakeoverMs(3, (_, leader) -> leader.tell(Raft::retire)))
+                .isLessThan(50);
+    }
+
+    @Test
+    void aLeaderWhoseDiskStallsHandsOver() {
+        long tookMs = longestTakeoverMs(3, (log, leader) -> {
+            leader.stalledUntilMs = log.scheduler.nowMs() + 60_000;
+            propose(leader);
+        });
+
+        assertThat(tookMs).isBetween(600L, 700L);
+    }
+
+    @Test
+    void aLeaderThatHearsNoMajorityStepsDownAndSaysSo() {
+        long tookMs = longestTakeoverMs(
+                3, (log, leader) -> log.servers.forEach(peer -> log.network.cut(peer.node, leader.node, false)));
+
+        assertThat(tookMs).isLessThan(1250);
+    }
+
+    @Test
+    void noElectionComesOfOneBadLinkOrOfSlowDisksOrOfAPauseOfAll() {
+        RaftSimulation log = RaftSimulation.calm(1, 3);
+        log.network.cut(1, 2, false);
+        log.network.cut(2, 1, false);
+        log.scheduler.runFor(5000);
+        log.network.heal();
+
+        log.servers.forEach(server -> server.stalledUntilMs = log.scheduler.nowMs() + 3000);
+        propose(log.server(1));
+        log.scheduler.runFor(5000);
+
+        log.servers.forEach(Server::pause);
+        log.scheduler.runFor(3000);
+        log.servers.forEach(Server::resume);
+        log.scheduler.runFor(3000);
+
+        assertThat(log.invariants.elections()).isOne();
+    }
+
+    @Test
+    void anEntryCostsOneAppendAndOneAnswerForEachOfTwoFollowers() {
+        RaftSimulation log = RaftSimulation.calm(1, 3);
+        propose(log.server(1));
+        log.scheduler.runFor(50);
+        long sentBefore = log.network.sent;
+
+        for (int entry = 0; entry < 100; entry++) {
+            propose(log.server(1));
+            log.scheduler.runFor(50);
+            assertThat(log.server(2).status()).extracting(Status::commitIndex).isEqualTo(entry + 2L);
+        }
+
+        assertThat(log.network.sent - sentBefore).isEqualTo(400);
+    }
+
+    @Test
+    void aRebootBesideADeadPeerWaitsForTheOperatorsWord() {
+        RaftSimulation log = RaftSimulation.calm(1, 3);
+        log.server(1).cutPower();
+        log.server(2).cutPower();
+        log.server(2).start();
+        log.scheduler.runFor(5000);
+
+        assertThat(log.leader()).isNull();
+        assertThat(Objects.requireNonNull(log.server(2).status()).waitingFor()).contains("must hear from nodes [1]");
+
+        log.server(2).tell(Raft::vouch);
+        assertThat(log.runUntil(() -> log.leader() != null, 1000)).isTrue();
+    }
+
+    @Test
+    void aLogThatIsWipedEverywhereWithoutARebootStartsAgainOnceAllAreBack() {
+        RaftSimulation log = RaftSimulation.calm(1, 3);
+        log.invariants.excuse();
+        for (int node = 1; node <= 3; node++) {
+            Server server = log.server(node);
+            server.kill();
+            server.setDisk(Objects.requireNonNull(server.disk).replacedBy(new Disk()));
+        }
+        log.server(1).start();
+        log.server(2).start();
+        assertThat(log.runUntil(() -> log.leader() != null, 5000)).isFalse();
+
+        log.server(3).start();
+        assertThat(log.runUntil(() -> log.leader() != null && log.server(3).isOpen(), 5000))
+                .isTrue();
+    }
+
+    /** Until another replica has committed an entry of its own term. */
+    private static long longestTakeoverMs(int members, BiConsumer<RaftSimulation, Server> fault) {
+        long longestMs = 0;
+        for (int seed = 1; seed <= SEEDS; seed++) {
+            RaftSimulation log = RaftSimulation.calm(seed, members);
+            long startMs = log.scheduler.nowMs();
+            int commits = log.invariants.commits();
+            fault.accept(log, Objects.requireNonNull(log.leader()));
+            log.runUntil(() -> log.invariants.elections() > 1 && log.invariants.commits() > commits, 10_000);
+            longestMs = Math.max(longestMs, log.scheduler.nowMs() - startMs);
+            assertThat(log.invariants.elections()).isEqualTo(2);
+        }
+        return longestMs;
+    }
+
+    private static void propose(Server leader) {
+        leader.tell(raft -> raft.propose(raft.status().term(), 0, ByteBuffer.allocate(8)));
+    }
+}

@@ -1,0 +1,77 @@
+package harborwatch.clustersim.raft;
+
+import harborwatch.clustersim.Mutant;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** A mistake that a Raft could make, as a change to one piece of the core's source. */
+enum PlantedBug {
+    /** As Ratis does when a new leader drops a joint membership. */
+    SWAPS_A_MEMBER_IN_ONE_STEP(
+            "MemberChange",
+            "Stream.concat(log.voters().stream(),",
+            "Stream.concat(log.voters().stream().filter(node -> node == raft.self || goal.contains(node)),",
+            Rule.LEADER_COMPLETENESS,
+            4),
+    /** As Ratis does. */
+    A_NEWCOMER_GIVES_NO_VOTE(
+            "Raft",
+            "&& gate.admits(theirs)",
+            "&& gate.admits(theirs) && log.voters().contains(self)",
+            Rule.MAJORITY_SUFFICES,
+            103),
+    /** As Ratis does. */
+    NO_VOTE_FOR_AN_UNKNOWN_CANDIDATE(
+            "Raft",
+            "&& wouldVoteFor(theirs)",
+            "&& wouldVoteFor(theirs) && (log.voters().contains(candidate) || !log.voters().contains(self))",
+            Rule.MAJORITY_SUFFICES,
+            45),
+    /** Figure 3.7 of the thesis. */
+    COMMITS_AN_EARLIER_TERMS_ENTRY("Leader", "onMajority >= firstIndex", "true", Rule.LEADER_COMPLETENESS, 112),
+    VOTES_BEFORE_THE_FSYNC(
+            "Raft",
+            "send(candidate, new Message.Vote(term))",
+            "effects.send(candidate, new Message.Vote(term))",
+            Rule.DURABLE_FIRST,
+            1),
+    CONFIRMS_BEFORE_THE_WRITE(
+            "Follower", "matched, stored, raft.node", "matched, matched, raft.node", Rule.DURABLE_FIRST, 1),
+    /** The thesis's erratum. */
+    CHANGES_MEMBERS_BEFORE_ITS_FIRST_COMMIT(
+            "MemberChange",
+            "goal.isEmpty() || !log.areMembersCommitted()",
+            "goal.isEmpty()",
+            Rule.LEADER_COMPLETENESS,
+            4),
+    VOTES_TWICE("Raft", "(votedFor == 0 || votedFor == candidate)", "true", Rule.ONE_LEADER_A_TERM, 13),
+    COMMITS_BY_STORING_WHAT_THE_LEADER_HAS_NOT(
+            "Leader",
+            "oneIsEnough ? log.durableIndex()",
+            "oneIsEnough ? log.end().index()",
+            Rule.LEADER_COMPLETENESS,
+            3),
+    COUNTS_A_TRUNCATED_WRITE("Follower", "raft.writer.onTruncated(entry.index());", "", Rule.LOG_MATCHING, 52),
+    TRUSTS_ANY_DISK("VoteGate", "mark == null ? null : mark.progress()", "Progress.NONE", Rule.LEADER_COMPLETENESS, 2),
+    /** As the vote gate of 0.5.0 does. */
+    SETS_NO_FENCE("VoteGate", "fresh.leaveNoPromiseOpen()", "true", Rule.LEADER_COMPLETENESS, 1);
+
+    private final String file;
+    private final String right;
+    private final String wrong;
+    final Rule broken;
+    /** The search begins here, where it last ended, only to save time. */
+    final long firstSeed;
+
+    PlantedBug(String file, String right, String wrong, Rule broken, long firstSeed) {
+        this.file = file;
+        this.right = right;
+        this.wrong = wrong;
+        this.broken = broken;
+        this.firstSeed = firstSeed;
+    }
+
+    Mutant plant(Path folder) throws IOException, ReflectiveOperationException {
+        return new Mutant("raft/" + file + ".java", right, wrong, folder, RaftSimulation.class, "run");
+    }
+}
