@@ -1,15 +1,17 @@
-/** What lies under the tracks: sea, land, the operator's own map, stale areas and cells. */
+/** What lies under the tracks: sea, land, the operator's own map, stale and overloaded areas, and cells. */
 import type { FeatureCollection } from 'geojson';
 import type { ExpressionSpecification, LayerSpecification, StyleSpecification } from 'maplibre-gl';
 import type { MapSetting } from '../server/shapes';
 import { PALETTES, type PaletteName } from './palette';
 
-export const HATCH = 'hatch';
 /** The GeoJSON sources, whose data is set apart from the style. */
-export const SOURCES = ['world', 'own', 'stale', 'cells'] as const;
+export const SOURCES = ['world', 'own', 'stale', 'overloaded', 'cells'] as const;
 export type SourceName = (typeof SOURCES)[number];
 
 export const NO_FEATURES: FeatureCollection = { type: 'FeatureCollection', features: [] };
+
+const RED = [225, 50, 45];
+const AMBER = [230, 135, 0];
 
 const isLand: ExpressionSpecification = ['==', ['get', 'kind'], 'land'];
 const isPoint: ExpressionSpecification = ['==', ['geometry-type'], 'Point'];
@@ -68,7 +70,9 @@ function baseLayers(paletteName: PaletteName, tiled: boolean): LayerSpecificatio
       paint: { 'fill-color': ['get', 'colour'], 'fill-opacity': ['get', 'opacity'] },
     },
     { id: 'cell-edges', type: 'line', source: 'cells', paint: { 'line-color': ['get', 'colour'], 'line-width': 0.6 } },
-    { id: 'stale', type: 'fill', source: 'stale', paint: { 'fill-pattern': HATCH } },
+    { id: 'overloaded', type: 'fill', source: 'overloaded', paint: { 'fill-pattern': ['get', 'state'] } },
+    { id: 'overloaded-edges', type: 'line', source: 'overloaded', paint: { 'line-color': `rgb(${AMBER.join()})` } },
+    { id: 'stale', type: 'fill', source: 'stale', paint: { 'fill-pattern': 'stale' } },
     { id: 'stale-edges', type: 'line', source: 'stale', paint: { 'line-color': colours.alarm, 'line-opacity': 0.5 } },
   ];
 }
@@ -89,19 +93,21 @@ export function baseStyle(paletteName: PaletteName, setting: MapSetting): StyleS
     layers: baseLayers(paletteName, Boolean(tiles)),
   };
   const world = needsWorld(setting) ? 'Coastline: Natural Earth' : '';
-  const credits = { world, own: escapeHtml(attribution ?? ''), stale: '', cells: '' };
+  const credits = { world, own: escapeHtml(attribution ?? ''), stale: '', overloaded: '', cells: '' };
   for (const name of SOURCES) style.sources[name] = { type: 'geojson', data: NO_FEATURES, attribution: credits[name] };
   if (tiles) style.sources.tiles = { type: 'raster', tiles: [tiles], tileSize: 256 };
   return style;
 }
 
-/** Diagonal red stripes, which read as a warning in either palette. */
-export function hatchImage(): { width: number; height: number; data: Uint8Array } {
+/** Stripes that rise or fall, which read as a warning in either palette. */
+function hatch(colour: number[], slopes: number[]) {
   const size = 12;
   const data = new Uint8Array(size * size * 4);
   for (let pixel = 0; pixel < size * size; pixel++) {
-    const onStripe = (pixel + Math.floor(pixel / size)) % size < 2;
-    data.set([225, 50, 45, onStripe ? 130 : 28], pixel * 4);
+    const onStripe = slopes.some((slope) => (pixel + slope * Math.floor(pixel / size)) % size < 2);
+    data.set([...colour, onStripe ? 130 : 28], pixel * 4);
   }
   return { width: size, height: size, data };
 }
+
+export const HATCHES = { stale: hatch(RED, [1]), thinned: hatch(AMBER, [-1]), closed: hatch(AMBER, [1, -1]) };

@@ -5,7 +5,7 @@ import workerUrl from 'maplibre-gl/dist/maplibre-gl-worker.mjs?worker&url';
 import { lonNear, type Camera } from '../geo/mercator';
 import type { MapSetting } from '../server/shapes';
 import { MAX_ZOOM } from '../state/settings';
-import { baseStyle, HATCH, hatchImage, type SourceName } from './base-style';
+import { baseStyle, HATCHES, type SourceName } from './base-style';
 import type { PaletteName } from './palette';
 
 /** The flat, north-up base map. */
@@ -28,7 +28,7 @@ export class Chart {
     this.map.addControl(new ScaleControl({ unit: 'nautical', maxWidth: 140 }), 'bottom-right');
     this.map.addControl(new NavigationControl({ showCompass: false }), 'bottom-right');
     this.map.on('style.load', () => {
-      if (!this.map.hasImage(HATCH)) this.map.addImage(HATCH, hatchImage());
+      for (const [name, image] of Object.entries(HATCHES)) if (!this.map.hasImage(name)) this.map.addImage(name, image);
       for (const [name, data] of this.data) this.setData(name, data);
     });
   }

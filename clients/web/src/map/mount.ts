@@ -1,13 +1,14 @@
 /** Joins the page's state to the map. */
 import { computed, effect, untracked } from '@preact/signals';
 import type { Bbox, LonLat } from '../geo/mercator';
+import type { Overloaded } from '../picture/frames';
 import { engine } from '../state/engine';
 import { cells, mapSetting, record } from '../state/remote';
 import * as store from '../state/store';
 import { needsWorld } from './base-style';
 import { Chart } from './chart';
 import { PALETTES } from './palette';
-import { cellShapes, staleShapes } from './shapes';
+import { cellShapes, overloadedShapes, staleShapes } from './shapes';
 import { Traffic } from './traffic';
 import { worldCoastline } from './world';
 
@@ -50,6 +51,10 @@ function showBase(chart: Chart): void {
   // As text, so that the base map is drawn again only when the areas differ.
   const stale = computed(() => JSON.stringify(store.page.value === 'playback' ? [] : store.status.value.staleAreas));
   effect(() => chart.setData('stale', staleShapes(JSON.parse(stale.value) as LonLat[][])));
+  const overloaded = computed(() =>
+    JSON.stringify(store.page.value === 'playback' ? [] : store.status.value.overloaded),
+  );
+  effect(() => chart.setData('overloaded', overloadedShapes(JSON.parse(overloaded.value) as Overloaded[])));
 }
 
 function showTraffic(traffic: Traffic): void {

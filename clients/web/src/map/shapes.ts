@@ -1,6 +1,7 @@
 /** Areas as GeoJSON that a flat map draws correctly across the antimeridian. */
 import type { Feature, FeatureCollection, GeoJsonProperties, MultiPolygon, Position } from 'geojson';
 import { lonNear, type LonLat } from '../geo/mercator';
+import type { Overloaded } from '../picture/frames';
 import type { Cell } from '../server/shapes';
 import { nodeColour } from './palette';
 
@@ -31,6 +32,9 @@ const collection = (features: Feature[]): FeatureCollection => ({ type: 'Feature
 export const landShapes = (land: MultiPolygon) => collection(land.coordinates.map((rings) => area(rings)));
 
 export const staleShapes = (rings: LonLat[][]) => collection(rings.map((ring) => area([ring])));
+
+export const overloadedShapes = (areas: Overloaded[]) =>
+  collection(areas.map(({ ring, state }) => area([ring], { state })));
 
 /** Each cell in its worker's colour, and the deeper the busier it is. */
 export function cellShapes(cells: Cell[]): FeatureCollection {

@@ -1,12 +1,12 @@
 import { lonNear, worldPx, type Bbox, type LonLat } from '../geo/mercator';
 import { exportTracks, type ExportFormat } from '../playback/export';
 import { fetchRecording, type Period, type Summary } from '../playback/history';
-import { fetchObservations } from '../playback/observations';
+import { fetchObservations, type Saved } from '../playback/observations';
 import { NO_RECORDING } from '../playback/recording';
 import { explain, isBadToken, request } from '../server/request';
 import type { History } from '../server/shapes';
 import { areaFor, bboxParameter } from './coverage';
-import type { Frame } from './frames';
+import type { Frame, Overloaded } from './frames';
 import { Freshness, WARN_AFTER_MS } from './freshness';
 import { Link } from './link';
 import { Picture } from './picture';
@@ -35,6 +35,7 @@ export interface Status {
   problem: string;
   badToken?: boolean;
   staleAreas: LonLat[][];
+  overloaded: Overloaded[];
 }
 
 /** All work that grows with the number of tracks. It runs in a worker, and the page asks it for scenes. */
@@ -53,6 +54,7 @@ export class Engine {
   /** The query that the picture last came for. */
   private answered?: string;
   private staleAreas: LonLat[][] = [];
+  private overloaded: Overloaded[] = [];
   private failure?: { error: unknown };
   private sceneTimeMs = 0;
   private sceneDueAtMs = 0;
@@ -81,6 +83,7 @@ export class Engine {
     this.freshness = new Freshness(() => performance.now());
     this.answered = undefined;
     this.failure = undefined;
+    this.overloaded = [];
     this.query = '';
     if (this.look) this.setLook(this.look);
   }
@@ -92,7 +95,7 @@ export class Engine {
   setLook(look: Look): void {
     this.look = look;
     this.area = areaFor(look.camera, this.area);
-    const query = `${bboxParameter(this.area)}&unconfirmed=true&plots=${String(look.filter.plots)}`;
+    const query = `${bboxParameter(this.area)}&unconfirmed=true&overload=true&plots=${String(look.filter.plots)}`;
     if (query !== this.query && this.token !== '') {
       this.link.watch((this.query = query));
       this.recovery = new Recovery();
@@ -124,6 +127,7 @@ export class Engine {
       problem: failure ? explain(failure.error) : '',
       badToken: failure && isBadToken(failure.error),
       staleAreas: this.staleAreas,
+      overloaded: this.overloaded,
     };
     return { status, scene };
   }
@@ -166,6 +170,7 @@ export class Engine {
     this.sceneChanged();
     try {
       const { recording, summary } = await fetchRecording(ask, area, period, this.picture.size);
+      loading.signal.throwIfAborted();
       this.recording = recording;
       this.sceneChanged();
       return summary;
@@ -174,25 +179,28 @@ export class Engine {
     }
   }
 
+  locateRecorded({ id, identity }: Track, timeMs: number): Track | undefined {
+    return this.recording.locate(id, identity, timeMs);
+  }
+
   exportRecording(format: ExportFormat): Blob {
     return exportTracks(this.recording.tracks, format);
   }
 
-  /** The saved observations of an area or of one track, as lines that `harbor-watch track` can replay. */
-  async exportObservations(area: Bbox, period: Period, track: string): Promise<Blob | { problem: string }> {
+  /** The saved observations that a query picks, as lines that `harbor-watch track` can replay. */
+  async exportObservations(which: string): Promise<Saved | { problem: string }> {
     const ask = async (query: string) =>
       (
         await request(`${this.link.node}/v1/observations?${query}`, this.token, AbortSignal.timeout(HISTORY_TIMEOUT_MS))
       ).text();
-    return fetchObservations(ask, track === '' ? bboxParameter(area) : `track=${track}`, period).catch(
-      (error: unknown) => ({ problem: explain(error) }),
-    );
+    return fetchObservations(ask, which).catch((error: unknown) => ({ problem: explain(error) }));
   }
 
   private take(frame: Frame): void {
     this.answered = this.query;
     this.failure = undefined;
     this.staleAreas = frame.staleAreas;
+    this.overloaded = frame.overloaded;
     this.freshness.hear(frame);
     if (!this.picture.apply(frame, this.freshness.nowMs()) || this.look?.playbackMs !== undefined) return;
     this.sceneDueAtMs = Math.min(this.sceneDueAtMs, this.restedAtMs);

@@ -8,6 +8,8 @@ const CONTENTS = ['waiting', 'whole', 'changes'] as const;
 const PLOT_SECTION = 2;
 const GONE_SECTION = 3;
 const UNCONFIRMED_SECTION = 4;
+const OVERLOAD_SECTION = 5;
+const CLOSED = 2;
 const GONE_BY_MERGE = 2;
 const TILE_E7 = 524_288;
 const IDENTITY_CONFLICT = 1;
@@ -20,6 +22,12 @@ export interface Update {
   shard: number;
 }
 
+/** Water where an overloaded worker hears radars less often, or takes no new objects at all. */
+export interface Overloaded {
+  state: 'thinned' | 'closed';
+  ring: LonLat[];
+}
+
 export interface Frame {
   content: (typeof CONTENTS)[number];
   /** The log time of the stalest shard in the picture. */
@@ -28,6 +36,7 @@ export interface Frame {
   nowMs: number;
   staleShards: number[];
   staleAreas: LonLat[][];
+  overloaded: Overloaded[];
   updates: Update[];
   gone: { id: string; into?: string }[];
 }
@@ -43,6 +52,8 @@ const repeat = <T>(count: number, read: () => T) => Array.from({ length: count }
 /** One for each stream, since short records refer to earlier frames. */
 export class FrameDecoder {
   private readonly tiles = new Map<string, Binding[]>();
+  /** It is sent only when it changes. */
+  private overloaded: Overloaded[] = [];
 
   decode(message: Uint8Array): Frame {
     const input = new ByteReader(message);
@@ -54,6 +65,7 @@ export class FrameDecoder {
       nowMs: input.i64(),
       staleShards: repeat(input.varint(), () => readStaleShard(input)),
       staleAreas: repeat(input.varint(), () => readStaleArea(input)),
+      overloaded: this.overloaded,
       updates: [],
       gone: [],
     };
@@ -61,6 +73,11 @@ export class FrameDecoder {
       const section = input.u8();
       if (section === GONE_SECTION) {
         frame.gone.push({ id: input.hex64(), into: input.u8() === GONE_BY_MERGE ? input.hex64() : undefined });
+      } else if (section === OVERLOAD_SECTION) {
+        frame.overloaded = this.overloaded = repeat(input.varint(), () => ({
+          state: input.u8() === CLOSED ? 'closed' : 'thinned',
+          ring: readCorners(input),
+        }));
       } else {
         this.readTile(input, section, frame);
       }
@@ -134,6 +151,10 @@ function readStaleShard(input: ByteReader): number {
 
 function readStaleArea(input: ByteReader): LonLat[] {
   input.varint();
+  return readCorners(input);
+}
+
+function readCorners(input: ByteReader): LonLat[] {
   return repeat(4, () => {
     const lat = input.i32() / 1e7;
     return [input.i32() / 1e7, lat];

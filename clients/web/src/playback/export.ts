@@ -1,6 +1,6 @@
 import type { Feature } from 'geojson';
 import type { RecordedTrack } from '../server/shapes';
-import { namesAt } from './recording';
+import { emergencyAt, namesAt, positionsOf } from './recording';
 
 const iso = (timeMs: number) => new Date(timeMs).toISOString();
 
@@ -12,12 +12,12 @@ function textCell(text = ''): string {
 
 /** One row for each position. The byte order mark makes spreadsheets read names as UTF-8. */
 function* csv(tracks: RecordedTrack[]): Generator<string> {
-  yield '\ufefftrack,time,lat,lon,speed_mps,course_deg,alt_m,kind,identity,name,callsign\r\n';
+  yield '\ufefftrack,time,lat,lon,speed_mps,course_deg,alt_m,kind,identity,name,callsign,emergency\r\n';
   for (const recorded of tracks) {
     yield recorded.points
       .map(([time, ...rest]) => {
         const { identity, name, callsign } = namesAt(recorded, time);
-        const texts = [recorded.kind, identity, name, callsign].map(textCell).join();
+        const texts = [recorded.kind, identity, name, callsign, emergencyAt(recorded, time)].map(textCell).join();
         return `${textCell(recorded.track)},${iso(time)},${rest.slice(0, 5).join()},${texts}\r\n`;
       })
       .join('');
@@ -48,5 +48,5 @@ export type ExportFormat = keyof typeof FORMATS;
 
 export function exportTracks(tracks: RecordedTrack[], format: ExportFormat): Blob {
   const { write, type } = FORMATS[format];
-  return new Blob([...write(tracks.filter(({ points }) => points.length > 0))], { type });
+  return new Blob([...write(tracks.map((track) => ({ ...track, points: positionsOf(track) })))], { type });
 }

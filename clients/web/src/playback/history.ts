@@ -44,13 +44,14 @@ export async function fetchRecording(
   for (let positions = 0; next !== undefined && positions < 3 * WANTED_POSITIONS;) {
     const part = await ask(`${box}&from=${next}&to=${toMs}&step_ms=${stepMs}`);
     for (const track of part.tracks) {
-      const { points = [], identities = [], before } = byId.get(track.track) ?? { before: track.before };
+      const { points = [], identities = [], emergencies, before } = byId.get(track.track) ?? { before: track.before };
       const lastMs = points.at(-1)?.[0] ?? -Infinity;
       byId.set(track.track, {
         ...track,
         before,
         points: points.concat(track.points.filter(([time]) => time > lastMs)),
         identities: track.identities && identities.concat(track.identities),
+        emergencies: emergencies?.concat(track.emergencies ?? []) ?? track.emergencies,
       });
       positions += track.points.length;
     }

@@ -1,5 +1,6 @@
 import type { LonLat } from '../geo/mercator';
 import { Mover } from '../picture/mover';
+import type { Track } from '../picture/track';
 import type { RecordedTrack } from '../server/shapes';
 import { trackOf } from '../server/updates';
 
@@ -14,6 +15,12 @@ export function namesAt({ identities, identity, name, callsign }: RecordedTrack,
   const then = identities ? identities.find(({ from, to }) => from <= timeMs && timeMs <= to)?.identity : identity;
   return then === identity ? { identity, name, callsign } : { identity: then, name: undefined, callsign: undefined };
 }
+
+export const emergencyAt = ({ emergencies }: RecordedTrack, timeMs: number) =>
+  emergencies?.find(({ from, to }) => from <= timeMs && timeMs <= to)?.emergency;
+
+/** Its positions in the period. A ship that made no report in it was shown at its last one before. */
+export const positionsOf = ({ points, before }: RecordedTrack) => (points.length === 0 && before ? [before] : points);
 
 /** An area's past, which can be shown at any moment of its period. */
 export class Recording {
@@ -37,7 +44,15 @@ export class Recording {
       const continues = nextTime - time <= gapMs;
       const stays = nextTime === Infinity && (status === 'live' || unconfirmed === true);
       if (!continues && timeMs - time > (stays ? gapMs : this.stepMs)) return [];
-      const state = { time, lat, lon, speed_mps, course_deg, alt_m: alt ?? undefined };
+      const state = {
+        time,
+        lat,
+        lon,
+        speed_mps,
+        course_deg,
+        alt_m: alt ?? undefined,
+        emergency: emergencyAt(recorded, time),
+      };
       const track = trackOf({ track: id, kind, ...names, ...state, version: 0, status: 'live' });
       if (!track) return [];
       const mover = new Mover(track);
@@ -51,6 +66,19 @@ export class Recording {
     const { into, points = [] } = this.find(id) ?? {};
     const merged = into !== undefined && points.every(([time]) => time < timeMs);
     return merged ? this.survivorOf(into, timeMs) : id;
+  }
+
+  /** Where an object is at a moment, or else where and when it first appears. */
+  locate(id: string, identity: string, timeMs: number): Track | undefined {
+    const isIt = (track: Track) => track.id === id || (identity !== '' && track.identity === identity);
+    const moments = this.tracks.flatMap((each) =>
+      each.track === id || each.identity === identity ? (each.points[0]?.[0] ?? []) : [],
+    );
+    for (const momentMs of [timeMs, ...moments]) {
+      const found = this.moversAt(momentMs).find(({ track }) => isIt(track));
+      if (found) return { ...found.track, timeMs: momentMs };
+    }
+    return undefined;
   }
 
   trailOf(id: string, untilMs: number): LonLat[] {

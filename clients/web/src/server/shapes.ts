@@ -67,6 +67,12 @@ export interface Emergency {
   name?: string;
 }
 
+export interface Emergencies {
+  emergencies: Emergency[];
+  /** Those whose emergencies are left out. */
+  missing_shards: number[];
+}
+
 export type TrailPoint = [
   time: number,
   lat: number,
@@ -90,6 +96,7 @@ export interface RecordedTrack extends Pick<TrackUpdate, 'track' | 'into' | 'kin
   before?: TrailPoint;
   after?: TrailPoint;
   identities?: { identity: string; from: number; to: number }[];
+  emergencies?: { emergency: string; from: number; to: number }[];
 }
 
 export interface History {

@@ -12,10 +12,14 @@ export const fragment = computed(() => formatSettings({ ...settings.value, momen
 export function bindAddress(): void {
   takeTokenFromAddress();
   let timer: ReturnType<typeof setTimeout> | undefined;
+  let known = location.hash;
   fragment.subscribe(() => {
     timer ??= setTimeout(() => {
       timer = undefined;
+      // One that was just pasted is read by an event that is still to come.
+      if (location.hash !== known) return;
       history.replaceState(null, '', fragment.peek());
+      known = location.hash;
     }, WRITE_AFTER_MS);
   });
   const { at } = settings.peek();
@@ -24,6 +28,7 @@ export function bindAddress(): void {
   camera.value = at && { ...at, widthPx: innerWidth, heightPx: innerHeight };
   addEventListener('hashchange', () => {
     takeTokenFromAddress();
+    known = location.hash;
     batch(() => {
       const pasted = (settings.value = parseSettings(location.hash));
       destination.value = pasted.at;

@@ -7,7 +7,8 @@ const KEY = 'harbor-watch-alarms';
 
 export interface Alarm extends Emergency {
   acknowledged: boolean;
-  signalling: boolean;
+  /** Undefined while the cluster cannot say. */
+  signalling?: boolean;
 }
 
 /** Kept in the tab's storage, so that a reload neither drops an alarm nor raises it again. */
@@ -19,19 +20,31 @@ export function acknowledge(alarm: Alarm): void {
   alarms.value = alarms.peek().map((each) => (same(each, alarm) ? { ...each, acknowledged: true } : each));
 }
 
+/** After an outage, a beacon can come back under a new track. */
+const follows = (alarm: Alarm, now: Emergency, current: Emergency[]) =>
+  same(alarm, now) ||
+  (now.identity !== undefined &&
+    alarm.identity === now.identity &&
+    alarm.emergency === now.emergency &&
+    !current.some((each) => same(each, alarm)));
+
 export function watchEmergencies(): void {
   effect(() => {
-    const current = emergencies.value.reply?.emergencies;
-    if (!current) return;
+    const { reply, problem } = emergencies.value;
+    if (!reply && !problem) return;
+    const current = reply && !problem ? reply.emergencies : [];
+    const isWhole = !problem && reply?.missing_shards.length === 0;
     const before = alarms.peek();
-    const stopped = before.filter((alarm) => !alarm.acknowledged && !current.some((each) => same(each, alarm)));
+    const unlisted = before.filter((alarm) => !current.some((each) => follows(alarm, each, current)));
     alarms.value = [
       ...current.map((each) => ({
         ...each,
         signalling: true,
-        acknowledged: before.some((alarm) => same(alarm, each) && alarm.acknowledged),
+        acknowledged: before.some((alarm) => alarm.acknowledged && follows(alarm, each, current)),
       })),
-      ...stopped.map((alarm) => ({ ...alarm, signalling: false })),
+      ...unlisted
+        .filter((alarm) => !alarm.acknowledged || !isWhole)
+        .map((alarm) => ({ ...alarm, signalling: isWhole || alarm.signalling === false ? false : undefined })),
     ];
   });
   effect(() => sessionStorage.setItem(KEY, JSON.stringify(alarms.value)));

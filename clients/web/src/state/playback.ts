@@ -1,18 +1,19 @@
 /** Loads an area's past and moves the playhead through it. */
 import { batch, computed, effect, signal } from '@preact/signals';
-import { bboxOf, type Bbox } from '../geo/mercator';
+import type { Bbox } from '../geo/mercator';
 import { areaFor } from '../picture/coverage';
-import type { ExportFormat } from '../playback/export';
+import type { Track } from '../picture/track';
 import type { Period } from '../playback/history';
 import { engine } from './engine';
-import { camera, change, playheadMs, playRate, selectedId, settings, status } from './store';
+import { token } from './session';
+import { camera, change, goTo, playheadMs, playRate, select, settings, status } from './store';
 
 const TICK_MS = 200;
+const RETRY_MS = 3000;
 const DEFAULT_PERIOD_MS = 10 * 60_000;
 
 export const loaded = signal<Awaited<ReturnType<typeof engine.loadRecording>> | 'loading'>('loading');
 
-export const exportProblem = signal('');
 export const period = computed(() => settings.value.period);
 const clockIsKnown = computed(() => status.value.nowMs > 0);
 
@@ -30,31 +31,42 @@ export function chooseRecent(): void {
 
 /** Keeps the recording that of the chosen period and the area on the screen, until the function returned is called. */
 export function keepLoaded(): () => void {
-  let asked: { area: Bbox; period: Period } | undefined;
+  let asked: { area: Bbox; period: Period; token: string } | undefined;
   const load = async (wanted: NonNullable<typeof asked>) => {
-    asked = wanted;
-    loaded.value = 'loading';
+    if (asked !== wanted) return;
     const outcome = await engine.loadRecording(wanted.area, wanted.period);
-    if (asked === wanted) loaded.value = outcome;
+    if (asked !== wanted) return;
+    loaded.value = outcome;
+    if ('problem' in outcome) setTimeout(() => void load(wanted), RETRY_MS);
+    else if (playheadMs.peek() < wanted.period.fromMs || playheadMs.peek() > outcome.toMs)
+      playheadMs.value = Math.min(outcome.toMs, outcome.fromMs + outcome.stepMs);
   };
   const stopLoading = effect(() => {
-    if (!camera.value || !clockIsKnown.value) return;
+    if (token.value !== asked?.token) [asked, loaded.value] = [undefined, 'loading'];
+    if (!camera.value || !clockIsKnown.value || token.value === '') return;
     const area = areaFor(camera.value, asked?.area);
     if (!period.value) queueMicrotask(chooseRecent);
-    else if (area !== asked?.area || period.value !== asked.period) void load({ area, period: period.value });
-  });
-  const stopStarting = effect(() => {
-    const outcome = loaded.value;
-    if (outcome === 'loading' || 'problem' in outcome || playheadMs.value >= (period.peek()?.fromMs ?? 0)) return;
-    playheadMs.value = Math.min(outcome.toMs, outcome.fromMs + outcome.stepMs);
+    else if (area !== asked?.area || period.value !== asked.period) {
+      const wanted = (asked = { area, period: period.value, token: token.value });
+      loaded.value = 'loading';
+      // The engine hears of a new token first, since that clears its recording.
+      queueMicrotask(() => void load(wanted));
+    }
   });
   return () => {
     stopLoading();
-    stopStarting();
     asked = undefined;
     loaded.value = 'loading';
     playRate.value = 0;
   };
+}
+
+/** Selects an object without leaving the period, and goes to its place in the recording if it is there. */
+export async function showRecorded(track: Track): Promise<void> {
+  const recorded = await engine.locateRecorded(track, playheadMs.peek());
+  if (recorded) playheadMs.value = recorded.timeMs;
+  select((recorded ?? track).id);
+  goTo(recorded ?? track);
 }
 
 /** Runs the playhead until the function returned is called. */
@@ -67,26 +79,4 @@ export function play(rate: number, untilMs: number): () => void {
     if (playheadMs.peek() === untilMs) playRate.value = 0;
   }, TICK_MS);
   return () => clearInterval(timer);
-}
-
-export async function download(format: ExportFormat): Promise<void> {
-  save(await engine.exportRecording(format), format);
-}
-
-/** Of the selected track, or else of the area on the screen. */
-export async function downloadObservations(): Promise<void> {
-  const [view, wanted] = [camera.peek(), period.peek()];
-  if (!view || !wanted) return;
-  const outcome = await engine.exportObservations(bboxOf(view), wanted, selectedId.peek());
-  exportProblem.value = 'problem' in outcome ? outcome.problem : '';
-  if (outcome instanceof Blob) save(outcome, 'jsonl');
-}
-
-function save(file: Blob, extension: string): void {
-  const link = document.createElement('a');
-  const start = new Date(period.peek()?.fromMs ?? 0).toISOString();
-  link.download = `harbor-watch-${start.slice(0, 19).replaceAll(':', '')}Z.${extension}`;
-  link.href = URL.createObjectURL(file);
-  link.click();
-  URL.revokeObjectURL(link.href);
 }

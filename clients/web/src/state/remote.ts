@@ -1,7 +1,7 @@
 /** What the page asks the cluster for, beside the picture itself. */
 import { signal } from '@preact/signals';
 import { poll } from '../server/polling';
-import type { Cell, Cluster, Emergency, MapSetting, Sensors, TrackRecord, TrackUpdate } from '../server/shapes';
+import type { Cell, Cluster, Emergencies, MapSetting, Sensors, TrackRecord, TrackUpdate } from '../server/shapes';
 import { page, selectedId } from './store';
 
 export const searchText = signal('');
@@ -9,7 +9,7 @@ export const searchText = signal('');
 export const mapSetting = poll<MapSetting>(() => '/v1/map');
 export const caller = poll<{ role: string }>(() => '/v1/whoami');
 export const cluster = poll<Cluster>(() => '/v1/cluster', 2000);
-export const emergencies = poll<{ emergencies: Emergency[] }>(() => '/v1/emergencies', 2000);
+export const emergencies = poll<Emergencies>(() => '/v1/emergencies', 2000);
 export const cells = poll<{ cells: Cell[] }>(() => page.value === 'health' && '/v1/cells', 3000);
 export const sensors = poll<Sensors>(() => page.value === 'health' && '/v1/sensors', 2000);
 export const record = poll<TrackRecord>(

@@ -45,6 +45,7 @@ export const status = signal<Status>({
   silentMs: 0,
   problem: '',
   staleAreas: [],
+  overloaded: [],
 });
 
 export function select(id: string): void {

@@ -5,6 +5,7 @@ import { loaded } from '../state/playback';
 import { token } from '../state/session';
 import { following, page, ruler, settings } from '../state/store';
 import { Alarms } from './alarms';
+import { CorrectionBar } from './corrections';
 import { Details } from './details';
 import { Filters } from './filters';
 import { Health, CellLegend } from './health';
@@ -32,6 +33,7 @@ export function App() {
     <>
       <TopBar />
       {token.value !== '' && <Alarms />}
+      <CorrectionBar />
       <main data-page={page.value}>
         {health && <Health />}
         {!health && listOpen.value && (

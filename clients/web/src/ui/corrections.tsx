@@ -1,49 +1,177 @@
-import { signal, useSignal } from '@preact/signals';
+import { computed, useSignal } from '@preact/signals';
+import { rangeAndBearing } from '../geo/range';
+import { durationText, rangeText } from '../geo/units';
 import { titleOf, type Track } from '../picture/track';
-import { explain, request } from '../server/request';
+import { explain } from '../server/request';
+import type { TrackUpdate } from '../server/shapes';
+import { trackOf } from '../server/updates';
+import { ask } from '../state/ask';
+import {
+  complain,
+  correct,
+  dismiss,
+  merging,
+  outcome,
+  remove,
+  undo,
+  undoable,
+  UNDO_FOR_MS,
+} from '../state/corrections';
 import { caller } from '../state/remote';
-import { token } from '../state/session';
 import { status } from '../state/store';
+import { parseIdentity } from './identity';
+import { Modal } from './modal';
 
-const TIMEOUT_MS = 15_000;
+const mayCorrect = computed(() => ['supervisor', 'admin'].includes(caller.value.reply?.role ?? ''));
 
-/** The track that is to be merged into the next one selected. */
-const merging = signal<Track>();
+interface Question {
+  track: Track;
+  close: () => void;
+}
 
-/** For a supervisor. Each correction is confirmed first, since an end or a merge cannot be undone. */
+/** For a supervisor. A correction changes every officer's picture, so each is asked about first. */
 export function Corrections({ track }: { track: Track }) {
-  const problem = useSignal('');
-  if (!['supervisor', 'admin'].includes(caller.value.reply?.role ?? '')) return null;
-  const correct = (correction: object) => {
-    problem.value = '';
-    merging.value = undefined;
-    request(`${status.peek().node}/v1/corrections`, token.peek(), AbortSignal.timeout(TIMEOUT_MS), correction).catch(
-      (error: unknown) => (problem.value = explain(error)),
-    );
-  };
-  const identify = () => {
-    const identity = prompt('Its identity, such as mmsi:240000123. Leave it empty for none.', track.identity)?.trim();
-    if (identity !== undefined)
-      correct({ action: 'identify', track: track.id, identity: identity === '' ? null : identity });
-  };
-  const end = () => confirm(`End ${titleOf(track)}?`) && correct({ action: 'end', track: track.id });
+  const asking = useSignal<'identify' | 'end' | Track>();
+  if (!mayCorrect.value) return null;
+  const close = () => (asking.value = merging.value = undefined);
   const other = merging.value;
+  // The other has moved since it was picked, and may be off the screen.
+  const askToMerge = ({ id }: Track) =>
+    ask<TrackUpdate>(`/v1/tracks/${id}`).then((update) => (asking.value = trackOf(update)), complain);
   return (
-    <p aria-label="Corrections">
+    <div class="corrections" aria-label="Corrections">
       {!other && (
         <>
-          <button onClick={identify}>Identify</button> <button onClick={() => (merging.value = track)}>Merge</button>{' '}
-          <button onClick={end}>End</button>
+          <button onClick={() => (asking.value = 'identify')}>Identify</button>
+          <button onClick={() => (merging.value = track)}>Merge</button>
+          <button onClick={() => (asking.value = 'end')}>End</button>
         </>
       )}
-      {other?.id === track.id && 'Select the track that it should join. '}
+      {other?.id === track.id && 'Select the track that it should join.'}
       {other && other.id !== track.id && (
-        <button onClick={() => correct({ action: 'merge', track: other.id, into: track.id })}>
-          Merge <bdi>{titleOf(other)}</bdi> into this
+        <button onClick={() => void askToMerge(other)}>
+          Merge <bdi>{titleOf(other)}</bdi> into this…
         </button>
       )}
-      {other && <button onClick={() => (merging.value = undefined)}>Cancel</button>}
-      {problem.value && <span class="problem"> {problem}</span>}
-    </p>
+      {other && <button onClick={close}>Cancel</button>}
+      {asking.value === 'identify' && <Identify track={track} close={close} />}
+      {asking.value === 'end' && <Removal track={track} close={close} />}
+      {other && typeof asking.value === 'object' && <Removal track={asking.value} into={track} close={close} />}
+    </div>
+  );
+}
+
+function Removal({ track, into, close }: Question & { into?: Track }) {
+  const [verb, done] = into ? ['Merge', 'Merged'] : ['End', 'Ended'];
+  const what = into ? `${titleOf(track)} into ${titleOf(into)}` : titleOf(track);
+  const confirm = () => {
+    close();
+    void remove(track.id, into?.id, `${done} ${what}.`, status.peek().nowMs);
+  };
+  return (
+    <Modal title={`${verb} ${what}?`} onClose={close}>
+      <div class="question">
+        {into && (
+          <p>They are {rangeText(rangeAndBearing([track.lon, track.lat], [into.lon, into.lat]).rangeM)} apart.</p>
+        )}
+        {into?.identity && track.identity && into.identity !== track.identity && (
+          <strong class="problem">
+            They have different identities, <bdi>{track.identity}</bdi> and <bdi>{into.identity}</bdi>, so they are
+            probably two objects.
+          </strong>
+        )}
+        <p>
+          <bdi>{titleOf(track)}</bdi> will leave every officer's screen, and its reports will start no other track for
+          up to {durationText(UNDO_FOR_MS)}. You can undo this in that time, while it is still reported.
+        </p>
+        <p>
+          <button onClick={close}>Cancel</button>{' '}
+          <button class="danger" onClick={confirm}>
+            {verb}
+          </button>
+        </p>
+      </div>
+    </Modal>
+  );
+}
+
+function Identify({ track, close }: Question) {
+  const text = useSignal(track.identity);
+  const problem = useSignal('');
+  /** The identity that the supervisor has been told is in use. */
+  const warnedOf = useSignal<string>();
+  const submit = async () => {
+    const identity = parseIdentity(text.value);
+    if (identity === undefined)
+      throw new Error(
+        'An MMSI has nine digits. For an aircraft write icao: and six hex digits, and for a drone uas: and its id.',
+      );
+    if (identity !== null && identity !== warnedOf.value) {
+      const { tracks } = await ask<{ tracks: TrackUpdate[] }>(`/v1/search?q=${encodeURIComponent(identity)}`);
+      const holder = tracks.find(
+        (each) => each.identity === identity && each.track !== track.id && (each.status === 'live' || each.unconfirmed),
+      );
+      if (holder) {
+        warnedOf.value = identity;
+        throw new Error(
+          `${identity} is in use by ${holder.name ?? `track ${holder.track}`}. If they are one object, merge them instead.`,
+        );
+      }
+    }
+    close();
+    await correct({ action: 'identify', track: track.id, identity });
+  };
+  const onSubmit = (event: Event) => {
+    event.preventDefault();
+    submit().catch((error: unknown) => (problem.value = explain(error)));
+  };
+  const type = (typed: string) => ([text.value, problem.value, warnedOf.value] = [typed, '', undefined]);
+  return (
+    <Modal title={`Identify ${titleOf(track)}`} onClose={close}>
+      <form class="question" onSubmit={onSubmit}>
+        <label>
+          MMSI or other identity; empty for none
+          <input value={text.value} spellcheck={false} onInput={(event) => type(event.currentTarget.value)} />
+        </label>
+        <p class="problem" role="alert">
+          {problem}
+        </p>
+        <p>
+          <button type="button" onClick={close}>
+            Cancel
+          </button>{' '}
+          <button class={warnedOf.value ? 'danger' : 'primary'}>{warnedOf.value ? 'Save anyway' : 'Save'}</button>
+        </p>
+      </form>
+    </Modal>
+  );
+}
+
+/** It outlasts the selection, since the track that was corrected is gone. */
+export function CorrectionBar() {
+  if (!mayCorrect.value) return null;
+  const { nowMs } = status.value;
+  return (
+    <ul class="corrected" aria-label="Your corrections">
+      {undoable.value
+        .filter(({ untilMs }) => untilMs > nowMs)
+        .map((done) => (
+          <li key={done.track}>
+            <bdi>{done.text}</bdi>
+            <button onClick={() => void undo(done)}>Undo</button>
+            <button aria-label="Dismiss" onClick={() => dismiss(done)}>
+              ✕
+            </button>
+          </li>
+        ))}
+      {outcome.value && (
+        <li role="status" class={outcome.value.bad ? 'problem' : ''}>
+          {outcome.value.text}
+          <button aria-label="Dismiss" onClick={() => (outcome.value = undefined)}>
+            ✕
+          </button>
+        </li>
+      )}
+    </ul>
   );
 }

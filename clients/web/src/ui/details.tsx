@@ -1,4 +1,5 @@
-import { altitudeText, bearingText, countText, durationText, positionText, speedText } from '../geo/units';
+import { altitudeText, bearingText, countText, dateText, durationText, positionText, speedText } from '../geo/units';
+import { WARN_AFTER_MS } from '../picture/freshness';
 import { courseDeg, isAirborne, speedMps, titleOf, type State, type Track } from '../picture/track';
 import type { TrackRecord } from '../server/shapes';
 import { trackOf } from '../server/updates';
@@ -22,7 +23,7 @@ const known = (value: number, text: (value: number) => string) => (Number.isNaN(
 function factsOf(track: Track, nowMs: number, stored?: TrackRecord): [string, string | false | undefined][] {
   const { callsign, emergency, nav_status, heading_deg, ship_type, length_m, beam_m } = stored ?? {};
   return [
-    ['Emergency', emergency?.replaceAll('_', ' ')],
+    ['Emergency', emergency?.replaceAll('_', ' ') ?? (track.inDistress && 'in distress')],
     ['Identity', track.identity || 'no transponder'],
     ['Callsign', callsign],
     ['Kind', track.kind],
@@ -52,31 +53,43 @@ function selectedTrack(stored?: TrackRecord): Track | undefined {
   return newest?.id === selectedId.value ? newest : undefined;
 }
 
+/** The view vouches for a track on the screen. Any other is only as fresh as the cluster's last answer. */
+function stateOf(track: Track, nowMs: number): { state: State; text: string; gone?: boolean } {
+  const { reply: stored, problem } = record.value;
+  // Only a track that was once shown has a record.
+  if (stored && (stored.status === 'ended' || track.state === 'plot')) {
+    const heardMs = Math.max(...stored.sensors.map(({ last }) => last), 0) || track.timeMs;
+    const heard = `last heard ${durationText(nowMs - heardMs)} ago, at ${dateText(heardMs)}`;
+    return { state: 'stale', text: `${stored.status === 'ended' ? 'Ended' : 'No longer shown'}: ${heard}`, gone: true };
+  }
+  const unvouched = !scene.value?.selected && (problem !== undefined || status.value.ageMs > WARN_AFTER_MS);
+  const state = unvouched ? 'stale' : track.state;
+  return { state, text: MEANINGS[state] };
+}
+
 export function Details() {
   if (selectedId.value === '') return null;
   const { reply: stored, problem } = record.value;
   const live = page.value === 'live';
   const track = live ? selectedTrack(stored) : scene.value?.selected?.track;
   const nowMs = live ? status.value.nowMs : (scene.value?.timeMs ?? 0);
-  const ended = stored?.status === 'ended';
+  const { state, text, gone } =
+    track && live
+      ? stateOf(track, nowMs)
+      : { state: track?.state, text: track ? 'Recorded' : (problem ?? 'Not in this picture'), gone: true };
   return (
     <section class="details" aria-label="Selected track">
       <header>
         <h2>
-          {track && <TrackIcon track={track} />} <bdi>{track ? titleOf(track) : `#${selectedId.value}`}</bdi>
+          {track && state && <TrackIcon track={{ ...track, state }} />}{' '}
+          <bdi>{track ? titleOf(track) : `#${selectedId.value}`}</bdi>
         </h2>
         <button aria-label="Clear the selection" onClick={() => select('')}>
           ✕
         </button>
       </header>
-      <p class="state" data-state={ended ? 'stale' : track?.state}>
-        {ended
-          ? 'Ended: no longer tracked'
-          : track
-            ? live
-              ? MEANINGS[track.state]
-              : 'Recorded'
-            : (problem ?? 'Not in this picture')}
+      <p class="state" data-state={state}>
+        {text}
       </p>
       {track?.identityConflict && <p class="problem">Another track claims this identity.</p>}
       {track && (
@@ -90,7 +103,7 @@ export function Details() {
               Follow
             </button>
           </p>
-          {live && !ended && <Corrections key={track.id} track={track} />}
+          {!gone && <Corrections key={track.id} track={track} />}
         </>
       )}
       {stored && stored.sensors.length > 0 && <Contributors record={stored} nowMs={nowMs} />}

@@ -1,3 +1,4 @@
+import { merging } from '../state/corrections';
 import { change, changeFilter, following, helpOpen, ruler, select, settings } from '../state/store';
 
 const focus = (selector: string) => document.querySelector<HTMLElement>(selector)?.focus();
@@ -17,6 +18,7 @@ function enterList(): void {
 
 function escape(): void {
   if (ruler.peek()) ruler.value = undefined;
+  else if (merging.peek()) merging.value = undefined;
   else if (document.activeElement?.matches('body, canvas, .details *')) select('');
   focusMap();
 }
@@ -37,7 +39,7 @@ export const SHORTCUTS: Record<string, [does: string, run: () => void]> = {
   '2': ['Playback', () => change({ page: 'playback' })],
   '3': ['Health', () => change({ page: 'health' })],
   '?': ['This help', () => (helpOpen.value = true)],
-  Escape: ['End measuring, clear the selection, or leave a field', escape],
+  Escape: ['End measuring or merging, clear the selection, or leave a field', escape],
 };
 
 export function onKey(event: KeyboardEvent): void {

@@ -2,17 +2,8 @@ import { signal, useSignal, useSignalEffect } from '@preact/signals';
 import { useEffect } from 'preact/hooks';
 import { clockText, countOf, dateText, durationText } from '../geo/units';
 import type { Period, Summary } from '../playback/history';
-import {
-  choose,
-  chooseRecent,
-  download,
-  downloadObservations,
-  exportProblem,
-  keepLoaded,
-  loaded,
-  period,
-  play,
-} from '../state/playback';
+import { download, downloadObservations, exported } from '../state/exports';
+import { choose, chooseRecent, keepLoaded, loaded, period, play } from '../state/playback';
 import { playheadMs, playRate, selectedId } from '../state/store';
 
 const RATES = [1, 5, 20, 60, 300];
@@ -91,7 +82,8 @@ function Transport({ fromMs, toMs }: Summary) {
   );
 }
 
-function Contents({ tracks, stepMs, keptFromMs, rest }: Summary) {
+function Contents(summary: Summary) {
+  const { tracks, stepMs, keptFromMs, rest } = summary;
   return (
     <div>
       <p role="status">
@@ -103,12 +95,11 @@ function Contents({ tracks, stepMs, keptFromMs, rest }: Summary) {
           Cut short at {clockText(rest.fromMs)}: load the rest
         </button>
       )}
-      <button onClick={() => void download('geojson')}>Export GeoJSON</button>
-      <button onClick={() => void download('csv')}>Export CSV</button>
-      <button onClick={() => void downloadObservations()}>
+      <button onClick={() => void download('geojson', summary)}>Export GeoJSON</button>
+      <button onClick={() => void download('csv', summary)}>Export CSV</button>
+      <button onClick={() => void downloadObservations(summary)}>
         Export {selectedId.value && "this track's "}observations
       </button>
-      {exportProblem.value && <p class="problem">{exportProblem}</p>}
     </div>
   );
 }
@@ -123,7 +114,7 @@ export function Playback() {
         <p role="status">Loading…</p>
       ) : 'problem' in outcome ? (
         <p role="alert" class="problem">
-          {outcome.problem}
+          {outcome.problem} Trying again…
         </p>
       ) : (
         <>
@@ -131,6 +122,7 @@ export function Playback() {
           <Contents {...outcome} />
         </>
       )}
+      {exported.value && <output class={exported.value.bad ? 'problem' : ''}>{exported.value.text}</output>}
     </section>
   );
 }

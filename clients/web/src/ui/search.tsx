@@ -1,15 +1,19 @@
 import { useSignal, useSignalEffect } from '@preact/signals';
 import { titleOf, type Track } from '../picture/track';
 import { trackOf } from '../server/updates';
+import { showRecorded } from '../state/playback';
 import { matches, searchText } from '../state/remote';
-import { change, goTo, select } from '../state/store';
+import { change, goTo, page, select } from '../state/store';
 import { focusMap } from './keys';
 import { TrackIcon } from './symbol';
 
 function choose(track: Track): void {
-  change({ page: 'live' });
-  select(track.id);
-  goTo(track);
+  if (page.peek() === 'playback') void showRecorded(track);
+  else {
+    change({ page: 'live' });
+    select(track.id);
+    goTo(track);
+  }
   focusMap();
 }
 

@@ -4,7 +4,7 @@ import { fragment } from '../state/address';
 import { cluster } from '../state/remote';
 import { signOut } from '../state/session';
 import { PAGES } from '../state/settings';
-import { change, helpOpen, page, paletteName, ruler, status } from '../state/store';
+import { change, helpOpen, page, paletteName, ruler, settings, status } from '../state/store';
 import { togglePalette, toggleRuler } from './keys';
 import { Search } from './search';
 import { trustOf } from './trust';
@@ -13,7 +13,7 @@ export function TopBar() {
   return (
     <header class="top">
       <h1>
-        <img src={icon} alt="" /> Harbor Watch
+        <img src={icon} alt="" /> <span>Harbor Watch</span>
       </h1>
       <nav>
         {PAGES.map((name) => (
@@ -23,12 +23,19 @@ export function TopBar() {
         ))}
       </nav>
       <Search />
+      {page.value !== 'health' && (
+        <button aria-pressed={settings.value.list} onClick={() => change({ list: !settings.value.list })}>
+          List
+        </button>
+      )}
       <button aria-pressed={ruler.value !== undefined} onClick={toggleRuler}>
         Range
       </button>
       <ShareLink />
       <button onClick={togglePalette}>{paletteName.value === 'day' ? 'Night' : 'Day'}</button>
-      <button onClick={() => (helpOpen.value = true)}>Keys</button>
+      <button class="keys" onClick={() => (helpOpen.value = true)}>
+        Keys
+      </button>
       <button onClick={() => signOut()}>Sign out</button>
       <LinkState />
     </header>

@@ -3,12 +3,28 @@ import type { Status } from '../picture/engine';
 import { WARN_AFTER_MS } from '../picture/freshness';
 
 export interface Trust {
-  level: 'connecting' | 'live' | 'delayed' | 'frozen';
+  level: 'connecting' | 'live' | 'overload' | 'delayed' | 'frozen';
   warning?: { headline: string; detail: string };
 }
 
 /** What the officer is told about the picture as a whole. */
-export function trustOf({ nowMs, ageMs, silentMs, problem, staleAreas, shareBack }: Status): Trust {
+export function trustOf(status: Status): Trust {
+  const { level, warning } = freshnessOf(status);
+  const has = (wanted: string) => status.overloaded.some(({ state }) => state === wanted);
+  const detail = [
+    has('closed') && 'Amber cross-hatching: only known, named ships and distress get through.',
+    has('thinned') && 'Amber stripes: radar tracks update more slowly.',
+  ]
+    .filter(Boolean)
+    .join(' ');
+  if (detail === '' || level === 'frozen') return { level, warning };
+  const headline = has('closed') ? 'Overload: objects are missing' : 'Overload: slower updates';
+  return warning
+    ? { level, warning: { ...warning, detail: `${warning.detail} ${headline}. ${detail}` } }
+    : { level: 'overload', warning: { headline, detail } };
+}
+
+function freshnessOf({ nowMs, ageMs, silentMs, problem, staleAreas, shareBack }: Status): Trust {
   if (nowMs === 0) {
     const warning = { headline: 'No picture', detail: problem || 'Waiting for the cluster.' };
     return { level: 'connecting', warning: silentMs > WARN_AFTER_MS ? warning : undefined };
@@ -21,7 +37,7 @@ export function trustOf({ nowMs, ageMs, silentMs, problem, staleAreas, shareBack
     const headline = ageMs > WARN_AFTER_MS ? `Picture up to ${durationText(ageMs)} behind` : 'Picture incomplete';
     const detail =
       staleAreas.length > 0
-        ? 'The hatched areas are not being updated.'
+        ? 'The red hatched areas are not being updated.'
         : 'Updates have stopped for some or all areas.';
     return { level: 'delayed', warning: { headline, detail } };
   }

@@ -1,18 +1,24 @@
-import { useEffect } from 'preact/hooks';
+import { computed } from '@preact/signals';
+import { alarms } from '../state/alarms';
 import { token } from '../state/session';
-import { status } from '../state/store';
+import { page, status } from '../state/store';
 import { trustOf } from './trust';
 
-/** Frames the whole chart, and marks the tab's title for an officer who is looking elsewhere. */
+/** The tab's title, for an officer who is looking elsewhere. */
+export const title = computed(() => {
+  const { level, warning } = trustOf(status.value);
+  const raised = alarms.value.filter(({ acknowledged }) => !acknowledged).length;
+  const marks = [
+    raised > 0 ? `🆘 ${raised} DISTRESS` : alarms.value.length > 0 && `${alarms.value.length} in distress`,
+    warning && page.value !== 'playback' && `⚠ ${level.toUpperCase()}`,
+  ];
+  return [...(token.value === '' ? [] : marks.filter(Boolean)), 'Harbor Watch'].join(' · ');
+});
+
+/** Frames the whole chart. */
 export function Warning() {
   const { level, warning } = trustOf(status.value);
-  const shown = token.value !== '' && warning;
-  const title = shown ? `⚠ ${level.toUpperCase()} · Harbor Watch` : 'Harbor Watch';
-  useEffect(() => {
-    document.title = title;
-    return () => void (document.title = 'Harbor Watch');
-  }, [title]);
-  if (!shown) return null;
+  if (token.value === '' || !warning) return null;
   return (
     <div class="warning" data-level={level}>
       <p role="alert" aria-label={`Picture ${level}`}>

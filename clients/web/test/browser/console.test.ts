@@ -2,13 +2,18 @@
 import { readFileSync } from 'node:fs';
 import type { Browser, Page } from 'playwright-core';
 import { afterAll, beforeAll, expect, test, vi } from 'vitest';
+import { OUTLINES } from '../../src/picture/symbols';
 import { launchBrowser } from '../rig/browser';
 import { Cluster, NODES } from '../rig/cluster';
 import { FERRY, FLEET_SIZE, FLEET_VIEW, HOSTILE_NAME, sail } from './fleet';
+import { fixed, framed, message } from '../unit/wire';
 
 vi.setConfig({ testTimeout: 120_000 });
 
 const EMPTY_VIEW = 'at=38,25,12.5';
+
+/** It reports once, at the start. */
+const MOORED = { identity: 'mmsi:240000327', lat: 42, lon: 18 };
 
 const cluster = new Cluster();
 const pageErrors: string[] = [];
@@ -30,22 +35,61 @@ async function press(...keys: string[]): Promise<void> {
   for (const key of keys) await page.keyboard.press(key);
 }
 
-/** Where the map itself has pixels of a drone's colour: their mean x. */
-async function drawnDroneX(): Promise<number> {
-  const png = (await page.locator('.chart').screenshot()).toString('base64');
-  return page.evaluate(async (encoded) => {
-    const image = await createImageBitmap(new Blob([Uint8Array.from(atob(encoded), (each) => each.charCodeAt(0))]));
-    const pen = new OffscreenCanvas(image.width, image.height).getContext('2d');
-    pen?.drawImage(image, 0, 0);
-    const pixels = new Uint32Array(pen?.getImageData(0, 0, image.width, image.height).data.buffer ?? []);
-    const xs = [...pixels.keys()].filter((index) => pixels[index] === 0xffa82a9a).map((index) => index % image.width);
-    return xs.reduce((sum, x) => sum + x, 0) / xs.length;
-  }, png);
+const click = (name: string) => page.getByRole('button', { name, exact: true }).click();
+
+let seq = 0;
+/** One report from each of some ships at rest. */
+const report = (...ships: { identity: string; lat: number; lon: number }[]) =>
+  cluster.post(
+    '/v1/observations',
+    ships
+      .map((ship) =>
+        JSON.stringify({ sensor: 'quay', seq: seq++, time: Date.now(), kind: 'vessel', speed_mps: 0, ...ship }),
+      )
+      .join('\n'),
+  );
+
+async function find(typed: string, identity: string): Promise<void> {
+  await page.getByLabel('Search').fill(typed);
+  await soon(textOf('[role=option]')).toContain(identity);
+  await press('Enter');
+  await soon(fact('Identity')).toBe(identity);
 }
+
+async function exported(button: string): Promise<string> {
+  const [download] = await Promise.all([page.waitForEvent('download'), click(button)]);
+  return readFileSync(await download.path(), 'utf8');
+}
+
+async function signOutAndIn(): Promise<void> {
+  await click('Sign out');
+  await page.getByLabel('Your token').fill(cluster.token);
+  await press('Enter');
+}
+
+const lastSeconds = () => `page=playback&period=${Date.now() - 3000},${Date.now()}`;
+
+/** Where the map itself has pixels of a colour, given as ABGR: their mean x. */
+async function drawnX(colour: number): Promise<number> {
+  const png = (await page.locator('.chart').screenshot()).toString('base64');
+  return page.evaluate(
+    async ([encoded, wanted]) => {
+      const image = await createImageBitmap(new Blob([Uint8Array.from(atob(encoded), (each) => each.charCodeAt(0))]));
+      const pen = new OffscreenCanvas(image.width, image.height).getContext('2d');
+      pen?.drawImage(image, 0, 0);
+      const pixels = new Uint32Array(pen?.getImageData(0, 0, image.width, image.height).data.buffer ?? []);
+      const xs = [...pixels.keys()].filter((index) => pixels[index] === wanted).map((index) => index % image.width);
+      return xs.reduce((sum, x) => sum + x, 0) / xs.length;
+    },
+    [png, colour] as const,
+  );
+}
+const drawnDroneX = () => drawnX(0xffa82a9a);
 
 beforeAll(async () => {
   browser = await launchBrowser();
   await cluster.start();
+  await report(MOORED);
   stopFleet = await sail(cluster);
   page = await browser.newPage({ viewport: { width: 1280, height: 680 } });
   page.on('pageerror', (error) => pageErrors.push(error.message));
@@ -108,16 +152,23 @@ test('the keyboard alone measures, and finds a vessel by its callsign', async ()
   await soon(textOf('.details table')).toContain('receiver');
 });
 
-test('a supervisor clears an identity from the panel', async () => {
-  const report = { sensor: 'stray', seq: 1, time: Date.now(), lat: 41, lon: 20, identity: 'mmsi:240000009' };
-  await cluster.post('/v1/observations', JSON.stringify(report));
-  await press('/');
-  await page.keyboard.insertText('240000009');
-  await soon(textOf('[role=option]')).toContain('240000009');
-  await press('Enter');
-  await soon(fact('Identity')).toBe(report.identity);
-  page.once('dialog', (dialog) => void dialog.accept(''));
-  await page.getByRole('button', { name: 'Identify' }).click();
+test('Identify refuses a malformed MMSI, warns of one in use, takes a bare one, and clears', async () => {
+  await report({ identity: 'mmsi:240000009', lat: 41, lon: 20 });
+  await find('240000009', 'mmsi:240000009');
+  const enter = (text: string) =>
+    page
+      .getByLabel('MMSI or other')
+      .fill(text)
+      .then(() => press('Enter'));
+  await click('Identify');
+  await enter('mmsi:123');
+  await soon(textOf('dialog')).toContain('nine digits');
+  await enter(FERRY.toUpperCase());
+  await soon(textOf('dialog')).toContain(`${FERRY} is in use by ARGO`);
+  await enter('244 999 088');
+  await soon(fact('Identity')).toBe('mmsi:244999088');
+  await click('Identify');
+  await enter('');
   await soon(fact('Identity')).toBe('no transponder');
 });
 
@@ -141,6 +192,9 @@ test('Enter straight after typing selects, Follow fetches a ship that is off the
   await soon(textOf('.tags')).toContain('240000003');
 
   await press('Escape');
+  // Else the count could be of the place before, and the label still on its way.
+  await visit(EMPTY_VIEW);
+  await soon(textOf('.legend .count')).toBe('0 tracks');
   await visit(FLEET_VIEW);
   await soon(textOf('.legend .count')).toBe(`${FLEET_SIZE} tracks`);
   const { x = 0, y = 0, width = 0 } = (await page.locator('.label', { hasText: 'ARGO' }).boundingBox()) ?? {};
@@ -202,6 +256,10 @@ test('the page outlives a frozen node and a killed one, and its track never goes
       ['.warning p', '.details'].map((each) => page.locator(each).boundingBox()),
     );
     expect(panel?.y).toBeGreaterThanOrEqual((banner?.y ?? 0) + (banner?.height ?? Infinity));
+    await click('End');
+    await page.route('**/v1/corrections', (route) => route.abort(), { times: 1 });
+    await page.locator('dialog .danger').click();
+    await soon(textOf('.corrected')).toContain('No node');
     await press('/');
     await page.keyboard.insertText('argo');
     await soon(textOf('#matches')).toContain('No node');
@@ -211,7 +269,26 @@ test('the page outlives a frozen node and a killed one, and its track never goes
   await soon(level).toBe('live');
   await soon(textOf('.details .state')).toBe('Live');
   await soon(textOf('[role=option]')).toContain('ARGO');
+  expect(await textOf('.corrected')()).toBe('');
   await press('Escape');
+});
+
+test('a selected ship off the screen is stale while the picture is frozen, and one that has left says when it was heard', async () => {
+  await visit(`${EMPTY_VIEW}&track=${await fact('Track')()}`);
+  await soon(textOf('.legend .count')).toBe('0 tracks');
+  await soon(textOf('.details .state')).toBe('Live');
+  await page.route('**/v1/**', (route) => route.abort());
+  await press('p');
+  await soon(level).toBe('frozen');
+  expect(await textOf('.details .state')()).toContain('Stale');
+  await page.unrouteAll();
+  // The tracker takes minutes to give a ship up.
+  await page.route('**/v1/tracks/*', async (route) => {
+    const response = await route.fetch();
+    await route.fulfill({ response, json: { ...((await response.json()) as object), status: 'tentative' } });
+  });
+  await soon(textOf('.details .state')).toMatch(/^No longer shown: last heard \d+ s ago, at /);
+  await page.unrouteAll({ behavior: 'wait' });
 });
 
 test('playback shows the past, and exports it with names as text', async () => {
@@ -220,19 +297,13 @@ test('playback shows the past, and exports it with names as text', async () => {
   await page.getByRole('button', { name: 'Play', exact: true }).click();
   await soon(textOf('.tags')).toContain('ARGO');
 
-  const download = page.waitForEvent('download');
-  await page.getByRole('button', { name: 'Export CSV' }).click();
-  const csv = readFileSync(await (await download).path(), 'utf8');
+  const csv = await exported('Export CSV');
   expect(csv).toContain(`"vessel","${FERRY}","ARGO","SVAB7"`);
   expect(csv).toContain(`"'${HOSTILE_NAME}"`);
 });
 
 test('playback exports observations, loads the sea that the map moves to, and keeps its moment in links', async () => {
-  const download = page.waitForEvent('download');
-  await page.getByRole('button', { name: 'Export observations' }).click();
-  const lines = readFileSync(await (await download).path(), 'utf8')
-    .trim()
-    .split('\n');
+  const lines = (await exported('Export observations')).trim().split('\n');
   expect(lines.length).toBeGreaterThan(FLEET_SIZE);
   expect(lines.filter((line) => !line.includes('"seq"'))).toEqual([]);
 
@@ -252,6 +323,118 @@ test('playback exports observations, loads the sea that the map moves to, and ke
   await soon(level).toBe('live');
   await press('2');
   await soon(() => Number(/period=(\d+)/.exec(page.url())?.[1])).toBeLessThan(momentMs - 60_000);
+});
+
+test('exports hold a ship that last reported before the period, and all of its observations', async () => {
+  await visit(`${lastSeconds()}&at=42,18,12`);
+  await soon(textOf('.legend .count')).toBe('1 track');
+  expect(await exported('Export CSV')).toContain(MOORED.identity);
+  expect(JSON.parse(await exported('Export GeoJSON'))).toMatchObject({
+    features: [{ geometry: { coordinates: [18, 42] } }],
+  });
+  await click('Export observations');
+  await soon(textOf('.playback output')).toMatch(/^Nothing was saved. No observation/);
+
+  await find('MMSI 240 000 327', MOORED.identity);
+  expect(await level()).toBe('playback');
+  expect(await exported("Export this track's observations")).toContain('"seq":0,');
+  await soon(textOf('.playback output')).toMatch(/^Saved 1 observation, from/);
+});
+
+test('playback goes back to an earlier period, tries a failed load again, and outlasts a sign-out', async () => {
+  await visit(`${lastSeconds()}&${FLEET_VIEW}`);
+  await soon(textOf('.legend .count')).toBe(`${FLEET_SIZE} tracks`);
+  const field = (agoMs: number) => new Date(Date.now() - agoMs).toISOString().slice(0, 19);
+  const [from, to] = [field(20_000), field(12_000)];
+  await page.getByLabel('From').fill(from.replace(/:00$/, ''));
+  await page.locator('[type=datetime-local]').last().fill(to.replace(/:00$/, ''));
+  await page.route('**/v1/history?*', (route) => route.abort(), { times: 1 });
+  await click('Load');
+  await soon(textOf('.playback [role=alert]')).toContain('Trying again');
+  const shown = (await textOf('.playback time')()).slice(0, 19).replace(' ', 'T');
+  expect([shown, from, to].sort()).toEqual([from, shown, to]);
+
+  await signOutAndIn();
+  expect(await exported('Export CSV')).toContain(FERRY);
+  await soon(textOf('.legend .count')).toBe(`${FLEET_SIZE} tracks`);
+});
+
+test('playback draws and exports distress', async () => {
+  await report({ identity: 'mmsi:970000003', lat: 44, lon: 9 });
+  await visit(`page=playback&period=${Date.now() - 1000},${Date.now() + 60_000}&at=44,9,12&labels=off`);
+  await soon(textOf('.legend .count')).toBe('1 track');
+  await soon(() => page.locator('.tracks path').first().getAttribute('d')).toBe(OUTLINES.distress);
+  expect(await exported('Export CSV')).toContain('"mmsi:970000003",,,"sart"');
+});
+
+test('alarms are counted and named in the title, a double click takes one, and an outage changes none', async () => {
+  await report(...[4, 5, 6, 7].map((each) => ({ identity: `mmsi:97000000${each}`, lat: 44, lon: 6 + each })));
+  await soon(textOf('.alarm-count')).toBe('6 emergencies, 5 not acknowledged');
+  await soon(() => page.title()).toContain('5 DISTRESS');
+  await page.getByRole('button', { name: 'Acknowledge' }).first().dblclick({ delay: 50 });
+  expect(await textOf('.alarm-count')()).toBe('6 emergencies, 4 not acknowledged');
+
+  await page.route('**/v1/emergencies', (route) => route.fulfill({ json: { emergencies: [], missing_shards: [0] } }));
+  await soon(textOf('.alarms')).toContain('no news');
+  expect(await textOf('.alarms')()).not.toContain('no longer');
+  await page.unrouteAll();
+  await soon(textOf('.alarms')).not.toContain('no news');
+  expect(await textOf('.alarm-count')()).toBe('6 emergencies, 4 not acknowledged');
+});
+
+test('Merge is disarmed by Esc and a sign-out, and asks first', async () => {
+  const [one, other] = ['mmsi:240000002', 'mmsi:240000003'];
+  const count = textOf('.legend .count');
+  await visit(FLEET_VIEW);
+  await find(one, one);
+  for (const disarm of [() => press('Escape'), signOutAndIn]) {
+    await click('Merge');
+    await disarm();
+    await soon(textOf('.corrections')).toContain('Identify');
+  }
+  await click('Merge');
+  await find(other, other);
+  await page.getByRole('button', { name: 'into this' }).click();
+  await soon(textOf('dialog')).toMatch(/NM .*apart[^]*different identities[^]*10 min/);
+  await page.locator('dialog .danger').click();
+  await visit(`${FLEET_VIEW}&track=${await fact('Track')()}`);
+  await soon(count).toBe(`${FLEET_SIZE - 1} tracks`);
+});
+
+test('thinned and closed water is hatched and announced, until the overload is over', async () => {
+  const corners = (west: number) =>
+    [
+      [39, west],
+      [39, west + 0.1],
+      [39.2, west + 0.1],
+      [39.2, west],
+    ]
+      .flat()
+      .flatMap((degrees) => fixed(4, Math.round(degrees * 1e7)));
+  const areas = [5, 2, 1, ...corners(23.1), 2, ...corners(23.2)];
+  await page.route('**/v1/view?*overload=true*', (route) =>
+    route.fulfill({
+      body: Buffer.concat([framed(message(1, Date.now(), [0, 0, ...areas])), framed(message(2, Date.now()))]),
+    }),
+  );
+  await visit(`${FLEET_VIEW}&plots=on`);
+  await soon(textOf('.warning')).toMatch(/objects are missing[^]*cross-hatching[^]*stripes/i);
+  await soon(() => page.title()).toContain('OVERLOAD');
+  await soon(() => drawnX(0xff77b8e1)).toBeGreaterThan(0);
+  await page.unrouteAll();
+  await soon(level).toBe('live');
+});
+
+test('on a phone the map is in view, and the list opens under it and closes', async () => {
+  await page.setViewportSize({ width: 390, height: 780 });
+  await page.reload();
+  const map = () => page.locator('.chart').boundingBox();
+  await soon(map).toMatchObject({ width: 390 });
+  await click('List');
+  await soon(textOf('.tracks')).toContain('on screen');
+  expect(await map()).toMatchObject({ width: 390 });
+  await click('List');
+  await soon(() => page.locator('.side').count()).toBe(0);
 });
 
 test('the page raised no error and asked nothing of the internet', () => {

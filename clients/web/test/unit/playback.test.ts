@@ -75,10 +75,10 @@ const AWKWARD: RecordedTrack[] = [
 
 test('CSV has a row for each position, with names quoted and numbers bare', async () => {
   expect((await exportTracks(AWKWARD, 'csv').text()).split('\r\n')).toEqual([
-    'track,time,lat,lon,speed_mps,course_deg,alt_m,kind,identity,name,callsign',
-    '"a",1970-01-01T00:00:01.000Z,-39,2,0,90,,"vessel",,"Α ""B"",\nC",',
-    '"a",1970-01-01T00:00:03.000Z,-39,4,0,90,,"vessel",,"Α ""B"",\nC",',
-    '"b",1970-01-01T00:00:05.000Z,-39,6,0,90,,,,,',
+    'track,time,lat,lon,speed_mps,course_deg,alt_m,kind,identity,name,callsign,emergency',
+    '"a",1970-01-01T00:00:01.000Z,-39,2,0,90,,"vessel",,"Α ""B"",\nC",,',
+    '"a",1970-01-01T00:00:03.000Z,-39,4,0,90,,"vessel",,"Α ""B"",\nC",,',
+    '"b",1970-01-01T00:00:05.000Z,-39,6,0,90,,,,,,',
     '',
   ]);
 });

@@ -31,6 +31,7 @@ export const frame = (tracks: Track[], fields: Partial<Frame> = {}): Frame => ({
   nowMs: NOW,
   staleShards: [],
   staleAreas: [],
+  overloaded: [],
   updates: tracks.map((each, shard) => ({ track: each, shard })),
   gone: [],
   ...fields,

@@ -11,7 +11,7 @@ function levelsAfter(heard: Parameters<typeof frame>[1], ...waitsMs: number[]) {
   return waitsMs.map((waitMs) => {
     clockMs = 5000 + waitMs;
     const times = { nowMs: freshness.nowMs(), ageMs: freshness.ageMs(), silentMs: freshness.silentMs() };
-    return trustOf({ ...times, node: '', problem: '', staleAreas: [] }).level;
+    return trustOf({ ...times, node: '', problem: '', staleAreas: [], overloaded: [] }).level;
   });
 }
 
