@@ -31,6 +31,7 @@ import picocli.CommandLine.Parameters;
             "",
             "Examples:",
             "  harbor-watch feed --data DIR tcp://receiver:10110",
+            "  harbor-watch feed --data DIR udp://10.0.0.1:14550",
             "  harbor-watch feed --data DIR voyage.nmea"
         })
 final class FeedCommand implements Callable<Integer> {

@@ -14,12 +14,15 @@ final class DataRecord {
     private byte[] data = new byte[0];
     private int start;
     private int end;
+    /** The place of the item whose parts {@link #partStarts} holds. */
+    private int locatedItem = ABSENT;
 
     /** Locates the record that starts at {@code from}. Returns its end, or {@link Item#DAMAGED}. */
     int locate(Category recordCategory, byte[] bytes, int from, int limit) {
         category = recordCategory;
         data = bytes;
         start = from;
+        locatedItem = ABSENT;
         Arrays.fill(starts, ABSENT);
         end = category.layout().locateParts(bytes, from, limit, starts);
         return end;
@@ -87,8 +90,11 @@ final class DataRecord {
         if (starts[position] == ABSENT) {
             return ABSENT;
         }
-        partStarts[part] = ABSENT;
-        category.layout().parts().get(position).locateParts(data, starts[position], end, partStarts);
+        if (position != locatedItem) {
+            Arrays.fill(partStarts, ABSENT);
+            category.layout().parts().get(position).locateParts(data, starts[position], end, partStarts);
+            locatedItem = position;
+        }
         return partStarts[part] - starts[position];
     }
 

@@ -9,6 +9,7 @@ import harborwatch.feeds.Datagrams;
 import harborwatch.feeds.Heard;
 import harborwatch.feeds.decode.DecodeOptions;
 import harborwatch.feeds.decode.Decoding;
+import harborwatch.feeds.decode.Skip;
 import harborwatch.model.Emergency;
 import harborwatch.model.Outline;
 import java.io.IOException;
@@ -16,7 +17,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -118,6 +121,22 @@ final class MavlinkTest {
         assertThat(heard.emergencies()).containsExactly(Emergency.NONE, Emergency.DISTRESS);
     }
 
+    @Test
+    void anyPayloadIsAccountedFor() throws IOException {
+        var random = new SplittableRandom(33);
+        for (int trial = 0; trial < 20_000; trial++) {
+            byte[] fields = new byte[random.nextInt(256)];
+            random.nextBytes(fields);
+            MavlinkMessage message = MavlinkMessage.values()[random.nextInt(MavlinkMessage.values().length)];
+            send(1, trial, frame(message.id, random.nextInt(256), 1, ByteBuffer.wrap(fields)));
+        }
+
+        int skipped = Arrays.stream(Skip.Cause.values())
+                .mapToInt(cause -> heard.skipped(cause).size())
+                .sum();
+        assertThat(heard.rows.size() + skipped).isGreaterThanOrEqualTo(20_000);
+    }
+
     private void send(int port, long afterNoonMs, byte[]... frames) throws IOException {
         byte[] datagram = join(frames);
         var sender = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
@@ -159,7 +178,7 @@ final class MavlinkTest {
         return ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
     }
 
-    @SuppressWarnings("ByteBufferBackingArray") // They all come from payload.
+    @SuppressWarnings("ByteBufferBackingArray") // They all wrap a whole array.
     private static byte[] frame(int message, int system, int component, ByteBuffer fields) {
         ByteBuffer frame = payload(12 + fields.limit())
                 .put(new byte[] {(byte) 0xfd, (byte) fields.limit(), 0, 0, 0, (byte) system, (byte) component})
