@@ -279,6 +279,24 @@ final class InterfaceTest {
                         .body())
                 .containsOnlyOnce(":Day lead")
                 .contains("end:" + id);
+
+        String undo = end.replace("end", "undo");
+        assertThat(call("POST", "/v1/corrections", supervisor, undo).statusCode())
+                .isEqualTo(200);
+        assertThat(call("POST", "/v1/corrections", supervisor, undo).statusCode())
+                .isEqualTo(404);
+        String back = JsonMapper.shared()
+                .readTree(call("GET", "/v1/tracks?bbox=9,9,11,11", admin, "").body())
+                .requiredAt("/features/0/properties/track")
+                .asString();
+        String identify = "{\"action\":\"identify\",\"track\":\"" + back + "\",\"identity\":\"%s\"}";
+        assertThat(call("POST", "/v1/corrections", supervisor, identify.formatted("mmsi:123"))
+                        .statusCode())
+                .isEqualTo(400);
+        assertThat(call("POST", "/v1/corrections", supervisor, identify.formatted("244 999 088"))
+                        .statusCode())
+                .isEqualTo(200);
+        assertThat(call("GET", "/v1/tracks?bbox=9,9,11,11", admin, "").body()).contains("mmsi:244999088");
     }
 
     private void checkReply(Operation operation, HttpResponse<String> reply) throws Exception {

@@ -22,7 +22,9 @@ public record Correction(
     public enum Action {
         MERGE,
         END,
-        IDENTIFY;
+        IDENTIFY,
+        /** Of a merge or an end. Its track is the suppressed one that has taken over the reports. */
+        UNDO;
 
         public String label() {
             return name().toLowerCase(Locale.ROOT);

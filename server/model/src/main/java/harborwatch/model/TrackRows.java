@@ -35,6 +35,8 @@ public final class TrackRows {
     public static final int FLAG_IDENTITY_CORRECTED = 32;
     /** It takes the reports of a track that a supervisor has removed, so that they start no other. */
     public static final int FLAG_SUPPRESSED = 64;
+    /** The format of the memo of a track that a supervisor has corrected. */
+    public static final int CORRECTED_MEMO = 2;
 
     static final int ID = 0;
     static final int HEAD = 1;
@@ -273,6 +275,11 @@ public final class TrackRows {
 
     public long memo(int row, int word) {
         return words[row * WORDS + MEMO + word];
+    }
+
+    /** The id of the track whose reports a suppressed one has taken over, and else zero. */
+    public long suppressedFor(int row) {
+        return (flags(row) & FLAG_SUPPRESSED) != 0 && (memo(row, 3) & 0xf) == CORRECTED_MEMO ? memo(row, 0) : 0;
     }
 
     public long mergedInto(int row) {

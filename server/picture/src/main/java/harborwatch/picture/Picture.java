@@ -9,6 +9,7 @@ import harborwatch.picture.port.PictureException;
 import harborwatch.picture.port.Subscriber;
 import harborwatch.picture.updates.UpdateQuery;
 import harborwatch.picture.updates.UpdateStreams;
+import harborwatch.picture.view.Fate;
 import harborwatch.picture.view.TrackList;
 import harborwatch.picture.view.ViewQuery;
 import harborwatch.picture.view.Views;
@@ -100,6 +101,11 @@ public final class Picture implements CommitListener {
     /** The live or unconfirmed tracks whose name, callsign, identity or id matches, the best first. May be partial. */
     public CompletableFuture<TrackList> search(String text, int limit) {
         return views.reads().search(text, limit);
+    }
+
+    /** What has become of one track. May be partial. */
+    public CompletableFuture<Fate> fate(long id) {
+        return views.reads().fate(id);
     }
 
     /** The tracks on the screen that signal distress, as far as their shards answer. */

@@ -208,6 +208,9 @@ public final class Tracker implements Tracking {
         lateReports.review(track);
         lifecycle.review(track);
         if (isOurs(track)) {
+            corrections.review(track);
+        }
+        if (isOurs(track)) {
             edges.review(track);
         }
         if (isOurs(track)) {

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harborwatch.model.Correction.Action;
 import harborwatch.model.Identity;
 import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -119,6 +121,121 @@ class CorrectionsTest {
 
         assertThat(idNear(120, 0)).isEqualTo(id);
         desk.assertAllApplied();
+    }
+
+    @ParameterizedTest(name = "{0} m apart, named: {1}")
+    @CsvSource({"400,false", "400,true", "1500,false", "30000,true"})
+    void aMergedShipStaysOnTheScreenWhenTheSurvivorLosesIt(double apartM, boolean named) {
+        IntConsumer traffic = second -> {
+            if (named) {
+                desk.fix("ais", NAMED, 4 * second, apartM, 4, 90);
+            } else {
+                desk.report("other radar", 4 * second, apartM);
+            }
+            desk.report("radar", 4 * second, second < 50 ? 0 : -5_000);
+        };
+        desk.play(0, 20, traffic);
+        desk.correct(Action.MERGE, idNear(80, apartM), idNear(80, 0), null);
+        desk.play(20, 35, traffic);
+        desk.failOver(0);
+        desk.play(35, 50, traffic);
+        assertThat(desk.liveRows()).hasSize(1);
+
+        desk.play(50, 62, traffic);
+
+        assertThat(idNear(244, apartM)).isPositive();
+        desk.assertAllApplied();
+    }
+
+    @Test
+    void mergedShipsThatPartAreShownAgainUnderTheirOwnNames() {
+        IntConsumer traffic = second -> {
+            desk.fix("ais", NAMED, 8 * second, 300, 8, 90);
+            desk.report("radar", -8 * second, 0);
+        };
+        desk.play(0, 20, traffic);
+        long survivor = idNear(-152, 0);
+        desk.correct(Action.MERGE, idNear(152, 300), survivor, null);
+
+        desk.play(20, 70, traffic);
+
+        assertThat(identityOf(idNear(552, 300))).isEqualTo(Identity.keyOf(NAMED));
+        assertThat(identityOf(survivor)).isEqualTo(Identity.NONE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"END,600", "MERGE,600", "MERGE,30000"})
+    void anUndoShowsTheObjectAtOnceEvenAfterAFailover(Action action, double apartM) {
+        IntConsumer traffic = second -> {
+            if (second < 25) {
+                desk.fix("ais", NAMED, 0, apartM, 0, 0);
+            }
+            desk.report("radar", 0, 0);
+        };
+        desk.play(0, 20, traffic);
+        long removed = idNear(0, apartM);
+        desk.correct(action, removed, idNear(0, 0), null);
+        desk.play(20, 30, traffic);
+        desk.failOver(0);
+        desk.play(30, 40, traffic);
+        TrackRows rows = desk.picture.rows();
+        int suppressed = IntStream.range(0, rows.size())
+                .filter(row -> rows.suppressedFor(row) == removed)
+                .findAny()
+                .orElseThrow();
+
+        desk.correct(Action.UNDO, rows.id(suppressed), 0, null);
+        desk.play(40, 41, traffic);
+
+        assertThat(identityOf(idNear(0, apartM))).isEqualTo(Identity.keyOf(NAMED));
+        assertThat(identityOf(idNear(0, 0))).isEqualTo(Identity.NONE);
+        desk.assertAllApplied();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anEndedTrackOnABorderDoesNotReturnWhileGhostsAreLost(boolean named) {
+        IntConsumer traffic = second -> {
+            double northM = second < 25 ? 1_100 : 1_120;
+            if (named) {
+                desk.fix("ais", NAMED, 0, northM, 0, 0);
+            } else {
+                desk.report("radar", 0, northM);
+            }
+        };
+        desk.play(0, 20, traffic);
+        desk.correct(Action.END, idNear(0, 1_100), 0, null);
+        desk.play(20, 25, traffic);
+
+        desk.failOver(0);
+        desk.ghostsArrive = false;
+        desk.play(25, 26, traffic);
+        desk.ghostsArrive = true;
+        desk.play(26, 60, traffic);
+
+        assertThat(desk.liveRows()).isEmpty();
+        assertThat(desk.unconfirmedRows()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"mmsi:970010001,10", "mmsi:240000123,60"})
+    void aTrackWhoseIdentityIsClearedKeepsItsFixesThroughAFailover(String identity, int intervalS) {
+        IntConsumer traffic = second -> {
+            if (second % intervalS == 0) {
+                desk.fix("ais", identity, 2 * second, 0, 2, 90);
+            }
+        };
+        desk.play(0, 121, traffic);
+        long id = idNear(240, 0);
+
+        desk.correct(Action.IDENTIFY, id, 0, null);
+        desk.play(121, 125, traffic);
+        desk.failOver(0);
+        desk.play(125, 301, traffic);
+
+        assertThat(desk.everLive).containsExactly(id);
+        assertThat(desk.hides).isZero();
+        assertThat(idNear(600, 0)).isEqualTo(id);
     }
 
     private long idNear(double eastM, double northM) {

@@ -15,14 +15,16 @@ import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.ObservationRules;
 import harborwatch.model.Observations;
+import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.picture.Picture;
+import harborwatch.picture.view.Fate;
 import harborwatch.picture.view.TrackList;
 import harborwatch.stream.gateway.Outcome;
 import io.vertx.ext.web.RoutingContext;
 import java.security.SecureRandom;
+import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -35,9 +37,6 @@ import tools.jackson.databind.JsonNode;
 /** Takes a supervisor's {@link Correction}, and answers once the picture shows it. */
 public final class CorrectionEndpoint implements Endpoints {
     private static final Logger LOG = LoggerFactory.getLogger(CorrectionEndpoint.class);
-    /** An identity or a name may read the same as a track's id. */
-    private static final int MATCHES = 8;
-
     private static final int CHECKS = 15;
     private static final long CHECK_EVERY_MS = 200;
     private static final int MOST_NAME_POINTS = 48;
@@ -45,12 +44,6 @@ public final class CorrectionEndpoint implements Endpoints {
     private final Picture picture;
     private final Function<Observations, CompletableFuture<Outcome>> save;
     private final SecureRandom random = new SecureRandom();
-
-    private record Found(TrackList list, int row) {
-        Target target() {
-            return new Target(list.rows().id(row), list.shards()[row]);
-        }
-    }
 
     public CorrectionEndpoint(Picture picture, Function<Observations, CompletableFuture<Outcome>> save) {
         this.picture = picture;
@@ -67,7 +60,7 @@ public final class CorrectionEndpoint implements Endpoints {
         Action action = Stream.of(Action.values())
                 .filter(one -> one.label().equals(body.path("action").asString("")))
                 .findAny()
-                .orElseThrow(() -> new ApiException(400, "action must be merge, end or identify"));
+                .orElseThrow(() -> new ApiException(400, "action must be merge, end, identify or undo"));
         long id = trackId(body, "track");
         long intoId = action == Action.MERGE ? trackId(body, "into") : id;
         String identity = action == Action.IDENTIFY ? identity(body) : null;
@@ -75,27 +68,34 @@ public final class CorrectionEndpoint implements Endpoints {
             throw new ApiException(400, "track and into must differ");
         }
         Grant caller = Routes.caller(request);
-        CompletableFuture<Map<String, Object>> done = find(id).thenCompose(track -> find(intoId)
-                .thenCompose(into -> {
-                    Target survivor = action == Action.MERGE ? into.target() : Target.NONE;
-                    return carryOut(new Correction(action, track.target(), survivor, identity), track, caller);
+        CompletableFuture<Map<String, Object>> done = action == Action.UNDO
+                ? findSuppressed(id)
+                        .thenCompose(track ->
+                                carryOut(new Correction(action, target(track), Target.NONE, null), track, caller))
+                : find(id).thenCompose(track -> find(intoId).thenCompose(into -> {
+                    Target survivor = action == Action.MERGE ? target(into) : Target.NONE;
+                    return carryOut(new Correction(action, target(track), survivor, identity), track, caller);
                 }));
         Replies.when(request, done, reply -> Replies.json(request, reply));
     }
 
-    private CompletableFuture<Map<String, Object>> carryOut(Correction correction, Found track, Grant caller) {
-        TrackRows rows = track.list.rows();
-        if (correction.action() != Action.IDENTIFY
-                && Condition.emergency(rows.condition(track.row)) != Emergency.NONE) {
+    private static Target target(TrackList track) {
+        return new Target(track.rows().id(0), track.shards()[0]);
+    }
+
+    private CompletableFuture<Map<String, Object>> carryOut(Correction correction, TrackList track, Grant caller) {
+        TrackRows rows = track.rows();
+        if ((correction.action() == Action.MERGE || correction.action() == Action.END)
+                && Condition.emergency(rows.condition(0)) != Emergency.NONE) {
             throw new ApiException(409, "a track that signals distress cannot be ended, nor merged into another");
         }
         int[] name = caller.name().codePoints().limit(MOST_NAME_POINTS).toArray();
         Observations order = correction.toObservation(
                 caller.id() + ":" + new String(name, 0, name.length),
                 random.nextLong(1L << 53),
-                track.list.logTime(),
-                rows.latE7(track.row),
-                rows.lonE7(track.row));
+                track.logTime(),
+                rows.latE7(0),
+                rows.lonE7(0));
         return save.apply(order).thenCompose(outcome -> {
             if (!outcome.refusals().isEmpty()) {
                 throw new ApiException(503, "the track's shard is behind; nothing was changed, so send this again");
@@ -108,10 +108,10 @@ public final class CorrectionEndpoint implements Endpoints {
 
     private CompletableFuture<Boolean> awaitEffect(Correction correction, int checksLeft) {
         var later = CompletableFuture.delayedExecutor(CHECK_EVERY_MS, TimeUnit.MILLISECONDS);
-        return search(correction.track().id())
+        return picture.fate(correction.track().id())
                 .thenComposeAsync(
-                        list -> {
-                            if (shows(list, correction)) {
+                        fate -> {
+                            if (shows(fate, correction)) {
                                 return CompletableFuture.completedFuture(true);
                             }
                             if (checksLeft == 0) {
@@ -124,41 +124,54 @@ public final class CorrectionEndpoint implements Endpoints {
                         later);
     }
 
-    private static boolean shows(TrackList list, Correction correction) {
-        int row = rowOf(list, correction.track().id());
-        if (correction.action() != Action.IDENTIFY) {
-            return row < 0 && list.missingShards().isEmpty();
+    /** Throws if the track has gone some other way. */
+    private static boolean shows(Fate fate, Correction correction) {
+        TrackRows rows = fate.own().rows();
+        String identity = correction.identity();
+        boolean shows = switch (correction.action()) {
+            case MERGE ->
+                fate.last() == Status.MERGED
+                        && fate.survivor() == correction.into().id();
+            case END -> fate.last() == Status.ENDED;
+            case UNDO -> rows.size() > 0 && (rows.flags(0) & TrackRows.FLAG_SUPPRESSED) == 0;
+            case IDENTIFY ->
+                rows.size() > 0
+                        && (rows.flags(0) & TrackRows.FLAG_IDENTITY_CORRECTED) != 0
+                        && rows.identity(0) == (identity == null ? Identity.NONE : Identity.keyOf(identity));
+        };
+        if (!shows && fate.last() != null) {
+            String how =
+                    fate.last() == Status.MERGED ? "was merged into " + TrackRows.idText(fate.survivor()) : "ended";
+            throw new ApiException(409, "the correction was not carried out, since the track " + how + " meanwhile");
         }
-        long wanted = correction.identity() == null
-                ? Identity.NONE
-                : Identity.keyOf(Objects.requireNonNull(correction.identity()));
-        return row >= 0
-                && (list.rows().flags(row) & TrackRows.FLAG_IDENTITY_CORRECTED) != 0
-                && list.rows().identity(row) == wanted;
+        return shows;
     }
 
-    private CompletableFuture<Found> find(long id) {
-        return search(id).thenApply(list -> {
-            int row = rowOf(list, id);
-            if (row >= 0) {
-                return new Found(list, row);
+    private CompletableFuture<TrackList> find(long id) {
+        return picture.fate(id).thenApply(fate -> {
+            if (fate.isOnScreen()) {
+                return fate.own();
             }
-            throw list.missingShards().isEmpty()
-                    ? new ApiException(404, "no live or unconfirmed track has the id " + TrackRows.idText(id))
-                    : new ApiException(503, "some shards do not answer; send this again, to any node");
+            throw notFound(fate, "no live or unconfirmed track has the id " + TrackRows.idText(id));
         });
     }
 
-    private CompletableFuture<TrackList> search(long id) {
-        return picture.search(TrackRows.idText(id), MATCHES);
+    private CompletableFuture<TrackList> findSuppressed(long id) {
+        return picture.fate(id).thenApply(fate -> {
+            if (fate.suppressed().size() > 0) {
+                return fate.suppressed();
+            }
+            throw notFound(
+                    fate,
+                    "there is nothing to undo: no correction is keeping reports of " + TrackRows.idText(id)
+                            + " off the screen");
+        });
     }
 
-    private static int rowOf(TrackList list, long id) {
-        int row = list.size() - 1;
-        while (row >= 0 && list.rows().id(row) != id) {
-            row--;
-        }
-        return row;
+    private static ApiException notFound(Fate fate, String message) {
+        return fate.own().missingShards().isEmpty()
+                ? new ApiException(404, message)
+                : new ApiException(503, "some shards do not answer; send this again, to any node");
     }
 
     private static long trackId(JsonNode body, String field) {
@@ -174,11 +187,26 @@ public final class CorrectionEndpoint implements Endpoints {
         if (value.isNull()) {
             return null;
         }
-        if (!value.isString() || value.asString().length() > Correction.MAX_IDENTITY_LENGTH) {
+        if (!value.isString()
+                || value.asString().isBlank()
+                || value.asString().length() > Correction.MAX_IDENTITY_LENGTH) {
             throw new ApiException(
                     400, "identity must be null, or text of up to " + Correction.MAX_IDENTITY_LENGTH + " characters");
         }
         ObservationRules.checkText("identity", value.asString());
-        return value.asString();
+        String text = value.asString().strip();
+        String plain = text.toLowerCase(Locale.ROOT).replace(" ", "");
+        if (plain.matches("(mmsi:?)?\\d{9}")) {
+            return "mmsi:" + plain.substring(plain.length() - 9);
+        }
+        if (plain.matches("icao:~?\\p{XDigit}{6}")) {
+            return plain;
+        }
+        if (plain.matches("(mmsi|icao):.*|(mmsi)?\\d+")) {
+            throw new ApiException(400, "an MMSI has nine digits, and an ICAO address six hexadecimal ones");
+        }
+        return plain.startsWith("uas:")
+                ? "uas:" + text.substring(text.indexOf(':') + 1).strip()
+                : text;
     }
 }

@@ -71,8 +71,11 @@ paths:
   /v1/corrections:
     post:
       operationId: correctTrack
-      summary: Merges a track into another, ends it, or sets or clears its identity
-      description: Needs a supervisor's or an admin's token. Only live and unconfirmed tracks can be corrected.
+      summary: Merges a track into another, ends it, undoes either, or sets or clears its identity
+      description: >-
+        Needs a supervisor's or an admin's token. Only live and unconfirmed tracks can be corrected. An undo names the id
+        that was ended or merged away, works for 10 minutes, and shows the object again under a new id. The status is 409
+        if the track signals distress, or has meanwhile ended or been merged in some other way.
       requestBody:
         required: true
         content:
@@ -81,10 +84,10 @@ paths:
               type: object
               required: [action, track]
               properties:
-                action: {type: string, enum: [merge, end, identify]}
+                action: {type: string, enum: [merge, end, identify, undo]}
                 track: {type: string}
                 into: {type: string, description: For merge. The track that survives.}
-                identity: {type: [string, 'null'], maxLength: 96, description: For identify. Null clears it.}
+                identity: {type: [string, 'null'], maxLength: 96, description: For identify. Null clears it. Nine digits alone are an MMSI.}
       responses:
         '200':
           description: The correction is durable, and the picture shows it. It is kept as this observation.

@@ -55,6 +55,23 @@ public final class Reads {
                 scope -> copy(best(new SearchText(text), find(Bbox.WORLD, true, scope), limit), scope));
     }
 
+    public CompletableFuture<Fate> fate(long id) {
+        return read(Bbox.WORLD, true, scope -> {
+            Entry own = table.find(id);
+            Tombstones.Tombstone end = table.tombstone(id);
+            List<Entry> suppressed = own != null || id == 0
+                    ? List.of()
+                    : table.entries().stream()
+                            .filter(entry -> entry.tile.rows.suppressedFor(entry.slot) == id && !scope.withholds(entry))
+                            .toList();
+            return new Fate(
+                    copy(own == null || scope.withholds(own) ? List.of() : List.of(own), scope),
+                    end == null || !end.status().isFinal() ? null : end.status(),
+                    end == null ? 0 : end.survivor(),
+                    copy(suppressed, scope));
+        });
+    }
+
     public CompletableFuture<TrackList> emergencies() {
         return read(Bbox.WORLD, true, scope -> {
             List<Entry> found = find(Bbox.WORLD, true, scope);

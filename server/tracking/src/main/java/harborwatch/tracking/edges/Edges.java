@@ -164,6 +164,10 @@ public final class Edges {
         }
     }
 
+    public int self() {
+        return territory.self();
+    }
+
     public boolean canReach(int other) {
         return other != territory.self() && territory.isReachable(other);
     }
@@ -195,7 +199,7 @@ public final class Edges {
             track.stayAwakeMs = clock.awakeMs() + SHORTEST_STAY_MS;
             track.heardAwakeMs -= in.getVarint();
             Track twin = tracks.withId(in.getVarint());
-            tracks.detections.read(track, in);
+            ghosts.readNote(track, in);
             changes.touch(track);
             tracks.alarms.alert(track);
             ghosts.announce(track);
@@ -227,7 +231,7 @@ public final class Edges {
         Shipment parcel = shipment(neighbour);
         codec.write(track, parcel.rows, parcel.rows.add(track.id));
         parcel.notes.putVarint(clock.awakeMs() - track.heardAwakeMs).putVarint(twin);
-        tracks.detections.write(track, parcel.notes);
+        ghosts.writeNote(track, parcel.notes);
         handoffs++;
         ghosts.keepAsGhost(track, neighbour);
         // The new owner's first version is higher, so ghosts that were sent before the handoff are ignored.

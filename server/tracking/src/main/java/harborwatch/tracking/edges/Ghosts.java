@@ -8,6 +8,7 @@ import harborwatch.model.ByteWriter;
 import harborwatch.model.TrackRows;
 import harborwatch.tracking.Territory;
 import harborwatch.tracking.existence.Detections;
+import harborwatch.tracking.existence.Part;
 import harborwatch.tracking.existence.Vigilance;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Position;
@@ -91,6 +92,7 @@ public final class Ghosts {
     public void renew(Track track, long restMs) {
         int[] audience = audienceOf(track);
         if (track.isLive()
+                || track.isSuppressed()
                 || clock.awakeMs() + restMs - REVIEW_MS / 2 > track.renewalAwakeMs
                 || !Arrays.equals(audience, track.shownTo)) {
             send(track, audience, restMs);
@@ -122,11 +124,11 @@ public final class Ghosts {
             long renewalMs = in.getVarint();
             Track known = tracks.withId(rows.id(row));
             if (known != null && (!known.isGhost() || known.version > rows.version(row))) {
-                Detections.skip(in);
+                skipNote(in);
             } else {
                 boolean wasLive = known != null && known.isLive();
                 Track ghost = codec.read(rows, row, clock);
-                tracks.detections.read(ghost, in);
+                readNote(ghost, in);
                 haunt(ghost, neighbour, renewalMs);
                 learnFrom(ghost, wasLive);
             }
@@ -159,6 +161,25 @@ public final class Ghosts {
         haunt(track, neighbour, REVIEW_MS);
     }
 
+    /** What a neighbour needs of a track besides its row. */
+    void writeNote(Track track, ByteWriter out) {
+        tracks.detections.write(
+                track, out.putVarint(track.outline).putVarint(track.part == null ? 0 : track.part.peerId));
+    }
+
+    void readNote(Track track, ByteReader in) {
+        track.outline = in.getVarintAsInt();
+        long peerId = in.getVarint();
+        track.part = peerId == 0 ? null : new Part(peerId);
+        tracks.detections.read(track, in);
+    }
+
+    private static void skipNote(ByteReader in) {
+        in.getVarint();
+        in.getVarint();
+        Detections.skip(in);
+    }
+
     private void haunt(Track ghost, int owner, long renewalMs) {
         ghost.ghostOf = owner;
         ghost.heardAwakeMs = clock.awakeMs();
@@ -186,6 +207,10 @@ public final class Ghosts {
     }
 
     private void learnFrom(Track ghost, boolean wasLive) {
+        Track survivor = ghost.removal == null ? null : tracks.withId(ghost.removal.survivorId);
+        if (survivor != null && !survivor.isGhost()) {
+            write(survivor, ghost.ghostOf, ghost.renewalAwakeMs - clock.awakeMs());
+        }
         if (ghost.isLive() && !wasLive) {
             alertTracksNear(ghost);
         }
@@ -228,6 +253,13 @@ public final class Ghosts {
                 && (track.hits == 1 || !track.isLive() || (track.flags & TrackRows.FLAG_IDENTITY_CONFLICT) != 0)
                 && (track.isLive() || clock.awakeMs() - track.heardAwakeMs < NAMESAKE_SEARCH_MS);
         int[] near = borders.neighboursOf(track);
+        if (track.removal != null && track.removal.survivorId != 0) {
+            int[] around = borders.neighboursWithin(track, NAMESAKE_SEARCH_M);
+            int shard = track.removal.survivorShard;
+            return shard == territory.self() || Ints.contains(around, shard)
+                    ? around
+                    : Ints.concat(around, new int[] {shard});
+        }
         return mayHaveNamesake && track.timeMs - track.identityTimeMs < NAMESAKE_SEARCH_MS
                 ? borders.neighboursWithin(track, NAMESAKE_SEARCH_M)
                 : near;
@@ -250,7 +282,7 @@ public final class Ghosts {
     private void write(Track track, int neighbour, long renewalMs) {
         Message message = messageFor(neighbour);
         codec.write(track, message.rows, message.rows.add(track.id));
-        tracks.detections.write(track, message.notes.putVarint(renewalMs));
+        writeNote(track, message.notes.putVarint(renewalMs));
     }
 
     private Message messageFor(int neighbour) {

@@ -3,6 +3,7 @@ package harborwatch.tracking.existence;
 import harborwatch.model.Correction;
 import harborwatch.model.Identity;
 import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
 import harborwatch.tracking.association.Births;
 import harborwatch.tracking.edges.Edges;
 import harborwatch.tracking.identity.Identities;
@@ -10,19 +11,27 @@ import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.sensor.ScanQueue;
 import harborwatch.tracking.state.AwakeClock;
 import harborwatch.tracking.state.Changes;
+import harborwatch.tracking.state.Course;
 import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Carries out supervisors' corrections. The reports that made a wrong track go on coming, so it is not simply dropped:
- * it goes on taking them under a new id, <i>suppressed</i>, until they stop or {@link #SUPPRESSED_MS} has passed.
+ * it goes on taking them under a new id, <i>suppressed</i>, for up to {@link #SUPPRESSED_MS}, or until that is undone.
+ *
+ * <p>A merge says that two tracks are one object, and never that the object is not there. So it holds only while the
+ * survivor is being reported, and the two keep together.
  */
 public final class Corrections {
     /** In case the supervisor was wrong. */
     private static final long SUPPRESSED_MS = 600_000;
     /** To the track's owner, on to the owner of the one that it is merged into, and once more if either has moved. */
     private static final int MOST_HOPS = 3;
+    /** Another shard answers each ghost of a suppressed track with one of the survivor. */
+    private static final long SURVIVOR_UNHEARD_MS = 6_000;
+
+    private static final double PARTED_M = 500;
 
     private final Tracks tracks;
     private final ScanQueue queue;
@@ -40,9 +49,53 @@ public final class Corrections {
         this.clock = clock;
     }
 
-    static boolean holdsBack(Track track) {
-        track.isSuppressed &= track.spanMs() < SUPPRESSED_MS && !track.isInDistress();
-        return track.isSuppressed;
+    /** Call it at each review of one of our tracks. */
+    public void review(Track track) {
+        Removal removal = track.removal;
+        if (removal == null) {
+            return;
+        }
+        if (track.spanMs() >= SUPPRESSED_MS) {
+            track.removal = null;
+            changes.touch(track);
+        } else if (removal.survivorId != 0 && !track.isOverdue(clock.awakeMs())) {
+            watchSurvivor(track, removal);
+        }
+    }
+
+    private void watchSurvivor(Track track, Removal removal) {
+        Track survivor = tracks.withId(removal.survivorId);
+        boolean isElsewhere = removal.survivorShard != edges.self();
+        if (survivor != null
+                || removal.checkedAwakeMs == Long.MIN_VALUE
+                || (isElsewhere && !edges.canReach(removal.survivorShard))) {
+            removal.checkedAwakeMs = clock.awakeMs();
+        }
+        if (survivor == null) {
+            if (!isElsewhere || clock.awakeMs() - removal.checkedAwakeMs > SURVIVOR_UNHEARD_MS) {
+                restore(track, null);
+            }
+            return;
+        }
+        removal.survivorShard = survivor.isGhost() ? survivor.ghostOf : edges.self();
+        if (isSilent(survivor) && track.timeMs > survivor.timeMs) {
+            track.removal = null;
+            if (survivor.isGhost()) {
+                edges.sendToMerge(track, survivor);
+            } else {
+                carryOn(track, survivor);
+            }
+            return;
+        }
+        double gapM = Course.of(survivor).distanceTo(track);
+        removal.gapM = Math.min(removal.gapM, gapM);
+        if (gapM > removal.gapM + PARTED_M) {
+            restore(track, survivor);
+        }
+    }
+
+    private static boolean isSilent(Track track) {
+        return (track.flags & TrackRows.FLAG_COASTING) != 0 || !track.isLive();
     }
 
     /** One that cannot be carried out is listed all the same, as every saved observation is. */
@@ -61,22 +114,44 @@ public final class Corrections {
     }
 
     private void carryOut(Correction correction, Track track, Report report) {
-        Track into = ours(correction.into());
-        boolean merges = correction.action() == Correction.Action.MERGE && !track.isInDistress();
-        if (merges && into == null && mayGoTo(ownerOf(correction.into()), report)) {
-            edges.handOver(track, ownerOf(correction.into()));
-            edges.forward(report, ownerOf(correction.into()));
+        Removal removal = track.removal;
+        boolean removes = removal == null && !track.isInDistress();
+        Correction.Target other = switch (correction.action()) {
+            case MERGE -> removes ? correction.into() : Correction.Target.NONE;
+            case UNDO ->
+                removal == null
+                        ? Correction.Target.NONE
+                        : new Correction.Target(removal.survivorId, removal.survivorShard);
+            case END, IDENTIFY -> Correction.Target.NONE;
+        };
+        Track survivor = ours(other);
+        if (other.id() != 0 && survivor == null && mayGoTo(ownerOf(other), report)) {
+            edges.handOver(track, ownerOf(other));
+            edges.forward(report, ownerOf(other));
             return;
         }
         changes.apply(track, report);
-        if (merges && into != null && into != track) {
-            merge(track, into);
-        } else if (correction.action() == Correction.Action.END && !track.isInDistress()) {
-            suppress(track, Status.ENDED, 0);
-        } else if (correction.action() == Correction.Action.IDENTIFY) {
-            String text = correction.identity();
-            long identity = text == null ? Identity.NONE : Identity.keyOf(text);
-            track.label = new Track.Label(identity, Identity.needsText(identity) ? text : null);
+        switch (correction.action()) {
+            case MERGE -> {
+                if (survivor != null && survivor != track && !survivor.isWithheld()) {
+                    merge(track, survivor);
+                }
+            }
+            case END -> {
+                if (removes) {
+                    suppress(track, Status.ENDED, 0);
+                }
+            }
+            case UNDO -> {
+                if (removal != null) {
+                    restore(track, survivor);
+                }
+            }
+            case IDENTIFY -> {
+                String text = correction.identity();
+                long identity = text == null ? Identity.NONE : Identity.keyOf(text);
+                track.label = new Track.Label(identity, Identity.needsText(identity) ? text : null);
+            }
         }
     }
 
@@ -87,26 +162,43 @@ public final class Corrections {
             survivor.label =
                     merged.label == null && !carriesOn && merged.hasIdentity() ? labelOf(merged) : merged.label;
         }
-        if (carriesOn && Identities.conflict(merged, survivor)) {
-            survivor.label = survivor.label == null ? labelOf(survivor) : survivor.label;
-            tracks.holders.unbind(survivor);
-        }
         if (carriesOn) {
-            changes.mergeInto(merged, survivor, true);
+            carryOn(merged, survivor);
         } else {
             changes.touch(survivor);
             suppress(merged, Status.MERGED, survivor.id);
         }
     }
 
+    private void carryOn(Track merged, Track survivor) {
+        if (Identities.conflict(merged, survivor)) {
+            survivor.label = survivor.label == null ? labelOf(survivor) : survivor.label;
+            tracks.holders.unbind(survivor);
+        }
+        changes.mergeInto(merged, survivor, true);
+    }
+
     private void suppress(Track track, Status last, long survivor) {
-        changes.closeId(track, last, survivor);
-        track.status = Status.TENTATIVE;
-        track.isSuppressed = true;
-        track.isUnconfirmed = track.wasEverLive = track.wasEverShown = false;
-        track.label = null;
-        track.version = 0;
-        track.birthMs = track.timeMs;
+        var removal = new Removal(track.id, survivor, edges.self());
+        changes.retire(track, last, survivor);
+        track.removal = removal;
+        track.part = null;
+        edges.ghosts.announce(track);
+    }
+
+    /** Shows a suppressed track again, and takes back the name that the merge lent to the survivor. */
+    private void restore(Track track, @Nullable Track survivor) {
+        if (survivor != null
+                && !survivor.isGhost()
+                && track.hasIdentity()
+                && labelOf(track).equals(survivor.label)) {
+            survivor.label = null;
+            changes.touch(survivor);
+        }
+        track.removal = null;
+        track.status = Status.LIVE;
+        track.wasEverLive = track.isProvenDistinct = true;
+        track.score = (float) Math.max(track.score, Score.TO_SHOW);
         changes.touch(track);
         edges.ghosts.announce(track);
     }

@@ -32,6 +32,7 @@ public final class Detections {
     private static final double QUICK_MS = 1_500;
 
     private static final double SCAN_SLACK = 0.1;
+    private static final int MEMORY_MS = 3_600_000;
     private static final int EMPTY = 0;
     /** After this many misses of a track that others still see, the track has left the sensor's cover. */
     private static final int MISSES_TO_LEAVE = 2;
@@ -58,6 +59,25 @@ public final class Detections {
     public void copy(Track from, Track to) {
         to.watchedSinceMs = from.watchedSinceMs;
         System.arraycopy(entries, from.slot * STRIDE, entries, to.slot * STRIDE, STRIDE);
+    }
+
+    /** Call it at each review. Times are kept in 32 bits, so an old scan would in 25 days seem new again. */
+    void expire(Track track, long nowMs) {
+        int start = track.slot * STRIDE;
+        int kept = start;
+        for (int at = start; at < start + STRIDE && entries[at + SENSOR] != EMPTY; at += ENTRY) {
+            boolean isRecent = Math.abs((long) ((int) nowMs - entries[at + TIME])) < MEMORY_MS;
+            if (isRecent && kept != at) {
+                System.arraycopy(entries, at, entries, kept, ENTRY);
+            }
+            if (!isRecent || kept != at) {
+                entries[at + SENSOR] = EMPTY;
+            }
+            kept += isRecent ? ENTRY : 0;
+        }
+        if (Math.abs((long) ((int) nowMs - track.watchedSinceMs)) > MEMORY_MS) {
+            track.watchedSinceMs = (int) nowMs - MEMORY_MS / 2;
+        }
     }
 
     public int fetch(int slot) {

@@ -141,13 +141,15 @@ public final class Lifecycle {
             if (tracks.holds(track)
                     && !track.isGhost()
                     && !track.isLive()
+                    && !duplicates.staysAPart(track)
+                    && tracks.holds(track)
                     && LateReports.isOfThePresent(track)
                     // Fixes that proved to be another track's, and one stray plot, are no proof of an object.
                     && (track.wasEverLive || !swaps.undo(track))
                     && isProven(track)
                     && !edges.awaitsGhostsNear(track)
+                    && !track.isSuppressed()
                     && duplicates.admit(track)
-                    && !Corrections.holdsBack(track)
                     && suspicion.admits(track)) {
                 track.wasEverLive = true;
                 track.score = (float) Math.max(track.score, Score.TO_SHOW);
@@ -173,6 +175,7 @@ public final class Lifecycle {
 
     /** The upkeep of one of our own tracks, when {@link Vigilance} has it due. */
     public void review(Track track) {
+        tracks.detections.expire(track, clock.nowMs());
         if (edges.hearsReportsOf(track)) {
             Score.charge(track, tracks.detections.chargeMisses(track, sensors, clock.nowMs()));
         }
@@ -220,7 +223,8 @@ public final class Lifecycle {
 
     /** A signal of distress needs no proof. */
     private void showDistress(Track track) {
-        track.isSuppressed = false;
+        track.removal = null;
+        track.part = null;
         track.wasEverLive = true;
         track.score = (float) Math.max(track.score, Score.TO_SHOW);
         setStatus(track, Status.LIVE);
@@ -268,7 +272,7 @@ public final class Lifecycle {
                     || wasLostInAnOutage(track)
                     || isTooCoarseToTell(track);
         } else {
-            unconfirmed = !track.isSuppressed && isProbablyReal(track, quietMs);
+            unconfirmed = !track.isWithheld() && isProbablyReal(track, quietMs);
         }
         if (unconfirmed != track.isUnconfirmed) {
             track.isUnconfirmed = unconfirmed;

@@ -13,11 +13,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RadarCover {
     private static final Tiling TILING = new Tiling(19);
-    private static final double MARGIN_M = 3_000;
+    /** A wild fix can lie this far from a ship that is watched. */
+    private static final double MARGIN_M = 6_000;
+
     private static final long MEMORY_MS = 75_000;
     private static final long RENEWAL_MS = 5_000;
     private static final int MOST_AREAS = 200_000;
     private static final int REMEMBERED_TRANSPONDERS = 100;
+    /** An area with fewer fixes than this goes by the next one's. */
+    private static final int ENOUGH_TRANSPONDERS = 20;
+
     private static final double NEARLY_ALL = 0.7;
 
     private final AwakeClock clock;
@@ -82,10 +87,15 @@ public final class RadarCover {
             sweptAwakeMs = clock.awakeMs();
             areas.values().removeIf(this::hasLapsed);
         }
+        Area centre = areas.get(TILING.tileAt(latE7, lonE7));
         TILING.cover(latE7, lonE7, MARGIN_M, MARGIN_M, tiles);
         for (int i = 0; i < tiles.size(); i++) {
             if (areas.size() < MOST_AREAS || areas.containsKey(tiles.getLong(i))) {
-                areas.computeIfAbsent(tiles.getLong(i), _ -> new Area()).plottedAwakeMs = clock.awakeMs();
+                Area area = areas.computeIfAbsent(tiles.getLong(i), _ -> new Area());
+                area.plottedAwakeMs = clock.awakeMs();
+                if (centre != null && area.transponders < Math.min(centre.transponders, ENOUGH_TRANSPONDERS)) {
+                    area.seenShare = centre.seenShare;
+                }
             }
         }
     }

@@ -3,6 +3,7 @@ package harborwatch.tracking.state;
 import harborwatch.model.Condition;
 import harborwatch.model.Kind;
 import harborwatch.model.Lineage;
+import harborwatch.model.Outline;
 import harborwatch.model.Revisions;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
@@ -124,6 +125,8 @@ public final class Changes {
         }
         if (report.hasIdentity()) {
             hear(track, report);
+            int outline = queue.observations.outline[report.row];
+            track.outline = outline != Outline.NONE && track.identity == report.identity ? outline : track.outline;
         }
         char condition = queue.observations.condition[report.row];
         if (report.hasIdentity() || condition != Condition.NONE) {
@@ -185,9 +188,15 @@ public final class Changes {
         } else {
             closeId(holder, Status.ENDED, 0);
         }
+        if (heir != null && !heir.isGhost() && !heir.wasEverShown && holder.isSuppressed()) {
+            heir.removal = holder.removal;
+            heir.birthMs = holder.birthMs;
+            holder.removal = null;
+        }
         tracks.holders.unbind(holder);
         holder.label = null;
         holder.fixCourse = null;
+        holder.outline = Outline.NONE;
         holder.identityIntervalS = 0;
         holder.condition = Condition.NONE;
         // A ship left with an aircraft's kind or height could never be merged with its double.
@@ -207,6 +216,7 @@ public final class Changes {
         to.identityTimeMs = from.identityTimeMs;
         to.identityIntervalS = Math.max(to.identityIntervalS, from.identityIntervalS);
         to.fixCourse = from.fixCourse;
+        to.outline = from.outline;
         to.fixSensors = from.fixSensors;
         to.hits = Math.max(to.hits, from.hits);
         Conditions.hear(to, from.condition, from.identity, from.conditionTimeMs);
@@ -225,6 +235,17 @@ public final class Changes {
         }
         onClosing.accept(track);
         tracks.unname(track);
+    }
+
+    /** Ends a track's id. The track goes on, off the screen, under a new one. */
+    public void retire(Track track, Status last, long survivor) {
+        closeId(track, last, survivor);
+        track.status = Status.TENTATIVE;
+        track.isUnconfirmed = track.wasEverLive = track.wasEverShown = false;
+        track.label = null;
+        track.version = 0;
+        track.birthMs = track.timeMs;
+        touch(track);
     }
 
     /** Writes the track's row now, if it has changed, since the track is about to leave. */
@@ -286,10 +307,11 @@ public final class Changes {
         survivor.kind = survivor.kind == Kind.UNKNOWN ? merged.kind : survivor.kind;
         survivor.score = Math.max(survivor.score, merged.score);
         survivor.heardAwakeMs = Math.max(survivor.heardAwakeMs, merged.heardAwakeMs);
-        if (!survivor.isPublishedLive() && (merged.isLive() || merged.isUnconfirmed)) {
+        if (!survivor.isSuppressed() && !survivor.isPublishedLive() && (merged.isLive() || merged.isUnconfirmed)) {
             survivor.isUnconfirmed = merged.isUnconfirmed;
+            survivor.status = merged.isLive() ? Status.LIVE : survivor.status;
+            survivor.part = null;
         }
-        survivor.status = merged.isLive() ? Status.LIVE : survivor.status;
         touch(survivor);
         tracks.index.follow(survivor);
         finish(merged, Status.MERGED, survivor.id);

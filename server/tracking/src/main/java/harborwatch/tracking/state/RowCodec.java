@@ -5,8 +5,10 @@ import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
+import harborwatch.tracking.existence.Removal;
 import harborwatch.tracking.existence.Suspicion;
 import harborwatch.tracking.filtering.Gaussian;
+import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Numbers;
 import harborwatch.tracking.sensor.Report;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -21,9 +23,23 @@ import it.unimi.dsi.fastutil.HashCommon;
  *      2  factor vu, vv; birth time (32 bits)
  *      3  bytes: format and stillness, agility, score, hits and usual gap, misses and four flags, identity interval; identity age (16)
  * </pre>
+ *
+ * A track that a supervisor has corrected has more to keep, and so keeps a round covariance:
+ *
+ * <pre>
+ * memo 0  the id that was removed if it is suppressed, and else the identity that its transponder sends
+ *      1  the id that it was merged into
+ *      2  bytes: position error, velocity error; the survivor's shard (16); birth time (32)
+ *      3  as above, with format 2
+ * </pre>
  */
 public final class RowCodec {
     private static final int FORMAT = 1;
+    private static final int CORRECTED_FORMAT = TrackRows.CORRECTED_MEMO;
+    /** A byte holds a standard deviation from 2.5 cm to 50 km. */
+    private static final double STEPS_PER_E_FOLD = 17.5;
+
+    private static final double LEAST_ERROR = 0.025;
     private static final long MEMO_EVERY_MS = 4_096;
     private static final double LEAST_VARIANCE = 1e-4;
     private static final double LARGEST_HALF_FLOAT = 65_000;
@@ -97,7 +113,7 @@ public final class RowCodec {
         int flags = track.flags
                 | (track.wasEverShown ? TrackRows.FLAG_WAS_SHOWN : 0)
                 | (track.label != null ? TrackRows.FLAG_IDENTITY_CORRECTED : 0)
-                | (track.isSuppressed ? TrackRows.FLAG_SUPPRESSED : 0)
+                | (track.isSuppressed() ? TrackRows.FLAG_SUPPRESSED : 0)
                 | (unconfirmed ? TrackRows.FLAG_UNCONFIRMED : 0);
         Status status = unconfirmed ? Status.TENTATIVE : track.status;
         rows.setHead(row, track.version, status, flies(track) ? Kind.AIRCRAFT : track.kind, flags);
@@ -111,7 +127,7 @@ public final class RowCodec {
         }
     }
 
-    private void writeMemo(Track track, TrackRows rows, int row) {
+    private void writeCovariance(Track track, TrackRows rows, int row) {
         Gaussian p = tracks.filters.mixture(track, belief);
         double xx = root(p.xx);
         double yx = p.xy / xx;
@@ -125,12 +141,26 @@ public final class RowCodec {
         double vv = root(p.vv - vx * vx - vy * vy - vu * vu);
         rows.setMemo(row, 0, half(xx) | half(yx) << 16 | half(yy) << 32 | half(ux) << 48);
         rows.setMemo(row, 1, half(uy) | half(uu) << 16 | half(vx) << 32 | half(vy) << 48);
-        rows.setMemo(row, 2, half(vu) | half(vv) << 16 | Math.max(track.birthMs, track.timeMs - OLDEST_MS) << 32);
+        rows.setMemo(row, 2, half(vu) | half(vv) << 16);
+    }
+
+    private void writeMemo(Track track, TrackRows rows, int row) {
+        Removal removal = track.removal;
+        boolean isCorrected = removal != null || track.label != null;
+        if (isCorrected) {
+            rows.setMemo(row, 0, removal == null ? track.identity : removal.removedId);
+            rows.setMemo(row, 1, removal == null ? 0 : removal.survivorId);
+            long shard = removal == null ? 0 : (char) removal.survivorShard;
+            rows.setMemo(row, 2, logOctet(track.errM) | logOctet(track.errMps) << 8 | shard << 16);
+        } else {
+            writeCovariance(track, rows, row);
+        }
+        rows.setMemo(row, 2, rows.memo(row, 2) | Math.max(track.birthMs, track.timeMs - OLDEST_MS) << 32);
         long identityAge = Math.clamp((track.timeMs - track.identityTimeMs) / IDENTITY_AGE_UNIT_MS, 0, 0xffff);
         rows.setMemo(
                 row,
                 3,
-                FORMAT
+                (isCorrected ? CORRECTED_FORMAT : FORMAT)
                         | octet(tracks.filters.stillness(track) * 16) << 4
                         | octet(tracks.filters.agility(track) * 255) << 8
                         | octet(track.score * SCORE_UNITS + 128) << 16
@@ -148,9 +178,10 @@ public final class RowCodec {
 
     /** Makes or overwrites the track that a row describes, and indexes it. */
     public Track read(TrackRows rows, int row, AwakeClock clock) {
-        if ((rows.memo(row, 3) & 0xf) != FORMAT) {
-            throw new FormatException("track %s has format version %d; this program reads version %d"
-                    .formatted(TrackRows.idText(rows.id(row)), rows.memo(row, 3) & 0xf, FORMAT));
+        long format = rows.memo(row, 3) & 0xf;
+        if (format != FORMAT && format != CORRECTED_FORMAT) {
+            throw new FormatException("track %s has format version %d; this program reads up to version %d"
+                    .formatted(TrackRows.idText(rows.id(row)), format, CORRECTED_FORMAT));
         }
         Track known = tracks.withId(rows.id(row));
         Track track = known == null ? tracks.add() : known;
@@ -166,7 +197,6 @@ public final class RowCodec {
         }
         track.kind = (octet(rows.memo(row, 3), 4) & KIND_INFERRED) != 0 ? Kind.UNKNOWN : rows.kind(row);
         track.flags = rows.flags(row) & (TrackRows.FLAG_COASTING | TrackRows.FLAG_IDENTITY_CONFLICT);
-        track.isSuppressed = (rows.flags(row) & TrackRows.FLAG_SUPPRESSED) != 0;
         track.wasEverShown = rows.wasEverShown(row);
         track.timeMs = rows.time(row);
         track.latE7 = rows.latE7(row);
@@ -176,11 +206,7 @@ public final class RowCodec {
         track.altM = rows.altM(row);
         track.heardAwakeMs = clock.awakeMs();
         track.leap = null;
-        // A corrected track's row has no room for its transponder's identity, which the next fix gives it again.
-        boolean corrected = (rows.flags(row) & TrackRows.FLAG_IDENTITY_CORRECTED) != 0;
-        track.label = corrected ? new Track.Label(rows.identity(row), rows.identityText(row)) : null;
-        tracks.holders.bind(
-                track, corrected ? Identity.NONE : rows.identity(row), corrected ? null : rows.identityText(row));
+        readCorrections(track, rows, row, format == CORRECTED_FORMAT);
 
         long counts = rows.memo(row, 3);
         long ageMs = Integer.toUnsignedLong((int) (track.timeMs - (rows.memo(row, 2) >> 32)));
@@ -193,9 +219,13 @@ public final class RowCodec {
         // The track of a lone fix lies exactly on it.
         track.fixBefore = Report.fingerprint(track.latE7, track.lonE7);
         track.wasEverLive = (octet(counts, 4) & EVER_LIVE) != 0;
-        track.identityIntervalS = corrected ? 0 : octet(counts, 5);
+        track.identityIntervalS = octet(counts, 5);
         track.identityTimeMs = track.timeMs - (counts >>> 48) * IDENTITY_AGE_UNIT_MS;
-        tracks.filters.start(track, readBelief(rows, row), octet(counts, 1) / 255.0, (octet(counts, 0) >> 4) / 15.2);
+        tracks.filters.start(
+                track,
+                format == FORMAT ? readBelief(rows, row) : readRoundBelief(rows, row),
+                octet(counts, 1) / 255.0,
+                (octet(counts, 0) >> 4) / 15.2);
         track.fixCourse = track.hasIdentity() ? Course.of(track) : null;
         track.lastErrorM = REPORT_ERRORS * track.errM;
         tracks.index.follow(track);
@@ -204,6 +234,38 @@ public final class RowCodec {
             tracks.index.followTrail(track);
         }
         return track;
+    }
+
+    /** Releases before 0.6.0 kept only the flags. An identity that is not packed comes again with the next fix. */
+    private void readCorrections(Track track, TrackRows rows, int row, boolean hasMemo) {
+        boolean isSuppressed = (rows.flags(row) & TrackRows.FLAG_SUPPRESSED) != 0;
+        track.removal = !isSuppressed
+                ? null
+                : hasMemo
+                        ? new Removal(rows.memo(row, 0), rows.memo(row, 1), (char) (rows.memo(row, 2) >> 16))
+                        : new Removal(0, 0, 0);
+        if ((rows.flags(row) & TrackRows.FLAG_IDENTITY_CORRECTED) == 0) {
+            track.label = null;
+            tracks.holders.bind(track, rows.identity(row), rows.identityText(row));
+        } else {
+            track.label = new Track.Label(rows.identity(row), rows.identityText(row));
+            long heard = hasMemo && !isSuppressed ? rows.memo(row, 0) : Identity.NONE;
+            tracks.holders.bind(track, Identity.isPacked(heard) ? heard : Identity.NONE, null);
+        }
+    }
+
+    private Gaussian readRoundBelief(TrackRows rows, int row) {
+        double variance = Numbers.square(LEAST_ERROR * Math.exp(octet(rows.memo(row, 2), 0) / STEPS_PER_E_FOLD));
+        double speedError = LEAST_ERROR * Math.exp(octet(rows.memo(row, 2), 1) / STEPS_PER_E_FOLD);
+        return belief.start(
+                new Measurement().spread(variance, 0, variance),
+                rows.eastMps(row),
+                rows.northMps(row),
+                speedError * speedError);
+    }
+
+    private static long logOctet(double error) {
+        return octet(Math.rint(STEPS_PER_E_FOLD * Math.log(error / LEAST_ERROR)));
     }
 
     private Gaussian readBelief(TrackRows rows, int row) {

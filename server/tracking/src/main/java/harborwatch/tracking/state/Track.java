@@ -7,6 +7,8 @@ import harborwatch.model.Kind;
 import harborwatch.model.Status;
 import harborwatch.tracking.anchorage.Mooring;
 import harborwatch.tracking.edges.Borders;
+import harborwatch.tracking.existence.Part;
+import harborwatch.tracking.existence.Removal;
 import harborwatch.tracking.filtering.Leap;
 import harborwatch.tracking.filtering.Motion;
 import harborwatch.tracking.geometry.Position;
@@ -157,8 +159,13 @@ public final class Track extends Estimate {
     /** What a supervisor has said that it is. This is published, while the tracker goes by what it hears. */
     public @Nullable Label label;
 
-    /** A supervisor has removed its object from the picture; see {@code Corrections}. */
-    public boolean isSuppressed;
+    /** Set while a supervisor has its object removed from the picture. */
+    public @Nullable Removal removal;
+
+    /** Set while it is hidden as a part of an object that another track shows. */
+    public @Nullable Part part;
+    /** Its hull, as {@link harborwatch.model.Outline} packs it. */
+    public int outline;
 
     public long identityTimeMs;
     /** Where its last fix put it. */
@@ -230,7 +237,16 @@ public final class Track extends Estimate {
 
     /** True for a track that is kept off the screen however well it is reported, since its object is shown or removed. */
     public boolean isWithheld() {
-        return isSuppressed;
+        return isSuppressed() || part != null;
+    }
+
+    public boolean isSuppressed() {
+        return removal != null;
+    }
+
+    /** True if this track is suppressed, and another has begun since. That one must not bring the object back. */
+    public boolean bars(Track other) {
+        return isSuppressed() && !other.isSuppressed() && other.birthMs >= birthMs && !other.isInDistress();
     }
 
     public boolean isCandidate() {
@@ -253,6 +269,11 @@ public final class Track extends Estimate {
 
     public boolean isInDistress() {
         return Condition.emergency(condition) != Emergency.NONE;
+    }
+
+    /** As its object last stated it, or -1. */
+    public int headingDeg() {
+        return Condition.headingDeg(condition);
     }
 
     public boolean isLoneFix() {
@@ -317,6 +338,9 @@ public final class Track extends Estimate {
     public boolean outranks(Track other) {
         if (isInDistress() != other.isInDistress()) {
             return isInDistress();
+        }
+        if (isSuppressed() != other.isSuppressed()) {
+            return isSuppressed() ? bars(other) : !other.bars(this);
         }
         if ((label == null) != (other.label == null)) {
             return label != null;

@@ -1,0 +1,80 @@
+package harborwatch.tracking.existence;
+
+import harborwatch.model.Outline;
+import harborwatch.tracking.geometry.Measurement;
+import harborwatch.tracking.identity.Identities;
+import harborwatch.tracking.state.Track;
+
+/** Where, around a ship's track, other echoes of that ship can lie. */
+final class Hull {
+    /** How far the middle of the longest ships is from their antennas, and from the echoes of their ends. */
+    static final double HALF_LONGEST_M = 200;
+
+    private static final double HALF_WIDEST_M = 30;
+    /** A shorter hull lies within the errors of its plots. */
+    private static final int SHORTEST_M = 40;
+
+    private static final double ERRORS = 2;
+    // How far, in radians, a hull may point from its last stated heading, and from its course.
+    private static final double HEADING_SLACK = 0.1;
+    private static final double COURSE_SLACK = 0.15;
+    private static final double STEERAGE_MPS = 1;
+
+    private Hull() {}
+
+    /** True if its transponder has said that it is long. */
+    static boolean isStatedLong(Track ship) {
+        return Outline.lengthM(ship.outline) >= SHORTEST_M;
+    }
+
+    /** How far from the track its echoes can lie. */
+    static double reachM(Track ship) {
+        if (Outline.lengthM(ship.outline) == 0) {
+            return HALF_LONGEST_M;
+        }
+        return isStatedLong(ship) ? Outline.lengthM(ship.outline) : 0;
+    }
+
+    /** True if the direction of the keel is known. */
+    static boolean hasAxis(Track ship) {
+        return ship.headingDeg() >= 0 || ship.speedMps() > STEERAGE_MPS + 2 * ship.errMps;
+    }
+
+    /** True if the hull can cover a place, which is given from the track with its errors. */
+    static boolean covers(Track ship, Measurement gap, double slack) {
+        double errorM = slack * ERRORS * Math.sqrt((gap.ee + gap.nn) / 2);
+        if (reachM(ship) == 0 || gap.length() > reachM(ship) + errorM) {
+            return false;
+        }
+        if (!hasAxis(ship)) {
+            return true;
+        }
+        double bearing = bearingRad(ship);
+        double sine = Math.sin(bearing);
+        double cosine = Math.cos(bearing);
+        double aheadM = gap.east * sine + gap.north * cosine;
+        double abeamM = Math.abs(gap.east * cosine - gap.north * sine);
+        double abeamErrorM = Math.sqrt(gap.ee * cosine * cosine - 2 * gap.en * sine * cosine + gap.nn * sine * sine);
+        boolean hasHeading = ship.headingDeg() >= 0;
+        double turn = hasHeading ? HEADING_SLACK : COURSE_SLACK + ship.errMps / ship.speedMps();
+        double halfBeamM = isStatedLong(ship) ? Outline.beamM(ship.outline) / 2.0 : HALF_WIDEST_M / 2;
+        // Plots can have drawn the track from the antenna to any part of the hull, unless a fix came last.
+        boolean isAtAntenna = hasHeading && Outline.placesAntenna(ship.outline) && Identities.hadAFixLast(ship);
+        return abeamM < halfBeamM + slack * (ERRORS * abeamErrorM + turn * Math.abs(aheadM))
+                && (!isAtAntenna
+                        || (aheadM < Outline.toBowM(ship.outline) + errorM
+                                && -aheadM < Outline.toSternM(ship.outline) + errorM));
+    }
+
+    /** True if two echoes lie more along the keel than across it, as two of one hull do and two hulls abreast do not. */
+    static boolean liesAlong(Track ship, Measurement gap) {
+        double bearing = bearingRad(ship);
+        return !hasAxis(ship)
+                || Math.abs(gap.east * Math.sin(bearing) + gap.north * Math.cos(bearing)) > 0.9 * gap.length();
+    }
+
+    static double bearingRad(Track ship) {
+        int headingDeg = ship.headingDeg();
+        return headingDeg >= 0 ? Math.toRadians(headingDeg) : Math.atan2(ship.eastMps, ship.northMps);
+    }
+}

@@ -1,0 +1,91 @@
+package harborwatch.tracking.existence;
+
+import static harborwatch.tracking.geometry.Numbers.square;
+
+import harborwatch.tracking.filtering.Gaussian;
+import harborwatch.tracking.filtering.Motion;
+import harborwatch.tracking.geometry.Measurement;
+import harborwatch.tracking.geometry.Offset;
+import harborwatch.tracking.identity.Identities;
+import harborwatch.tracking.state.Track;
+import harborwatch.tracking.state.Tracks;
+
+/** Two tracks, brought to one time. Reused, to save garbage. */
+final class Pair {
+    static final double MARGIN_M = 6;
+    static final double MARGIN_MPS = 2.3;
+    static final double MARGIN_S = 0.6;
+    static final int YOUNG_HITS = 12;
+
+    private static final double CLOSE_SQUARED = 9;
+    /** Closer than this, sensors seldom tell two objects apart, and a spare track can live on its neighbours' plots. */
+    private static final double TOUCHING_M = 26;
+
+    /** From the first to the second. */
+    final Measurement gap = new Measurement();
+
+    private final Tracks tracks;
+    private final Gaussian first = new Gaussian();
+    private final Gaussian second = new Gaussian();
+    private final Offset offset = new Offset();
+
+    Pair(Tracks tracks) {
+        this.tracks = tracks;
+    }
+
+    /** As of the newer one's time. */
+    Pair of(Track track, Track other) {
+        return at(track, other, Math.max(track.timeMs, other.timeMs));
+    }
+
+    Pair at(Track track, Track other, long timeMs) {
+        tracks.locate(track, timeMs, first);
+        tracks.locate(other, timeMs, second);
+        offset.between(track.latE7, track.lonE7, other.latE7, other.lonE7);
+        double margin = square(MARGIN_M);
+        gap.at(offset.east + second.x - first.x, offset.north + second.y - first.y)
+                .spread(first.xx + second.xx + margin, first.xy + second.xy, first.yy + second.yy + margin)
+                .widenAlong(second.u, second.v, square(MARGIN_S));
+        return this;
+    }
+
+    /** The square of the difference of their velocities. */
+    double partingSquared() {
+        return square(first.u - second.u) + square(first.v - second.v);
+    }
+
+    /** That, over what their errors account for. */
+    double partingMisfit() {
+        return partingSquared() / (square(MARGIN_MPS) + (first.uu + first.vv + second.uu + second.vv) / 2);
+    }
+
+    /** True if their places and velocities agree within their errors. */
+    boolean isClose() {
+        return gap.distanceSquared() + partingMisfit() < CLOSE_SQUARED;
+    }
+
+    boolean isTouching() {
+        return square(gap.east) + square(gap.north) < square(TOUCHING_M);
+    }
+
+    /** True if something other than their places shows two tracks to be two objects. */
+    static boolean areKnownApart(Track track, Track other) {
+        return Identities.areKnownApart(track, other)
+                || (track.hasIdentity() && Identities.areTwoTransponders(track, other))
+                || (track.isMoored() && other.isMoored())
+                || (track.differsInNatureFrom(other) && !Identities.areAliases(track, other))
+                || (track.identity != other.identity && (track.isBeacon() || other.isBeacon()))
+                || (track.isInDistress() && other.isInDistress() && track.identity != other.identity)
+                || (track.label != null && other.label != null && !track.label.equals(other.label))
+                || track.isFarCoarserThan(other)
+                || other.isFarCoarserThan(track)
+                || overflies(track, other)
+                || overflies(other, track);
+    }
+
+    private static boolean overflies(Track aircraft, Track ship) {
+        return aircraft.speedMps() > Motion.FASTEST_VESSEL_MPS + 3 * aircraft.errMps
+                && ship.hits >= YOUNG_HITS
+                && aircraft.speedSquared() > 9 * ship.speedSquared();
+    }
+}

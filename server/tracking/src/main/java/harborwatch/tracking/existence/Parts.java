@@ -1,0 +1,313 @@
+package harborwatch.tracking.existence;
+
+import static harborwatch.tracking.geometry.Numbers.square;
+
+import com.google.common.base.CharMatcher;
+import harborwatch.model.Kind;
+import harborwatch.model.Status;
+import harborwatch.tracking.Tuning;
+import harborwatch.tracking.edges.Edges;
+import harborwatch.tracking.filtering.Motion;
+import harborwatch.tracking.geometry.Measurement;
+import harborwatch.tracking.geometry.Position;
+import harborwatch.tracking.sensor.Sensors;
+import harborwatch.tracking.state.AwakeClock;
+import harborwatch.tracking.state.Changes;
+import harborwatch.tracking.state.Course;
+import harborwatch.tracking.state.Track;
+import harborwatch.tracking.state.Tracks;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one invariant: <b>an object has a size, and can go by two names.</b> Its antenna is not at its echo, a long hull
+ * can give two plots, and a flight can be heard in two ways. Such reports make a second track, which is true to them and
+ * so cannot be merged away. It is kept as a hidden <i>part</i> of the <i>whole</i>, which shows the object. That lasts only
+ * while the two keep station, so a boat that was taken for a part is shown as soon as it draws away.
+ */
+final class Parts {
+    private static final double PARTING_MISFIT = 7;
+    /** The ends of a ship that turns differ in velocity by about this much for each metre between them. */
+    private static final double TURN_RATE = 0.02;
+
+    private static final double FASTEST_SHIP_MPS = 18;
+    /** A part is let go only on plainer evidence than it was taken on. */
+    private static final double SLACK = 1.3;
+
+    private static final long STRAY_MS = 2_000;
+    private static final int WINDOW_MS = 12_000;
+    private static final int WINDOW_SCANS = 8;
+    private static final int SCANS_TO_HIDE = 4;
+    private static final double TOGETHER_SHARE = 0.15;
+    private static final double BETTER_FED = 1.5;
+
+    private static final double ALIAS_SQUARED = 16;
+    /** Barometric and satellite heights differ by less, and so do those above the sea and above the ellipsoid. */
+    private static final double ALIAS_HEIGHT_M = 150;
+
+    /** A part moves its whole once the last fix is this old, and then this often. */
+    private static final long FIX_SERVES_MS = 12_000;
+
+    private static final long CARRIED_AFTER_MS = 3_000;
+    private static final int LONGEST_CHAIN = 3;
+
+    private final Tracks tracks;
+    private final Sensors sensors;
+    private final Changes changes;
+    private final Edges edges;
+    private final AwakeClock clock;
+    private final Pair pair;
+    private final Position place = new Position();
+
+    enum Match {
+        NONE,
+        /** It is enough to keep a track from being shown, but not to hide one. */
+        POSSIBLE,
+        SURE
+    }
+
+    Parts(Tracks tracks, Sensors sensors, Changes changes, Edges edges, AwakeClock clock) {
+        this.tracks = tracks;
+        this.sensors = sensors;
+        this.changes = changes;
+        this.edges = edges;
+        this.clock = clock;
+        pair = new Pair(tracks);
+    }
+
+    /** Call it when a part has had a report. Returns false if it is a part no longer. */
+    boolean holds(Track track, Part part) {
+        Track peer = tracks.withId(part.peerId);
+        Track whole = wholeOf(track);
+        if (peer == null || whole == null || track.isInDistress()) {
+            track.part = null;
+            return false;
+        }
+        if (match(track, peer, whole, SLACK) != Match.NONE) {
+            part.strayedAwakeMs = 0;
+            support(track, part, whole);
+        } else if (part.strayedAwakeMs == 0) {
+            part.strayedAwakeMs = clock.awakeMs();
+        } else if (clock.awakeMs() - part.strayedAwakeMs > STRAY_MS) {
+            track.part = null;
+        }
+        return track.part != null;
+    }
+
+    /** Hides a track that is a part of a neighbour's object, and returns true. It needs less evidence than a live one. */
+    boolean bars(Track track, IntArrayList around) {
+        for (int i = 0; i < around.size(); i++) {
+            Track peer = tracks.at(around.getInt(i));
+            Match match = peer == null ? Match.NONE : test(track, peer, around);
+            if (peer != null && (match == Match.SURE || (match == Match.POSSIBLE && !track.wasEverShown))) {
+                hide(track, peer);
+            }
+            if (match != Match.NONE) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Hides a live track, or a live neighbour, that is a part of the other's object. Returns true if one may be. */
+    boolean review(Track track, IntArrayList around) {
+        boolean isInQuestion = false;
+        for (int i = 0; i < around.size() && track.isLive(); i++) {
+            Track other = tracks.at(around.getInt(i));
+            if (other == null || other == track) {
+                continue;
+            }
+            boolean otherYields = other.isLive() && !yields(track, other);
+            Track junior = otherYields ? other : track;
+            Track peer = otherYields ? track : other;
+            Match match = junior.isGhost() ? Match.NONE : test(junior, peer, around);
+            if (match == Match.SURE) {
+                hide(junior, peer);
+            } else if (match == Match.POSSIBLE) {
+                junior.doubtedAwakeMs = clock.awakeMs();
+                tracks.alarms.wake(junior);
+                isInQuestion = true;
+            }
+        }
+        return isInQuestion;
+    }
+
+    private Match test(Track track, Track peer, IntArrayList around) {
+        Track whole = peer == track || track.isInDistress() || track.label != null ? null : wholeOf(peer);
+        if (whole == null || whole == track || !yields(track, whole)) {
+            return Match.NONE;
+        }
+        Match match = match(track, peer, whole, 1);
+        return match == Match.NONE || isAbreastOfAPart(track, whole, around) ? Match.NONE : match;
+    }
+
+    /** The shown track of a track's object, if there is one. */
+    private @Nullable Track wholeOf(Track track) {
+        Track whole = track;
+        for (int step = 0; step < LONGEST_CHAIN && whole != null && whole.part != null; step++) {
+            whole = tracks.withId(whole.part.peerId);
+        }
+        return whole != null && whole.isLive() && !whole.isBeacon() ? whole : null;
+    }
+
+    /** Of two tracks of one object, which is the part. */
+    private static boolean yields(Track track, Track other) {
+        if (track.hasIdentity() != other.hasIdentity()) {
+            return other.hasIdentity();
+        }
+        return isAnonymous(track) != isAnonymous(other) ? isAnonymous(track) : !track.isLive() || other.outranks(track);
+    }
+
+    private Match match(Track track, Track peer, Track whole, double slack) {
+        if (track.hasIdentity()) {
+            return peer == whole && isAlias(track, whole, slack) ? Match.SURE : Match.NONE;
+        }
+        boolean isOutOfDate = clock.downtimeSince(whole.heardAwakeMs) > Lifecycle.OUTAGE_MS;
+        if (isOutOfDate
+                || !mayBeShip(track)
+                || !mayBeShip(whole)
+                || (track.isMoored() && peer.isMoored() && !Hull.isStatedLong(whole))) {
+            return Match.NONE;
+        }
+        pair.of(whole, track);
+        if (!Hull.covers(whole, pair.gap, slack)
+                && !(peer != whole
+                        && !Hull.isStatedLong(whole)
+                        && Hull.covers(whole, pair.of(peer, track).gap, slack))) {
+            return Match.NONE;
+        }
+        if (pair.partingMisfit() > slack * PARTING_MISFIT
+                && pair.partingSquared() > square(TURN_RATE * pair.gap.length())) {
+            return Match.NONE;
+        }
+        Detections.Overlap overlap = tracks.detections.overlap(track, peer, sensors, WINDOW_MS, WINDOW_SCANS);
+        if (overlap.both() > slack * TOGETHER_SHARE * overlap.either()) {
+            boolean isEnd =
+                    peer == whole && Hull.isStatedLong(whole) && Hull.hasAxis(whole) && Hull.liesAlong(whole, pair.gap);
+            return isEnd ? Match.SURE : Match.NONE;
+        }
+        // Close tracks are better merged. Two sensors that each see one track may not cover the other.
+        if (pair.of(peer, track).isClose() || (!peer.hasIdentity() && !overlap.telling())) {
+            return Match.NONE;
+        }
+        return Hull.isStatedLong(whole) || overlap.either() >= SCANS_TO_HIDE ? Match.SURE : Match.POSSIBLE;
+    }
+
+    private static boolean mayBeShip(Track track) {
+        return (track.kind == Kind.VESSEL || track.kind == Kind.UNKNOWN)
+                && !track.isCoarse()
+                && track.speedMps() < FASTEST_SHIP_MPS + 2 * track.errMps;
+    }
+
+    /** A boat that lies alongside is seen together with the ship's own echo. */
+    private boolean isAbreastOfAPart(Track track, Track whole, IntArrayList around) {
+        for (int i = 0; i < around.size() && !track.hasIdentity(); i++) {
+            Track other = tracks.at(around.getInt(i));
+            if (other != null
+                    && other != track
+                    && other.part != null
+                    && wholeOf(other) == whole
+                    && !Hull.liesAlong(whole, pair.of(track, other).gap)) {
+                Detections.Overlap overlap = tracks.detections.overlap(track, other, sensors, WINDOW_MS, WINDOW_SCANS);
+                if (2 * overlap.both() > overlap.either()) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** Flights keep apart, so two that fly as one, under names that one craft can have together, are one. */
+    private boolean isAlias(Track track, Track whole, double slack) {
+        if (!whole.hasIdentity()
+                || track.identity == whole.identity
+                || track.kind == Kind.VESSEL
+                || whole.kind == Kind.VESSEL
+                || Math.abs(track.altM - whole.altM) > slack * ALIAS_HEIGHT_M
+                || !mayNameOneFlight(track, whole)) {
+            return false;
+        }
+        pair.at(whole, track, Math.min(track.timeMs, whole.timeMs));
+        return pair.gap.distanceSquared() + pair.partingMisfit() < square(slack) * ALIAS_SQUARED;
+    }
+
+    /** A drone has one name in its telemetry and another in Remote ID. Names that differ only in numbers are a fleet's. */
+    private static boolean mayNameOneFlight(Track track, Track other) {
+        if (isAnonymous(track) || isAnonymous(other)) {
+            return isAnonymous(track) != isAnonymous(other);
+        }
+        return track.kind == Kind.DRONE
+                && other.kind == Kind.DRONE
+                && (track.fixSensors & other.fixSensors) == 0
+                && !family(track).equals(family(other));
+    }
+
+    private static String family(Track track) {
+        return CharMatcher.inRange('0', '9').removeFrom(String.valueOf(track.identityText));
+    }
+
+    /** A ground station makes such an address up, for a flight that its radar sees. */
+    private static boolean isAnonymous(Track track) {
+        return track.identityText != null && track.identityText.startsWith("icao:~");
+    }
+
+    private void hide(Track track, Track peer) {
+        if (track.wasEverShown) {
+            changes.retire(track, Status.MERGED, Objects.requireNonNull(wholeOf(peer)).id);
+        }
+        track.part = new Part(peer.id);
+        track.status = Status.TENTATIVE;
+        track.isUnconfirmed = false;
+        changes.touch(track);
+        edges.ghosts.announce(track);
+    }
+
+    /** A part's reports are its object's. They keep the whole on the screen, and move it while its own are wanting. */
+    private void support(Track track, Part part, Track whole) {
+        if (whole.isGhost() || track.isBehind) {
+            return;
+        }
+        if (!whole.hasIdentity()) {
+            // The middle of a hull is seen more often than its ends.
+            if (track.hits >= Tuning.SETTLED_HITS
+                    && Pace.recentPlots(track, clock.awakeMs())
+                            > BETTER_FED * Pace.recentPlots(whole, clock.awakeMs()) + 1) {
+                changes.mergeInto(track, whole, true);
+            }
+            return;
+        }
+        whole.missesInARow = 0;
+        whole.score = (float) Math.max(whole.score, Score.TO_SHOW);
+        whole.plots = Math.max(whole.plots, track.plots);
+        whole.plotAwakeMs = Math.max(whole.plotAwakeMs, track.plotAwakeMs);
+        Course fix = whole.fixCourse;
+        if (fix == null || track.hits < Tuning.CONVERGED_HITS || fix.speedMps() < Motion.ANCHORED_MPS) {
+            return;
+        }
+        if (part.fixMs != fix.timeMs() && whole.timeMs == fix.timeMs() && !track.hasIdentity()) {
+            Measurement gap = pair.at(track, whole, fix.timeMs()).gap;
+            part.fixMs = fix.timeMs();
+            part.aheadM = (gap.east * fix.eastMps() + gap.north * fix.northMps()) / fix.speedMps();
+            part.rightM = (gap.east * fix.northMps() - gap.north * fix.eastMps()) / fix.speedMps();
+        }
+        boolean isMeasured = track.hasIdentity() || part.fixMs != Long.MIN_VALUE;
+        double speedMps = track.speedMps();
+        if (isMeasured
+                && speedMps > Motion.ANCHORED_MPS
+                && track.timeMs - whole.timeMs > CARRIED_AFTER_MS
+                && track.timeMs - fix.timeMs() > FIX_SERVES_MS) {
+            tracks.trails.mark(whole, track.timeMs);
+            tracks.filters.copy(track, whole);
+            place.set(track.latE7, track.lonE7)
+                    .move(
+                            (part.aheadM * track.eastMps + part.rightM * track.northMps) / speedMps,
+                            (part.aheadM * track.northMps - part.rightM * track.eastMps) / speedMps);
+            whole.latE7 = place.latE7;
+            whole.lonE7 = place.lonE7;
+            whole.heardAwakeMs = track.heardAwakeMs;
+            changes.touch(whole);
+            tracks.index.follow(whole);
+        }
+    }
+}

@@ -1,0 +1,191 @@
+package harborwatch.tracking.existence;
+
+import static harborwatch.tracking.geometry.Numbers.square;
+
+import harborwatch.tracking.Tuning;
+import harborwatch.tracking.geometry.Offset;
+import harborwatch.tracking.geometry.Position;
+import harborwatch.tracking.identity.Identities;
+import harborwatch.tracking.sensor.Sensors;
+import harborwatch.tracking.state.Track;
+import harborwatch.tracking.state.Tracks;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+
+/**
+ * Tells a double from a neighbour by the scans. Distance alone cannot, but one scan reports an object once: two close
+ * tracks are two objects only if scans see both.
+ */
+final class Sightings {
+    static final int WINDOW_MS = 5_500;
+    static final int SCANS_TO_PROVE = 2;
+    static final int PROBATION_MS = 25_000;
+    /** Tracks this near can split an object's plots by sensor, each plot being off in its own sensor's way. */
+    static final double NEAR_SQUARED = 90;
+
+    private static final double ALIAS_SQUARED = 30;
+    private static final double YOUNG_NEAR_M = 220;
+    private static final double NEAR_ERRORS = 18;
+    private static final double WIDEST_NEAR_M = 350;
+    private static final double NAMESAKE_NEAR_M = 500;
+    private static final int SCANS_TO_MERGE = 4;
+    private static final int SCANS_TO_MERGE_NEAR = 6;
+    /** A boat's other end, or the water that it churns, can give this many plots beside it. */
+    private static final int HITS_BEYOND_A_WAKE = 7;
+
+    private static final double MERGE_SHARE = 0.3;
+    private static final double TOUCHING_MERGE_SHARE = 0.61;
+    private static final double QUESTIONED_SHARE = 0.55;
+    private static final double PROOF_SHARE = 0.6;
+    private static final double TOUCHING_PROOF_SHARE = 0.65;
+
+    private final Tracks tracks;
+    private final Sensors sensors;
+    private final Pair pair;
+    private final Position centre = new Position();
+    private final Offset offset = new Offset();
+
+    enum Verdict {
+        APART,
+        NEAR,
+        SEEN_TOGETHER,
+        /** A few more scans could show them to be one object. */
+        SELDOM_SEEN_TOGETHER,
+        ONE_OBJECT
+    }
+
+    Sightings(Tracks tracks, Sensors sensors) {
+        this.tracks = tracks;
+        this.sensors = sensors;
+        pair = new Pair(tracks);
+    }
+
+    /** How far from a track its double can lie. */
+    double reachM(Track track) {
+        double variance = square(Pair.MARGIN_M) + square(track.errM) + square(Pair.MARGIN_S) * track.speedSquared();
+        boolean mayBeSplit = track.hasIdentity()
+                && (!tracks.detections.hasSeenSince(track, track.timeMs - WINDOW_MS)
+                        || tracks.holders.namesake(track) != null);
+        double leastM = mayBeSplit ? NAMESAKE_NEAR_M : nearM(track);
+        return Math.max(Math.sqrt(variance * NEAR_SQUARED), leastM);
+    }
+
+    Verdict judge(Track track, Track other, IntArrayList around) {
+        pair.of(track, other);
+        if (areOneAircraft(track, other)) {
+            return Verdict.ONE_OBJECT;
+        }
+        boolean splitBySensor = mayBeFixesOf(track, other) || mayBeFixesOf(other, track);
+        if (!splitBySensor && !isNear(track, other, around)) {
+            return Verdict.APART;
+        }
+        Detections.Overlap overlap = tracks.detections.overlap(track, other, sensors, WINDOW_MS, Tuning.LEAST_SCANS);
+        if (splitBySensor ? overlap.either() >= Tuning.LEAST_SCANS : takeTurns(track, other, overlap)) {
+            return Verdict.ONE_OBJECT;
+        }
+        if (overlap.both() + (pair.isClose() ? 0 : 2) < QUESTIONED_SHARE * (overlap.either() + 1)) {
+            return Verdict.SELDOM_SEEN_TOGETHER;
+        }
+        return overlap.both() > 1 ? Verdict.SEEN_TOGETHER : Verdict.NEAR;
+    }
+
+    boolean isProvenApart(Track track, Track other, IntArrayList around) {
+        pair.of(track, other);
+        if (mayBeFixesOf(track, other) || mayBeFixesOf(other, track) || areOneAircraft(track, other)) {
+            return false;
+        }
+        if (!isNear(track, other, around)) {
+            return true;
+        }
+        Detections.Overlap overlap = tracks.detections.overlap(track, other, sensors, WINDOW_MS, Tuning.LEAST_SCANS);
+        if (!pair.isClose()) {
+            return overlap.both() > overlap.either() / 8
+                    || areSeenBySensorsOfTheirOwn(overlap)
+                    || eitherReportsItself(track, other);
+        }
+        return overlap.both() >= SCANS_TO_PROVE
+                && overlap.both() >= (pair.isTouching() ? TOUCHING_PROOF_SHARE : PROOF_SHARE) * overlap.either()
+                && (track.wasEverLive || track.isFlying() || !pair.isTouching() || track.hits >= HITS_BEYOND_A_WAKE);
+    }
+
+    /** A young track may have been shown while a failover hid its neighbour, and so never been tested against it. */
+    boolean isUntested(Track track, Track other, IntArrayList around) {
+        pair.of(track, other);
+        if (!isNear(track, other, around) || (!pair.isClose() && eitherReportsItself(track, other))) {
+            return false;
+        }
+        Detections.Overlap overlap = tracks.detections.overlap(track, other, sensors, PROBATION_MS, Tuning.LEAST_SCANS);
+        if (overlap.both() > 0 || (!pair.isClose() && areSeenBySensorsOfTheirOwn(overlap))) {
+            track.isProvenDistinct |= overlap.both() != 1;
+            return false;
+        }
+        return !track.isProvenDistinct || overlap.either() >= SCANS_TO_MERGE;
+    }
+
+    private boolean takeTurns(Track track, Track other, Detections.Overlap overlap) {
+        if (track.hasIdentity() && track.identity == other.identity) {
+            return overlap.both() <= TOUCHING_MERGE_SHARE * overlap.either();
+        }
+        if (!pair.isClose()) {
+            return overlap.both() <= overlap.either() / 8
+                    && overlap.telling()
+                    && !eitherReportsItself(track, other)
+                    && overlap.either() >= SCANS_TO_MERGE_NEAR;
+        }
+        return overlap.either() >= (overlap.both() == 0 ? SCANS_TO_MERGE : SCANS_TO_MERGE_NEAR)
+                && overlap.both() <= (pair.isTouching() ? TOUCHING_MERGE_SHARE : MERGE_SHARE) * overlap.either();
+    }
+
+    private static boolean areSeenBySensorsOfTheirOwn(Detections.Overlap overlap) {
+        return !overlap.telling() && overlap.either() >= SCANS_TO_MERGE;
+    }
+
+    private static boolean eitherReportsItself(Track track, Track other) {
+        return Identities.reportsItself(track, other.timeMs) || Identities.reportsItself(other, track.timeMs);
+    }
+
+    /** Aircraft keep far apart, so transponders of two schemes that fly this close are on one. */
+    private boolean areOneAircraft(Track track, Track other) {
+        return Identities.areAliases(track, other) && pair.gap.distanceSquared() < ALIAS_SQUARED;
+    }
+
+    /** A young or vague track can live on the plots of a sensor whose bias and scatter are not yet known. */
+    private static double nearM(Track track) {
+        return Math.max(
+                track.hits < Pair.YOUNG_HITS ? YOUNG_NEAR_M : 0, Math.min(NEAR_ERRORS * track.errM, WIDEST_NEAR_M));
+    }
+
+    private boolean isNear(Track track, Track other, IntArrayList around) {
+        if (pair.gap.distanceSquared() < NEAR_SQUARED) {
+            return true;
+        }
+        if (track.hasIdentity() && track.identity == other.identity) {
+            return pair.gap.length() < NAMESAKE_NEAR_M;
+        }
+        return pair.gap.length() < nearM(track) && !hasNeighbourWithin(track, other, around, pair.gap.length() / 2);
+    }
+
+    /** Plots that are far enough off to split an object would have gone to such a neighbour first. */
+    private boolean hasNeighbourWithin(Track track, Track other, IntArrayList around, double radiusM) {
+        for (int i = 0; i < around.size(); i++) {
+            Track third = tracks.at(around.getInt(i));
+            if (third != null && third != track && third != other && third.isLive()) {
+                third.positionAt(track.timeMs, centre);
+                if (offset.between(track.latE7, track.lonE7, centre.latE7, centre.lonE7)
+                                .length()
+                        < radiusM) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** Sensors that see a nameless track would also see a ship beside it, so unseen fixes there are its own. */
+    private boolean mayBeFixesOf(Track fixes, Track plots) {
+        return fixes.hasIdentity()
+                && !plots.hasIdentity()
+                && square(pair.gap.east) + square(pair.gap.north) < square(fixes.fixReachM + 2 * plots.errM)
+                && !tracks.detections.hasSeenSince(fixes, plots.timeMs - WINDOW_MS)
+                && tracks.detections.hasAny(plots);
+    }
+}

@@ -1,0 +1,94 @@
+package harborwatch.tracking.existence;
+
+import harborwatch.tracking.Tuning;
+import harborwatch.tracking.filtering.Motion;
+import harborwatch.tracking.identity.Identities;
+import harborwatch.tracking.sensor.Sensors;
+import harborwatch.tracking.state.Course;
+import harborwatch.tracking.state.Track;
+import harborwatch.tracking.state.Tracks;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the track that has carried on where another fell silent. */
+final class Successions {
+    private static final long OVERLAP_MS = 1_500;
+
+    private final Tracks tracks;
+    private final Sensors sensors;
+    private final Pair pair;
+
+    Successions(Tracks tracks, Sensors sensors) {
+        this.tracks = tracks;
+        this.sensors = sensors;
+        pair = new Pair(tracks);
+    }
+
+    /** True if a track that is being fed was where a silent one was last seen, and no scan has seen the two. */
+    boolean tookOver(Track fed, Track silent) {
+        int laterMs = Math.clamp(fed.timeMs - silent.timeMs, 0, 60_000);
+        if (laterMs < silent.overdueMs() / 2
+                || Identities.reportsItself(silent, fed.timeMs)
+                || fliesPast(silent, fed)
+                || !Identities.mayCarryOn(fed, silent)) {
+            return false;
+        }
+        pair.at(silent, fed, silent.timeMs);
+        if (pair.gap.distanceSquared() > Sightings.NEAR_SQUARED / 2 && shareOfReach(fed, silent) > 1) {
+            return false;
+        }
+        Detections.Overlap overlap =
+                tracks.detections.overlap(silent, fed, sensors, laterMs + Sightings.WINDOW_MS, Tuning.LEAST_SCANS);
+        return overlap.both() < Sightings.SCANS_TO_PROVE
+                && (overlap.either() >= Tuning.LEAST_SCANS || fed.identityTimeMs >= fed.timeMs);
+    }
+
+    /** The nearest once-shown track that has had no report since this one began, and could have turned into it. */
+    @Nullable
+    Track lostPredecessor(Track track, IntArrayList around) {
+        Track namesake = tracks.holders.namesake(track);
+        if (namesake != null && !Identities.areTwoTransponders(track, namesake) && shareOfReach(track, namesake) < 2) {
+            return namesake;
+        }
+        Track best = null;
+        double nearest = 1;
+        for (int i = 0; i < around.size(); i++) {
+            Track other = tracks.at(around.getInt(i));
+            if (other != null
+                    && !Identities.reportsItself(other, track.timeMs)
+                    && !Pair.areKnownApart(track, other)
+                    && Identities.mayCarryOn(track, other)) {
+                double share = shareOfReach(track, other);
+                if (share < nearest) {
+                    nearest = share;
+                    best = other;
+                }
+            }
+        }
+        return best;
+    }
+
+    /** An aircraft that is lost over a ship has not become it. */
+    private static boolean fliesPast(Track lost, Track other) {
+        return lost.hits >= Pair.YOUNG_HITS
+                && lost.speedMps() > Math.max(Motion.FASTEST_VESSEL_MPS, 3 * other.speedMps());
+    }
+
+    /**
+     * How far a lost track is from one that began since, as a share of how far its object could have swerved. A track
+     * whose leap is in doubt counts as lost since before it.
+     */
+    private double shareOfReach(Track track, Track lost) {
+        Course course = lost.leap == null ? Course.of(lost) : lost.leap.before;
+        long silentMs = track.timeMs - course.timeMs();
+        if (!lost.wasEverLive
+                || fliesPast(lost, track)
+                || silentMs < Math.max(track.spanMs() - OVERLAP_MS, OVERLAP_MS)) {
+            return Double.MAX_VALUE;
+        }
+        double seconds = silentMs * 1e-3;
+        double speedMps = Math.max(course.speedMps(), Math.min(track.speedMps(), course.speedMps() + seconds));
+        double reach = 3 * (track.errM + course.errM() + Pair.MARGIN_M) + Motion.swerveM(speedMps, seconds);
+        return course.distanceTo(track) / reach;
+    }
+}

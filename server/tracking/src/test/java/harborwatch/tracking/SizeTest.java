@@ -1,0 +1,158 @@
+package harborwatch.tracking;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.model.Identity;
+import harborwatch.model.Kind;
+import harborwatch.model.Observations;
+import harborwatch.model.Outline;
+import java.util.Random;
+import java.util.function.IntConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One object that is reported in two places, or under two names. Everything sails or flies east. */
+class SizeTest {
+    private static final String SHIP = "mmsi:240000123";
+    private static final int LONG_HULL = Outline.of(320, 60, 25, 25);
+
+    /** The border runs north and south, about 850 m east of the origin. */
+    private final Desk desk = new Desk(391_000_000, 232_000_000, 2, (_, lonE7) -> lonE7 > 232_100_000 ? 1 : 0);
+
+    private final Random random = new Random(1);
+
+    @ParameterizedTest(name = "{0} m ahead at {1} m/s, size stated: {2}, AIS from {3} s")
+    @CsvSource({"130,7,true,0", "130,7,false,0", "170,0,true,0", "150,0,false,30", "130,7,true,41"})
+    void aShipsEchoIsNotShownBesideItsAntenna(double aheadM, double speedMps, boolean statesSize, int heardFromS) {
+        IntConsumer traffic = second -> {
+            if (second % 10 == 0 && second >= heardFromS) {
+                ship(speedMps * second, speedMps, statesSize ? LONG_HULL : Outline.NONE);
+            }
+            plot(second, speedMps * second + aheadM, 0);
+        };
+
+        int secondsTwice = secondsWithLive(2, 0, 100, traffic);
+        desk.failOver(0);
+        secondsTwice += secondsWithLive(2, 100, 200, traffic);
+
+        assertThat(secondsTwice).isLessThanOrEqualTo(10);
+        assertThat(desk.unconfirmedRows()).isEmpty();
+        assertThat(desk.liveRows())
+                .singleElement()
+                .matches(row -> desk.picture.rows().identity(row) == Identity.keyOf(SHIP));
+        desk.assertAllApplied();
+    }
+
+    @Test
+    void bothEndsOfAHullAreOneShipAndATugAbreastIsAnother() {
+        int secondsThrice = secondsWithLive(3, 0, 100, second -> {
+            if (second % 10 == 0) {
+                ship(5 * second, 5, LONG_HULL);
+            }
+            plot(second, 5 * second + 10, 0);
+            plot(second, 5 * second + 260, 0);
+            plot(second, 5 * second + 100, 110);
+        });
+
+        assertThat(secondsThrice).isLessThanOrEqualTo(10);
+        assertThat(desk.liveRows()).hasSize(2).anyMatch(row -> desk.missM(row, 590, 110) < 30);
+    }
+
+    @Test
+    void aBoatThatWasTakenForAnEchoIsShownOnceItDrawsAway() {
+        desk.play(0, 90, second -> {
+            if (second % 10 == 0) {
+                ship(4 * second, 4, Outline.NONE);
+            }
+            plot(second, 4 * second + 120, 4 * Math.max(0, second - 60));
+        });
+
+        assertThat(desk.liveRows()).hasSize(2);
+    }
+
+    @Test
+    void aShipWhoseTransponderFailsGoesOnByItsEcho() {
+        desk.play(0, 200, second -> {
+            if (second % 10 == 0 && second < 60) {
+                ship(3 * second, 3, LONG_HULL);
+            }
+            plot(second, 3 * second + 130 + Math.max(0, second - 90), 0);
+        });
+
+        assertThat(desk.liveRows())
+                .singleElement()
+                .matches(row -> desk.missM(row, 3 * 198 + 108, 0) < 40)
+                .matches(row -> desk.picture.rows().identity(row) == Identity.keyOf(SHIP));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "AIRCRAFT,icao:a00001,icao:~2b0001,1",
+        "DRONE,uas:mavlink-1,uas:1581F5FHD23A,1",
+        "DRONE,uas:mavlink-1,uas:mavlink-2,2",
+        "AIRCRAFT,icao:a00001,icao:a00002,2"
+    })
+    void aFlightUnderTwoNamesIsShownOnceUntilTheyPart(Kind kind, String name, String otherName, int shown) {
+        IntConsumer traffic = second -> {
+            flight("first", name, kind, 20 * second, 0);
+            flight("second", otherName, kind, 20 * second, 20 * Math.max(0, second - 60));
+        };
+
+        desk.play(0, 60, traffic);
+        assertThat(desk.liveRows()).hasSize(shown);
+        assertThat(desk.liveRows()).anyMatch(row -> desk.picture.rows().identity(row) == Identity.keyOf(name));
+        desk.play(60, 75, traffic);
+        assertThat(desk.liveRows()).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void aFewPlotsBesideABoatAreNoSecondBoat(int plots) {
+        desk.play(0, 60, second -> {
+            plot(second, 0, 0);
+            if (second >= 20 && second < 20 + 2 * plots) {
+                plot(second, 22, 0);
+            }
+        });
+
+        assertThat(desk.everLive).hasSize(1);
+    }
+
+    private int secondsWithLive(int tracks, int fromS, int toS, IntConsumer traffic) {
+        int seconds = 0;
+        for (int second = fromS; second < toS; second++) {
+            desk.play(second, second + 1, traffic);
+            seconds += desk.liveRows().size() >= tracks ? 1 : 0;
+        }
+        return seconds;
+    }
+
+    private void ship(double eastM, double speedMps, int outline) {
+        Observations fixes = fix("ais", SHIP, Kind.VESSEL, eastM, 0);
+        fixes.speedMps[fixes.size() - 1] = (float) speedMps;
+        fixes.courseDeg[fixes.size() - 1] = 90;
+        fixes.outline[fixes.size() - 1] = outline;
+    }
+
+    private void flight(String sensor, String identity, Kind kind, double eastM, double northM) {
+        Observations fixes = fix(sensor, identity, kind, eastM, northM);
+        fixes.altM[fixes.size() - 1] = sensor.equals("first") ? 60 : 100;
+    }
+
+    private Observations fix(String sensor, String identity, Kind kind, double eastM, double northM) {
+        Observations fixes = desk.report(sensor, eastM + 2 * random.nextGaussian(), northM + 2 * random.nextGaussian());
+        fixes.setIdentity(fixes.size() - 1, identity);
+        fixes.kind[fixes.size() - 1] = kind.code();
+        desk.stateError(5);
+        return fixes;
+    }
+
+    private void plot(int second, double eastM, double northM) {
+        if (second % 2 == 0) {
+            desk.report("radar", eastM + 3 * random.nextGaussian(), northM + 3 * random.nextGaussian());
+            desk.stateError(8);
+        }
+    }
+}
