@@ -11,6 +11,7 @@ import harborwatch.model.ObservationJson;
 import harborwatch.simulator.small.Effect;
 import harborwatch.simulator.small.Recipe;
 import java.io.PrintWriter;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -70,6 +71,9 @@ public final class WorldsCommand implements Callable<Integer> {
             description = "Cut this many broken worlds down to what breaks them, print them, and count their causes.")
     private int shrink;
 
+    @Option(names = "--symptom", paramLabel = "NAME", split = ",", description = "The symptoms to shrink.")
+    private Set<Verdict.Symptom> symptoms = EnumSet.allOf(Verdict.Symptom.class);
+
     @Option(names = "--trace", description = "Print the first world's reports, and its picture each second.")
     private boolean trace;
 
@@ -118,7 +122,7 @@ public final class WorldsCommand implements Callable<Integer> {
 
     private boolean survey(PrintWriter out) {
         var survey = new Survey(firstSeed, worlds, this::recipe, variant, threads);
-        List<Failure> failures = survey.failures(shrink);
+        List<Failure> failures = survey.failures(shrink, symptoms);
         failures.forEach(out::println);
         if (failures.size() > 1) {
             out.println("What the shrunk worlds need:");

@@ -10,6 +10,7 @@ import harborwatch.model.Verdict;
 import harborwatch.simulator.LiveSimulation;
 import harborwatch.simulator.Simulation;
 import harborwatch.simulator.scenario.Scenario;
+import harborwatch.simulator.sensor.SensorNames;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -207,7 +208,7 @@ public final class Trial implements AutoCloseable {
     private void sendStrays(Scenario scenario, long nowMs) {
         var plane = Simulation.planeOf(scenario);
         var rows = new Observations(2);
-        String sensor = "stray-" + scenario.coast();
+        String sensor = SensorNames.of(scenario, "stray");
         rows.add(sensor, 2 * nowMs, nowMs - 35_000, plane.latE7(0, 0), plane.lonE7(0, 0));
         rows.add(sensor, 2 * nowMs + 1, nowMs + 600_000, plane.latE7(0, 0), plane.lonE7(0, 0));
         send(subject, rows, nowMs, tally);

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
@@ -72,12 +73,14 @@ public final class Survey {
         return share(Outcome::strays) + share(Outcome::seconds);
     }
 
-    /** Shrinks the first symptom of each of the first broken worlds. */
-    public List<Failure> failures(int most) {
-        return inParallel(
-                broken().limit(most),
-                one -> Failure.shrink(
-                        one.recipe, variant, one.breaches.getFirst().symptom()));
+    /** Shrinks the first broken worlds, each for the earliest of the symptoms that are wanted. */
+    public List<Failure> failures(int most, Set<Symptom> wanted) {
+        Stream<Map.Entry<Recipe, Symptom>> cases = broken().flatMap(one -> one.breaches.stream()
+                .map(Breach::symptom)
+                .filter(wanted::contains)
+                .limit(1)
+                .map(symptom -> Map.entry(one.recipe, symptom)));
+        return inParallel(cases.limit(most), one -> Failure.shrink(one.getKey(), variant, one.getValue()));
     }
 
     /** The commonest first, each with some of its seeds. */

@@ -2,6 +2,7 @@ package harborwatch.checker.worlds;
 
 import harborwatch.checker.offline.Partitioning;
 import harborwatch.simulator.small.Setting;
+import harborwatch.simulator.small.SmallWorld;
 
 /** A way to play a world. Each but the first changes something that should make no difference to the picture. */
 public enum Variant {
@@ -14,12 +15,13 @@ public enum Variant {
     RENAMED,
     /** With more ships and a radar, 3,500 km away. */
     STRANGERS,
-    /** Three trackers that share cells of about 2 km, stepped as a cluster steps them. */
+    /** Six trackers, stepped as a cluster steps them. They share its cells of 18 km; with no aircraft, cells of 2 km. */
     CLUSTER,
     /** Halfway through, a new tracker takes over from what the old one published. */
     TAKEOVER;
 
-    private static final int CELL_LEVEL = 12;
+    private static final int BASE_LEVEL = 9;
+    private static final int SPLIT_LEVEL = 12;
 
     Setting setting(long seed) {
         Setting usual = Setting.draw(seed);
@@ -31,8 +33,10 @@ public enum Variant {
                 this == STRANGERS);
     }
 
-    Partitioning partitioning() {
-        return this == CLUSTER ? new Partitioning(3, CELL_LEVEL) : Partitioning.ONE_TRACKER;
+    Partitioning partitioning(SmallWorld world) {
+        return this == CLUSTER
+                ? new Partitioning(6, world.hasAircraft() ? BASE_LEVEL : SPLIT_LEVEL)
+                : Partitioning.ONE_TRACKER;
     }
 
     long stepMs() {

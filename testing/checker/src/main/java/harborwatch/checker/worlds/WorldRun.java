@@ -68,7 +68,7 @@ public final class WorldRun {
 
     private Verdict play(@Nullable Consumer<String> trace) {
         var judge = new WorldJudge(world);
-        var trackers = new TrackerGroup(variant.partitioning(), DoubleOdds.FITTED);
+        var trackers = new TrackerGroup(variant.partitioning(world), DoubleOdds.FITTED);
         List<Sighting> sightings = world.sightings();
         int next = 0;
         for (long nowMs = variant.stepMs(); nowMs <= world.durationMs(); nowMs += variant.stepMs()) {

@@ -15,7 +15,7 @@ public final class SensorNames {
         return matcher.find() ? Integer.parseInt(matcher.group(1)) : 0;
     }
 
-    static String of(Scenario scenario, String name) {
+    public static String of(Scenario scenario, String name) {
         return scenario.sensors().prefix() + (scenario.coast() == 0 ? "" : "coast" + scenario.coast() + "-") + name;
     }
 }

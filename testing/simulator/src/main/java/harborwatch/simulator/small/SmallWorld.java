@@ -22,6 +22,7 @@ public final class SmallWorld {
     private final List<Scene> scenes = new ArrayList<>();
     private final List<Part> parts = new ArrayList<>();
     private final List<Sighting> sightings;
+    private boolean hasAircraft;
 
     private record Part(Dice dice, Supplier<String> description) {}
 
@@ -52,6 +53,11 @@ public final class SmallWorld {
 
     public long durationMs() {
         return durationMs;
+    }
+
+    /** As the seed draws it, whatever the recipe leaves out. */
+    public boolean hasAircraft() {
+        return hasAircraft;
     }
 
     /** Whether a supervisor is to merge two craft's tracks now. */
@@ -105,7 +111,7 @@ public final class SmallWorld {
         List<Build> choice = theme < 0.55
                 ? List.of(Build.SHIP, Build.BOAT)
                 : theme < 0.75 ? List.of(Build.AIRCRAFT) : List.of(Build.values());
-        boolean hasAircraft = choice.contains(Build.AIRCRAFT);
+        hasAircraft = choice.contains(Build.AIRCRAFT);
         int count = dice.chance(0.05) ? dice.nextInt(10, 25) : dice.nextInt(1, 7);
         var home = new Scene(this, dice, setting.site(), Math.sqrt(count) * dice.scale(150, 2_000));
         scenes.add(home);
