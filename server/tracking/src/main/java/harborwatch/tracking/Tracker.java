@@ -7,7 +7,6 @@ import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
 import harborwatch.tracking.association.Associator;
 import harborwatch.tracking.association.Births;
-import harborwatch.tracking.association.FastStarter;
 import harborwatch.tracking.edges.Edges;
 import harborwatch.tracking.existence.Corrections;
 import harborwatch.tracking.existence.DoubleOdds;
@@ -71,9 +70,8 @@ public final class Tracker implements Tracking {
         lifecycle = new Lifecycle(tracks, sensors, changes, edges, vigilance, doubleOdds, clock);
         lateReports = new LateReports(tracks, changes, clock);
         var calibration = new Calibration(tracks, clock);
-        var fastStarter = new FastStarter();
-        var updater = new Updater(tracks, changes, edges, lifecycle, calibration, fastStarter, lateReports, clock);
-        var births = new Births(tracks, changes, lifecycle, calibration, fastStarter, lateReports, clock);
+        var updater = new Updater(tracks, changes, edges, lifecycle, calibration, lateReports, clock);
+        var births = new Births(tracks, changes, lifecycle, calibration, lateReports, updater, clock);
         associator = new Associator(tracks, changes, edges, updater, births, calibration);
         corrections = new Corrections(tracks, queue, changes, edges, births, clock);
     }
@@ -176,7 +174,11 @@ public final class Tracker implements Tracking {
             sensors.upkeep(REVIEW_MS);
             vigilance.wakeWhereSensorsResume();
         }
-        if (edges.haveMoved() || clock.downtimeSince(reviewedUntilMs + 1) > 0) {
+        boolean wasDown = clock.downtimeSince(reviewedUntilMs + 1) > 0;
+        if (wasDown) {
+            lifecycle.endUntraceable();
+        }
+        if (edges.haveMoved() || wasDown) {
             tracks.forEach(tracks.alarms::wake);
         }
         reviewedUntilMs = clock.awakeMs();

@@ -316,7 +316,7 @@ class PlainTrafficTest {
     void neitherBlinksNorDoublesAfterAFailover(long outageMs) {
         IntConsumer traffic = _ -> {
             for (int object = 0; object < 10; object++) {
-                desk.report("radar", 6e-3 * (desk.nowMs - Desk.START_MS) + noise(5), 2_000 * object + noise(5));
+                desk.report("radar", 6e-3 * (desk.nowMs - Desk.START_MS) + noise(5), 10_000 * object + noise(5));
             }
         };
         desk.play(0, 40, traffic);

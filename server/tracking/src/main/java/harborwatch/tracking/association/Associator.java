@@ -67,11 +67,12 @@ public final class Associator {
     private final Gate gate;
     private final CoarsePlots coarsePlots;
     private final FixAssociator fixes;
-    private final Jumps jumps;
+    private final Recovery recovery;
     private final Columns columns;
     private final Contest contest = new Contest();
     private final Assignment assignment = new Assignment();
     private final IntArrayList updated = new IntArrayList();
+    private final IntArrayList strays = new IntArrayList();
     private final IntArrayList trailed = new IntArrayList();
     private final double[] nearestCosts = new double[MOST_EDGES];
     private final IntArrayList contested = new IntArrayList();
@@ -91,7 +92,7 @@ public final class Associator {
         this.births = births;
         gate = new Gate(tracks);
         columns = new Columns(tracks.filters);
-        jumps = new Jumps(tracks);
+        recovery = new Recovery(tracks);
         coarsePlots = new CoarsePlots(tracks, edges);
         fixes = new FixAssociator(tracks, changes, edges, updater, births);
     }
@@ -142,9 +143,16 @@ public final class Associator {
         learnOfSensor();
         plots.forEach(Report::findClutter);
         weighTracks();
+        strays.clear();
         for (int from = 0; from < plots.size(); from += REPORTS_AT_ONCE) {
             applyRows(from, Math.min(from + REPORTS_AT_ONCE, plots.size()));
         }
+        // These come last, so that it is known which tracks the scan has missed.
+        for (int i = 0; i < strays.size(); i++) {
+            countRivals(strays.getInt(i));
+            applyStray(plots.get(strays.getInt(i)));
+        }
+        changes.writeRows();
         columns.close();
     }
 
@@ -195,16 +203,16 @@ public final class Associator {
         } else if (plot.explainedBy != null) {
             updater.list(plot.explainedBy, plot);
         } else {
-            applyStray(plot);
+            strays.add(row);
         }
     }
 
     private void applyStray(Report plot) {
-        Track jumped = jumps.follow(plot);
-        if (jumped == null) {
+        Track lost = recovery.find(plot);
+        if (lost == null) {
             births.start(plot, contest);
         } else {
-            updater.apply(jumped, plot, contest.unopposed(Jumps.EVIDENCE));
+            updater.apply(lost, plot, contest.unopposed(Recovery.EVIDENCE));
         }
     }
 
@@ -388,6 +396,9 @@ public final class Associator {
             updater.applyAnother(track, plot, contest);
         } else {
             updater.apply(track, plot, contest);
+            if (!track.wasEverLive && !track.isOnScreen() && !track.isGhost() && track.timeMs == plot.timeMs) {
+                births.noteUnshown(plot, track, contest.crowding > 0.5);
+            }
         }
     }
 

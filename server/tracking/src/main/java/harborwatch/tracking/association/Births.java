@@ -6,10 +6,13 @@ import harborwatch.model.Kind;
 import harborwatch.model.Status;
 import harborwatch.tracking.existence.Lifecycle;
 import harborwatch.tracking.existence.Pace;
+import harborwatch.tracking.existence.Score;
+import harborwatch.tracking.existence.Steadiness;
 import harborwatch.tracking.filtering.Filters;
 import harborwatch.tracking.filtering.Gaussian;
 import harborwatch.tracking.filtering.LateReports;
 import harborwatch.tracking.filtering.Motion;
+import harborwatch.tracking.filtering.Updater;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Numbers;
 import harborwatch.tracking.sensor.Calibration;
@@ -28,12 +31,16 @@ public final class Births {
     private static final double MEASURED_STILLNESS = 0.95;
     private static final double ANCHORAGE_STILLNESS = 0.9;
     private static final double UNDER_WAY_MPS = 2;
+    private static final int YOUNG_HITS = 3;
+    private static final double COARSEST_RUN_M = 1_000;
+
     private final Tracks tracks;
     private final Changes changes;
     private final Lifecycle lifecycle;
     private final Calibration calibration;
-    private final FastStarter fastStarter;
+    private final FastStarter fastStarter = new FastStarter();
     private final LateReports lateReports;
+    private final Updater updater;
     private final AwakeClock clock;
     private final Measurement place = new Measurement();
     private final Gaussian belief = new Gaussian();
@@ -43,19 +50,20 @@ public final class Births {
             Changes changes,
             Lifecycle lifecycle,
             Calibration calibration,
-            FastStarter fastStarter,
             LateReports lateReports,
+            Updater updater,
             AwakeClock clock) {
         this.tracks = tracks;
         this.changes = changes;
         this.lifecycle = lifecycle;
         this.calibration = calibration;
-        this.fastStarter = fastStarter;
         this.lateReports = lateReports;
+        this.updater = updater;
         this.clock = clock;
     }
 
-    public void start(Report report, Contest contest) {
+    /** The track may have ended at once. */
+    public Track start(Report report, Contest contest) {
         calibration.learnFromStray(report);
         Track track = tracks.add();
         track.anchorage = (float) contest.anchorage;
@@ -74,14 +82,17 @@ public final class Births {
         tracks.index.follow(track);
         if (tracks.size() > MOST_TRACKS) {
             changes.finish(track, Status.ENDED, 0);
-            return;
+            return track;
         }
 
         lifecycle.welcome(track);
         if (!report.hasIdentity()) {
             tracks.detections.recordHit(track, report);
-            proposeFastObject(report, track);
+            if (!findsRun(report, track)) {
+                proposeFastObject(report);
+            }
         }
+        return track;
     }
 
     /** Gives a report that must not be followed a track of its own, which ends at once. */
@@ -93,12 +104,53 @@ public final class Births {
         changes.finish(track, Status.ENDED, 0);
     }
 
+    /** Call it for a plot that has moved on a track which is not shown. A slow one can take a fast object's plots. */
+    void noteUnshown(Report plot, Track track, boolean hadRivals) {
+        if (updater.wasSurprised() && !hadRivals) {
+            var _ = findsRun(plot, track);
+        } else if (track.hits <= YOUNG_HITS && (updater.wasSurprised() || !hadRivals)) {
+            fastStarter.remember(plot, track, null);
+        }
+    }
+
+    private boolean findsRun(Report plot, Track track) {
+        fastStarter.consider(plot, clock);
+        Run run = plot.isLate() || plot.isInDenseClutter() || plot.errorM > COARSEST_RUN_M
+                ? null
+                : fastStarter.bestRun(plot);
+        boolean isProven = run != null && run.isProven();
+        fastStarter.remember(plot, run != null && isProven ? adopt(run, plot, track) : track, run);
+        return isProven;
+    }
+
+    /** Makes a plot's new track that of a proven run, and returns what is left of it after joining the run's last. */
+    private Track adopt(Run run, Report plot, Track track) {
+        Track before = fastStarter.predecessor();
+        track.hits = run.plots() - 1;
+        track.repeats = run.plots() - 1;
+        track.usualGapMs = (float) (1000 * run.periodS());
+        track.score = (float) Math.min(run.score(), Score.TOP);
+        Steadiness.noteRun(track, plot, track.usualGapMs);
+        Track kept = track;
+        if (before != track
+                && tracks.holds(before)
+                && !before.isGhost()
+                && before.isOnScreen()
+                && before.timeMs < plot.timeMs) {
+            changes.mergeInto(track, before, true);
+            kept = before;
+        }
+        plot.sensor.rhythm.learn((int) track.usualGapMs);
+        updater.overrule(kept, plot, run.eastMps(), run.northMps(), run.velocityDoubt());
+        return kept;
+    }
+
     /** The plot's own track allows for a vessel's speed. If it lines up with earlier strays, a second one flies. */
-    private void proposeFastObject(Report report, Track slow) {
+    private void proposeFastObject(Report report) {
         if (report.hasVelocity() || report.kind == Kind.VESSEL || report.isAirborne()) {
             return;
         }
-        FastStarter.Line line = fastStarter.offer(report, slow, clock);
+        FastStarter.Line line = fastStarter.bestLine(report);
         if (line != null) {
             Track track = tracks.add();
             place(track, report, line.eastMps(), line.northMps(), line.variance());

@@ -16,19 +16,26 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Finds aircraft among plots that carry no hint: strays in a straight line, evenly paced. */
-public final class FastStarter {
+final class FastStarter {
     private static final Tiling TILING = new Tiling(18);
-    private static final long MEMORY_MS = 25_000;
+    private static final long MEMORY_MS = 27_000;
     private static final double SCANS_BACK = 2.2;
-    private static final double WIDEST_SEARCH_M = 7_000;
+    private static final double WIDEST_SEARCH_M = 9_500;
     private static final int MOST_TILES = 50_000;
     private static final int MOST_COMPARED = 24;
-    private static final double SLOWEST_MPS = 15;
+    private static final double SLOWEST_MPS = 12;
     private static final double SHORTEST_SPAN_S = 1.2;
     private static final double SHORTEST_LEG_S = 0.05;
     private static final double TURN_MPS2 = 3;
     /** The log odds against a stray being an aircraft's, before any line is seen. */
     private static final double RARITY = 4;
+
+    private static final double SHORTEST_SCAN_S = 0.4;
+    private static final double NEAR_M = 200;
+    /** Where no other stray has been seen, this many are allowed for. */
+    private static final double UNSEEN_STRAYS = 0.03;
+    /** An object's own failed tracks make for less clutter than this. */
+    private static final double NOTABLE_CLUTTER_PER_M2 = 2.5e-7;
 
     private static final double CHANCE_LINES = 2;
     private static final double LEAST_SCORE = 0;
@@ -44,31 +51,109 @@ public final class FastStarter {
     private final double[] north = new double[MOST_COMPARED];
     private final double[] ageS = new double[MOST_COMPARED];
     private final double[] variance = new double[MOST_COMPARED];
+    private final boolean[] isOwn = new boolean[MOST_COMPARED];
+    private @Nullable Run[] runs = {};
+    private Track[] started = {};
     private int count;
+    private int continued;
     /** The one that a newer stray replaces, once there is no room. */
     private int toReplace;
 
     /** A velocity for the newest plot, with the log odds that the line is one object's. */
     record Line(double eastMps, double northMps, double variance, double score) {}
 
-    /** Remembers a plot that has started a track, and returns the best line that it completes. */
-    @Nullable
-    Line offer(Report plot, Track started, AwakeClock clock) {
+    /** Finds the strays that a plot which fits no track could follow from. Call it before asking of that plot. */
+    void consider(Report plot, AwakeClock clock) {
         if (clock.awakeMs() - sweptMs > MEMORY_MS || byTile.size() > MOST_TILES) {
             sweptMs = clock.awakeMs();
             boolean full = byTile.size() > MOST_TILES;
             byTile.values().removeIf(strays -> full || plot.timeMs - strays.lastMs > MEMORY_MS);
         }
+        runs = new Run[MOST_COMPARED];
+        started = new Track[MOST_COMPARED];
         gather(plot);
-        remember(plot, started);
+    }
+
+    /** The likeliest run that ends with the plot. */
+    @Nullable
+    Run bestRun(Report plot) {
+        if (count == MOST_COMPARED) {
+            // They lie too thick to count.
+            return null;
+        }
+        Run best = null;
+        double bestScore = 0;
+        double ownVariance = varianceOf(plot);
+        for (int last = 0; last < count; last++) {
+            if (!isOwn[last]) {
+                continue;
+            }
+            double chance = chancePerM2(last, plot);
+            Run run = runs[last];
+            double score = run == null ? 0 : run.scoreWith(-east[last], -north[last], ageS[last], ownVariance, chance);
+            for (int first = 0; first < count; first++) {
+                double legS = ageS[first] - ageS[last];
+                if (isOwn[first] && legS > ageS[last] / 3) {
+                    Run pair = Run.of(
+                            east[last] - east[first],
+                            north[last] - north[first],
+                            legS,
+                            variance[first],
+                            variance[last]);
+                    double withPair = pair.scoreWith(-east[last], -north[last], ageS[last], ownVariance, chance)
+                            - Numbers.roughLog(peers(first, Double.MAX_VALUE));
+                    if (withPair > score) {
+                        score = withPair;
+                        run = pair;
+                    }
+                }
+            }
+            if (run != null && score > bestScore) {
+                best = run.with(-east[last], -north[last], ageS[last], ownVariance, score);
+                bestScore = score;
+                continued = last;
+            }
+        }
+        return best;
+    }
+
+    /** The track of the plot before, in the last run that was found. */
+    Track predecessor() {
+        return started[continued];
+    }
+
+    /** The density of the strays that a run could have met by chance. They may lie thicker close by. */
+    private double chancePerM2(int stray, Report plot) {
+        double reachSquared = square(Motion.FASTEST_AIRCRAFT_MPS * ageS[stray] + 4 * plot.errorM);
+        double nearSquared = 4 * (square(east[stray]) + square(north[stray])) + square(NEAR_M);
+        double perM2 = Math.max(
+                        (peers(stray, Double.MAX_VALUE) - 1 + UNSEEN_STRAYS) / reachSquared,
+                        (peers(stray, nearSquared) - 1) / nearSquared)
+                / Math.PI;
+        double inClutter = Math.max(plot.clutterPerM2(), plot.suspectedClutterPerM2());
+        return Math.max(perM2, inClutter > NOTABLE_CLUTTER_PER_M2 ? inClutter : 0);
+    }
+
+    /** How many strays there are of about its age, with itself, within a distance of the plot. */
+    private int peers(int stray, double distanceSquared) {
+        int peers = 0;
+        for (int other = 0; other < count; other++) {
+            boolean isPeer = isOwn[other] && Math.abs(ageS[other] - ageS[stray]) < ageS[stray] / 4;
+            peers += isPeer && square(east[other]) + square(north[other]) < distanceSquared ? 1 : 0;
+        }
+        return peers;
+    }
+
+    @Nullable
+    Line bestLine(Report plot) {
         return bestLine(plot, varianceOf(plot), plot.clutterCost());
     }
 
-    /** Notes a plot that its track does not explain well. */
-    public void remember(Report plot, Track track) {
+    /** Notes a plot that no shown track explains. */
+    void remember(Report plot, Track track, @Nullable Run run) {
         Position at = plot.position;
         byTile.computeIfAbsent(TILING.tileAt(at.latE7, at.lonE7), (long _) -> new Strays())
-                .add(plot, varianceOf(plot), track);
+                .add(plot, varianceOf(plot), track, run);
     }
 
     private static double varianceOf(Report plot) {
@@ -106,8 +191,8 @@ public final class FastStarter {
         offset.between(plot.position.latE7, plot.position.lonE7, strays.latE7(stray), strays.lonE7(stray));
         double distanceSquared = square(offset.east) + square(offset.north);
         if (age < SHORTEST_LEG_S
-                || distanceSquared > square(Motion.FASTEST_AIRCRAFT_MPS * age)
-                || distanceSquared < square(SLOWEST_MPS * age)) {
+                || distanceSquared > square(Strays.REACH_MARGIN * Motion.fastestMps(plot.kind) * age + 2 * plot.errorM)
+                || (distanceSquared < square(SLOWEST_MPS * age) && !plot.hasVelocity())) {
             return;
         }
         int place = count == MOST_COMPARED ? toReplace : count++;
@@ -115,6 +200,9 @@ public final class FastStarter {
         north[place] = offset.north;
         ageS[place] = age;
         variance[place] = strays.variance(stray);
+        isOwn[place] = strays.sensorKey(stray) == plot.sensor.key && age > SHORTEST_SCAN_S;
+        runs[place] = strays.run(stray);
+        started[place] = strays.track(stray);
         if (count == MOST_COMPARED) {
             toReplace = Numbers.indexOfLargest(ageS);
         }

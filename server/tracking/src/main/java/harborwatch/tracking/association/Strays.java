@@ -5,6 +5,7 @@ import harborwatch.tracking.geometry.Earth;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.state.Track;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** The recent plots in one tile that no shown track explained, in the order that they came. */
 final class Strays {
@@ -12,26 +13,31 @@ final class Strays {
 
     /** How far plots may be out of order. */
     private static final int DISORDER_MS = 2_000;
-    /** A little more than any aircraft flies, to allow for the flat Earth of {@link #select}. */
-    private static final float REACH_M_PER_MS = (float) (1.02e-3 * Motion.FASTEST_AIRCRAFT_MPS);
+    /** For the plots' errors. */
+    static final double REACH_MARGIN = 1.15;
+
+    private static final float REACH_M_PER_MS = (float) (1e-3 * REACH_MARGIN * Motion.FASTEST_AIRCRAFT_MPS);
 
     private static final int LAT = 0;
     private static final int LON = 1;
     private static final int TIME = 2;
     private static final int VARIANCE = 3;
-    private static final int STRIDE = 4;
+    private static final int SENSOR = 4;
+    private static final int STRIDE = 5;
 
     private int[] words = {};
     private Track[] tracks = {};
+    private @Nullable Run[] runs = {};
     private int size;
     /** The time of the last that came. */
     long lastMs;
 
-    void add(Report plot, double variance, Track track) {
+    void add(Report plot, double variance, Track track, @Nullable Run run) {
         if (size == MOST) {
             remove(0, MOST / 4);
         } else if (size == tracks.length) {
             tracks = Arrays.copyOf(tracks, Math.min(2 * size + 4, MOST));
+            runs = Arrays.copyOf(runs, tracks.length);
             words = Arrays.copyOf(words, tracks.length * STRIDE);
         }
         lastMs = plot.timeMs;
@@ -39,6 +45,8 @@ final class Strays {
         words[size * STRIDE + LON] = plot.position.lonE7;
         words[size * STRIDE + TIME] = (int) plot.timeMs;
         words[size * STRIDE + VARIANCE] = Float.floatToRawIntBits((float) variance);
+        words[size * STRIDE + SENSOR] = plot.sensor.key;
+        runs[size] = run;
         tracks[size++] = track;
     }
 
@@ -53,7 +61,7 @@ final class Strays {
             int ageMs = ageMs(stray, plot);
             float east = (lonE7(stray) - lonE7) * eastScale;
             float north = (latE7(stray) - latE7) * northScale;
-            float reach = REACH_M_PER_MS * ageMs;
+            float reach = REACH_M_PER_MS * ageMs + 2 * plot.errorM;
             // No branch: each test leaves its answer in a sign bit.
             int isWithin = Float.floatToRawIntBits(east * east + north * north - reach * reach);
             chosen[count] = stray;
@@ -78,14 +86,30 @@ final class Strays {
         return Float.intBitsToFloat(words[stray * STRIDE + VARIANCE]);
     }
 
-    /** True once its track has been shown. */
+    int sensorKey(int stray) {
+        return words[stray * STRIDE + SENSOR];
+    }
+
+    Track track(int stray) {
+        return tracks[stray];
+    }
+
+    /** The likeliest that ends with it. */
+    @Nullable
+    Run run(int stray) {
+        return runs[stray];
+    }
+
+    /** True once its track has been shown, and has found the next plots by itself. */
     boolean isExplained(int stray) {
-        return tracks[stray].wasEverLive;
+        return tracks[stray].wasEverLive
+                && (runs[stray] == null || (int) tracks[stray].timeMs != words[stray * STRIDE + TIME]);
     }
 
     void remove(int from, int to) {
         System.arraycopy(words, to * STRIDE, words, from * STRIDE, (size - to) * STRIDE);
         System.arraycopy(tracks, to, tracks, from, size - to);
+        System.arraycopy(runs, to, runs, from, size - to);
         size -= to - from;
     }
 }

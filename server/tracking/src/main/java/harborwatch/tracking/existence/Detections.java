@@ -88,15 +88,27 @@ public final class Detections {
         return entries[track.slot * STRIDE + SENSOR] != EMPTY;
     }
 
+    /** A bit for each of the last scans of a plot's sensor that saw the track, the newest lowest. */
+    public int seenBy(Track track, Report plot) {
+        int at = find(track, plot.sensor.key);
+        return at < 0 ? 0 : entries[at + SEEN];
+    }
+
     /** True if a scan has seen the track since a time. */
     boolean hasSeenSince(Track track, long timeMs) {
+        return seersSince(track, timeMs) > 0;
+    }
+
+    /** How many sensors' scans have seen the track since a time. */
+    int seersSince(Track track, long timeMs) {
+        int seers = 0;
         int start = track.slot * STRIDE;
         for (int at = start; at < start + STRIDE && entries[at + SENSOR] != EMPTY; at += ENTRY) {
             if ((entries[at + SEEN] & 1) != 0 && entries[at + TIME] - (int) timeMs > 0) {
-                return true;
+                seers++;
             }
         }
-        return false;
+        return seers;
     }
 
     /** True if one of the sensors that cover the track has sent anything since a time. */

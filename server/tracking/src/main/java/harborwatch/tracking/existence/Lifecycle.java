@@ -22,6 +22,7 @@ import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +80,7 @@ public final class Lifecycle {
     private final Suspicion suspicion;
     private final WildFixes wildFixes;
     private final Swaps swaps;
+    private final Tracing tracing;
     private final Surroundings surroundings;
     private final AwakeClock clock;
     private final Gaussian belief = new Gaussian();
@@ -100,6 +102,7 @@ public final class Lifecycle {
         this.clock = clock;
         surroundings = new Surroundings(tracks, clock);
         swaps = new Swaps(tracks, changes);
+        tracing = new Tracing(tracks, clock);
         wildFixes = new WildFixes(tracks);
         suspicion = new Suspicion(tracks, sensors, doubleOdds, clock);
         duplicates = new Duplicates(tracks, sensors, changes, edges, clock);
@@ -195,7 +198,7 @@ public final class Lifecycle {
             }
         } else if (track.isInDistress() && quietMs < SHIP_QUIET_TO_END_MS && !isStranded(track)) {
             reviewDistress(track, quietMs);
-        } else if (isOver(track, quietMs) || isStranded(track)) {
+        } else if ((isOver(track, quietMs) && !isSteady(track)) || isStranded(track) || tracing.hasLost(track)) {
             if (!track.wasEverLive && !track.isBehind && track.patch != null) {
                 track.patch.countStray();
             }
@@ -215,6 +218,11 @@ public final class Lifecycle {
             track.isReady = true;
             ready.add(track);
         }
+    }
+
+    private boolean isSteady(Track track) {
+        return Steadiness.holds(track, tracks, clock.awakeMs())
+                && (track.wasEverShown || !edges.awaitsGhostsNear(track));
     }
 
     private boolean isStranded(Track track) {
@@ -272,13 +280,24 @@ public final class Lifecycle {
                     || wasLostInAnOutage(track)
                     || isTooCoarseToTell(track);
         } else {
-            unconfirmed = !track.isWithheld() && isProbablyReal(track, quietMs);
+            unconfirmed = isSteady(track) || (!track.isWithheld() && isProbablyReal(track, quietMs));
         }
         if (unconfirmed != track.isUnconfirmed) {
             track.isUnconfirmed = unconfirmed;
             changes.touch(track);
             edges.ghosts.announce(track);
         }
+    }
+
+    /** Call it after a downtime, before any report. All tracks are judged before one ends, as each is another's doubt. */
+    public void endUntraceable() {
+        var lost = new ArrayList<Track>();
+        tracks.forEach(track -> {
+            if (!track.isGhost() && !track.isCandidate() && tracing.hasLost(track)) {
+                lost.add(track);
+            }
+        });
+        lost.forEach(track -> changes.finish(track, Status.ENDED, 0));
     }
 
     /** Downtime is not silence, so it ends no track. But the object has gone on, unwatched. */

@@ -32,6 +32,10 @@ public final class Motion {
         return Numbers.clamp(atRest + square(AGILE_TURN_RATE) * speedSquared, 0, MOST_AGILE_NOISE);
     }
 
+    public static double fastestMps(Kind kind) {
+        return kind == Kind.VESSEL ? FASTEST_VESSEL_MPS : FASTEST_AIRCRAFT_MPS;
+    }
+
     /** The spread of each component of a new track's velocity. */
     public static double birthSpeedMps(Kind kind, boolean airborne) {
         if (kind == Kind.DRONE) {

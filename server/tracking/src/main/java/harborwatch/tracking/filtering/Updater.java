@@ -5,11 +5,11 @@ import static harborwatch.tracking.geometry.Numbers.square;
 import harborwatch.model.Kind;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.association.Contest;
-import harborwatch.tracking.association.FastStarter;
 import harborwatch.tracking.edges.Edges;
 import harborwatch.tracking.existence.Lifecycle;
 import harborwatch.tracking.existence.Pace;
 import harborwatch.tracking.existence.Score;
+import harborwatch.tracking.existence.Steadiness;
 import harborwatch.tracking.gating.Gate;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Offset;
@@ -42,12 +42,13 @@ public final class Updater {
     private final Edges edges;
     private final Lifecycle lifecycle;
     private final Calibration calibration;
-    private final FastStarter fastStarter;
     private final LateReports lateReports;
     private final AwakeClock clock;
     private final Gate gate;
     private final Measurement place = new Measurement();
+    private final Offset way = new Offset();
     private final Gaussian belief = new Gaussian();
+    private boolean wasSurprised;
 
     public Updater(
             Tracks tracks,
@@ -55,7 +56,6 @@ public final class Updater {
             Edges edges,
             Lifecycle lifecycle,
             Calibration calibration,
-            FastStarter fastStarter,
             LateReports lateReports,
             AwakeClock clock) {
         this.tracks = tracks;
@@ -63,7 +63,6 @@ public final class Updater {
         this.edges = edges;
         this.lifecycle = lifecycle;
         this.calibration = calibration;
-        this.fastStarter = fastStarter;
         this.lateReports = lateReports;
         this.clock = clock;
         gate = new Gate(tracks);
@@ -101,7 +100,13 @@ public final class Updater {
         }
     }
 
+    /** True if the last report to move a track on lay well off where that was expected. */
+    public boolean wasSurprised() {
+        return wasSurprised;
+    }
+
     private void advance(Track track, Report report, Contest contest) {
+        weighVelocity(track, report);
         boolean wasLost = lifecycle.wasLostInAnOutage(track);
         // A fix names its object, so it is believed further off than a plot is.
         double allowedM = report.hasIdentity()
@@ -111,12 +116,12 @@ public final class Updater {
         if (wasLost) {
             lifecycle.noteFoundAgain(track, gate.residual.length() - allowedM);
         }
-        boolean surprising = gate.distanceSquared > SURPRISE_SQUARED;
+        wasSurprised = gate.distanceSquared > SURPRISE_SQUARED;
         changes.describe(track, report);
         lateReports.noteAtHead(track, report, contest.evidence);
         tracks.index.follow(track);
-        if (surprising && track.hits < 3 && !track.isLive()) {
-            fastStarter.remember(report, track);
+        if (!report.hasIdentity() && !report.isLate() && !track.isAtEase) {
+            Steadiness.notePlot(track, report, tracks.detections.seenBy(track, report));
         }
         lifecycle.countHit(track, report);
         if (!report.isLate() && !report.hasIdentity()) {
@@ -125,6 +130,48 @@ public final class Updater {
         if (!report.isLate() || track.isLive()) {
             Score.credit(track, contest.evidence);
         }
+    }
+
+    /** Leaves the report with no velocity, if its track's positions belie it. */
+    private void weighVelocity(Track track, Report report) {
+        if (report.hasVelocity()) {
+            boolean wasBelieved = track.believesVelocities();
+            statedVelocityOf(track).weigh(report, way);
+            if (!track.believesVelocities()) {
+                if (wasBelieved) {
+                    tracks.filters.loosen(track, report.errorM, Filters.LOOSE_MPS + report.speedMps);
+                }
+                report.velocity.at(0, 0).spread(0, 0, 0);
+            }
+        }
+    }
+
+    private static StatedVelocity statedVelocityOf(Track track) {
+        if (track.statedVelocity == null) {
+            track.statedVelocity = new StatedVelocity();
+        }
+        return track.statedVelocity;
+    }
+
+    /** Puts a track on a report that is already listed, with a velocity that positions have borne out. */
+    public void overrule(Track track, Report report, double eastMps, double northMps, double velocityVariance) {
+        if (report.hasVelocity()
+                && square(report.velocity.east - eastMps) + square(report.velocity.north - northMps)
+                        > OUTRUN_SQUARED * (velocityVariance + report.velocity.ee)) {
+            statedVelocityOf(track).belie(report);
+        }
+        tracks.trails.mark(track, report.timeMs);
+        track.timeMs = report.timeMs;
+        track.latE7 = report.position.latE7;
+        track.lonE7 = report.position.lonE7;
+        track.leap = null;
+        track.isBehind = false;
+        tracks.filters.start(
+                track, belief.start(report.error, eastMps, northMps, velocityVariance), Filters.USUAL_AGILITY, 0);
+        changes.describe(track, report);
+        changes.touch(track);
+        tracks.index.follow(track);
+        lifecycle.countHit(track, report);
     }
 
     /** Weighs in a further plot of a scan, as probabilistic data association does. The scan's best one sets the score. */
@@ -169,7 +216,7 @@ public final class Updater {
         double doubt = report.hasIdentity() ? weighFix(track, report) : 1 / contest.certainty;
         place.at(offset.east, offset.north)
                 .spread(error.ee * doubt, error.en * doubt, error.nn * doubt)
-                .widenAlong(track.eastMps, track.northMps, report.timeVariance);
+                .widenAlong(track.eastMps, track.northMps, track.timeVariance(report));
         boolean inClutter = track.isLive() && report.isInDenseClutter();
         if (inClutter) {
             tracks.filters.presumeSteady(track);

@@ -86,14 +86,14 @@ public final class Gate {
         if (isDriftedOutOfReach(track, report)) {
             return NO_FIT;
         }
-        double cost = costWithin(report, widestSquared);
+        double cost = costWithin(track, report, widestSquared);
         if (!onTrail
                 && distanceSquared > TAIL_START
                 && distanceSquared < MANOEUVRE_SQUARED
                 && (track.hits < SURELY_STILL_HITS || tracks.filters.stillness(track) < 0.5)) {
             tracks.filters.predictManoeuvre(track, report.timeMs, predicted);
             setResidual(report);
-            cost = Math.min(cost, costWithin(report, widestSquared) + MANOEUVRE_COST);
+            cost = Math.min(cost, costWithin(track, report, widestSquared) + MANOEUVRE_COST);
         }
         return cost + natureCost(track, report);
     }
@@ -114,16 +114,16 @@ public final class Gate {
                 && residual.length() > FOUND_AGAIN_M + FOUND_SIGMAS * Math.sqrt(report.error.ee + report.error.nn);
     }
 
-    private double costWithin(Report report, double widestSquared) {
+    private double costWithin(Track track, Report report, double widestSquared) {
         if (!(distanceSquared >= 0 && distanceSquared < widestSquared)) {
             return NO_FIT;
         }
         double tail = distanceSquared > TAIL_START ? (1 - TAIL_SLOPE) * (distanceSquared - TAIL_START) : 0;
-        return residual.cost(distanceSquared - tail) + velocityCost(report);
+        return residual.cost(distanceSquared - tail) + velocityCost(track, report);
     }
 
-    private double velocityCost(Report report) {
-        if (!report.hasVelocity()) {
+    private double velocityCost(Track track, Report report) {
+        if (!report.hasVelocity() || !track.believesVelocities()) {
             return 0;
         }
         Measurement measured = report.velocity;

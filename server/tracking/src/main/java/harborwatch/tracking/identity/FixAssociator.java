@@ -30,6 +30,8 @@ public final class FixAssociator {
     private static final double POOR_FIX_M = 200;
 
     private static final double SHARP_FIX_SIGMAS = 6;
+    /** A fix that comes sooner than this is not the next one. */
+    private static final double SHARE_OF_INTERVAL = 0.7;
 
     private final Tracks tracks;
     private final Changes changes;
@@ -37,6 +39,7 @@ public final class FixAssociator {
     private final Updater updater;
     private final Births births;
     private final Gate gate;
+    private final LastWord lastWord;
     private final Contest contest = new Contest();
     private boolean isRelayed;
 
@@ -47,13 +50,15 @@ public final class FixAssociator {
         this.updater = updater;
         this.births = births;
         gate = new Gate(tracks);
+        lastWord = new LastWord(tracks, changes, updater);
     }
 
     public void associate(Report fix, double newTrackCost) {
         isRelayed = false;
         Track track = bestTrack(fix, newTrackCost);
+        Course fixBefore = track == null ? null : track.fixCourse;
         if (track == null) {
-            births.start(fix, contest.unopposed(0));
+            track = births.start(fix, contest.unopposed(0));
         } else if (!isRelayed) {
             updater.apply(track, fix, contest.unopposed(Score.IDENTITY_EVIDENCE));
         } else if (track.isGhost()) {
@@ -61,6 +66,9 @@ public final class FixAssociator {
             births.startAndEnd(fix);
         } else {
             changes.apply(track, fix);
+        }
+        if (!track.isGhost()) {
+            lastWord.review(fix, track, fixBefore);
         }
     }
 
@@ -82,14 +90,15 @@ public final class FixAssociator {
             double cost = gate.cost(holder, fix, HOLDER_GATE_SQUARED) + Score.doubt(holder);
             boolean fits = cost != Gate.NO_FIT && gate.distanceSquared < GOOD_FIT_SQUARED;
             boolean follows = Identities.followsItsLastFix(holder, fix);
-            boolean isPlain = follows && movesAlike(holder, fix) && holder == first && holder.nextWithIdentity == null;
-            if (!isPlain && tracks.relays.isRepeat(holder, fix)) {
+            boolean isPlain = follows && movesAlike(holder, fix);
+            if (!isPlain && tracks.relays.isRepeat(holder, fix) && !carriesOn(holder, fix)) {
                 holder.relayedFix = Course.of(fix, holder);
+                holder.relayKey = fix.sensor.key;
                 endShadows(holder, fix);
                 isRelayed = true;
                 return holder;
             }
-            if (!follows && tracks.relays.seemsOld(holder, fix)) {
+            if (!follows && tracks.relays.seemsOld(holder, fix) && !carriesOn(holder, fix)) {
                 isRelayed = true;
                 return holder;
             }
@@ -108,6 +117,14 @@ public final class FixAssociator {
             return best;
         }
         return bestNearby(fix, best, best == null ? newTrackCost : least - SAME_IDENTITY_BONUS);
+    }
+
+    /** A ferry comes back to places where it has been. */
+    private static boolean carriesOn(Track track, Report fix) {
+        return track.fixCourse != null
+                && track.nextWithIdentity == null
+                && fix.timeMs - track.fixCourse.timeMs() > SHARE_OF_INTERVAL * 1000 * track.identityIntervalS
+                && Dissent.leadsTo(track.fixCourse, Course.of(fix, track));
     }
 
     private static boolean movesAlike(Track track, Report fix) {
@@ -150,13 +167,14 @@ public final class FixAssociator {
         return track.fixCourse != null
                 && track.identity == fix.identity
                 && isSharp(fix)
+                && track.believesVelocities()
                 && Identities.contradict(track.fixCourse, Course.of(fix, track));
     }
 
     /** True if an object could have got from its track to a fix, by any manoeuvre. */
     private boolean couldHaveReached(Track track, Report fix) {
         double seconds = (fix.timeMs - track.timeMs) * 1e-3;
-        double speedMps = Math.max(track.speedMps(), fix.velocity.length());
+        double speedMps = Math.max(track.speedMps(), fix.speedMps);
         double distanceM = gate.compare(track, fix).length();
         if (seconds > Gate.LONG_SILENCE_S || seconds * 1000 < -Trails.PAST_MS) {
             return distanceM < (1.5 * speedMps + 1) * Math.abs(seconds);

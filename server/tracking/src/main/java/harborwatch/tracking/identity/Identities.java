@@ -69,6 +69,14 @@ public final class Identities {
         return track.hasIdentity() && timeMs - track.identityTimeMs < 2_500 * intervalS + 2_000;
     }
 
+    /** For how long after a fix its transponder's silence is no sign that the object has gone. */
+    public static long patienceMs(Track track) {
+        if (track.identityIntervalS > 0) {
+            return (long) (2_500 * track.identityIntervalS) + 2_000;
+        }
+        return track.speedMps() < Tuning.AT_REST_MPS ? FIX_AT_REST_HOLDS_MS : FIX_UNDER_WAY_HOLDS_MS;
+    }
+
     /** As {@link #isFresh}, but allowing for a transponder that has just slowed its reports. */
     static boolean isBeingHeard(Track track, long timeMs) {
         return isFresh(track, timeMs) || (track.fixCourse != null && holdsAt(track.fixCourse, timeMs));
@@ -85,6 +93,10 @@ public final class Identities {
 
     /** True for a second reception of a transmission that the track already has. */
     public static boolean isEcho(Track track, Report fix) {
+        if (track.lastFixTimeWasCut && track.isFlying() && fix.sensorTimeMs % 1000 != 0) {
+            // This reception says where in that second the aircraft was there.
+            return false;
+        }
         // A row does not hold the fingerprints, and a wild fix that came again must not seem to confirm itself.
         boolean mayBeForgotten = track.lastFix == 0
                 && !track.isLive()

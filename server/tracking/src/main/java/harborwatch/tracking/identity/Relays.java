@@ -1,5 +1,6 @@
 package harborwatch.tracking.identity;
 
+import harborwatch.model.TrackRows;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.state.Course;
@@ -19,7 +20,7 @@ public final class Relays {
     private static final double WAKE_M = 50;
     private static final double WAKE_SPREAD = 0.15;
 
-    /** Half of a fix's hash, above the low half of its track's id. */
+    /** A hash of a fix and its track's id, above 16 bits of its fingerprint. */
     private long[] fixes = {};
 
     private final Offset offset = new Offset();
@@ -29,7 +30,7 @@ public final class Relays {
             fixes = new long[REMEMBERED];
         }
         long hash = hash(fix);
-        fixes[(int) hash & (REMEMBERED - 1)] = entry(hash, track);
+        fixes[(int) hash & (REMEMBERED - 1)] = entry(hash, track, fix);
     }
 
     /** True if a track that is being heard has taken this very fix before. */
@@ -52,7 +53,7 @@ public final class Relays {
 
     private static boolean followsARepeat(Track track, Report fix) {
         Course repeat = track.relayedFix;
-        if (repeat == null) {
+        if (repeat == null || fix.sensor.key != track.relayKey) {
             return false;
         }
         double seconds = Math.abs(fix.timeMs - repeat.timeMs()) * 1e-3;
@@ -67,7 +68,10 @@ public final class Relays {
 
     private boolean wasTakenBy(Track track, Report fix) {
         long hash = hash(fix);
-        return fixes.length > 0 && fixes[(int) hash & (REMEMBERED - 1)] == entry(hash, track);
+        // A ship that shares its identity may follow it along a lane.
+        int ignoredBits = (track.flags & TrackRows.FLAG_IDENTITY_CONFLICT) == 0 ? Short.SIZE : 0;
+        return fixes.length > 0
+                && (fixes[(int) hash & (REMEMBERED - 1)] ^ entry(hash, track, fix)) >>> ignoredBits == 0;
     }
 
     private boolean liesInTheWakeOf(Track track, Report fix) {
@@ -84,11 +88,19 @@ public final class Relays {
                 && Math.hypot(fix.velocity.east - track.eastMps, fix.velocity.north - track.northMps) < speedMps / 2;
     }
 
+    /** Feeds round a position differently, so where a velocity tells messages apart, four decimals must do. */
     private static long hash(Report fix) {
-        return HashCommon.murmurHash3(HashCommon.mix(fix.identity) + fix.fingerprint);
+        long message = fix.hasVelocity()
+                ? (long) Report.fingerprint(
+                                        Math.floorDiv(fix.position.latE7 + 500, 1_000),
+                                        Math.floorDiv(fix.position.lonE7 + 500, 1_000))
+                                << Integer.SIZE
+                        ^ Report.fingerprint((int) (fix.velocity.east * 20), (int) (fix.velocity.north * 20))
+                : fix.fingerprint;
+        return HashCommon.murmurHash3(HashCommon.mix(fix.identity) + message);
     }
 
-    private static long entry(long hash, Track track) {
-        return (hash & -(1L << 32)) | (track.id & 0xffffffffL);
+    private static long entry(long hash, Track track, Report fix) {
+        return ((hash ^ HashCommon.murmurHash3(track.id)) & ~0xffffL) | (fix.fingerprint & 0xffff);
     }
 }

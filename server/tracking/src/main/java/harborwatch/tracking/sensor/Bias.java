@@ -27,7 +27,7 @@ public final class Bias {
         return value;
     }
 
-    double variance() {
+    public double variance() {
         return variance;
     }
 

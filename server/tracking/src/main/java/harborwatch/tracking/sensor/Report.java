@@ -70,6 +70,9 @@ public final class Report {
     /** Its variance is zero if none was measured. */
     public final Measurement velocity = new Measurement();
 
+    /** As stated, even with no course; else zero. */
+    public float speedMps;
+
     public float altM;
     public Kind kind = Kind.UNKNOWN;
     public long identity;
@@ -229,10 +232,11 @@ public final class Report {
                         major * major - minor * minor);
     }
 
-    private void readVelocity(float speedMps, float courseDeg) {
-        if (speedMps < SPEED_ERROR_MPS && Float.isNaN(courseDeg)) {
+    private void readVelocity(float statedMps, float courseDeg) {
+        speedMps = statedMps < FASTEST_MPS ? statedMps : 0;
+        if (statedMps < SPEED_ERROR_MPS && Float.isNaN(courseDeg)) {
             velocity.at(0, 0).spread(square(SPEED_ERROR_MPS), 0, square(SPEED_ERROR_MPS));
-        } else if (speedMps < FASTEST_MPS && !Float.isNaN(courseDeg)) {
+        } else if (statedMps < FASTEST_MPS && !Float.isNaN(courseDeg)) {
             double variance = square(SPEED_ERROR_MPS) + square(COURSE_ERROR_RADIANS * speedMps);
             velocity.at(speedMps * Numbers.sineOfDegrees(courseDeg), speedMps * Numbers.cosineOfDegrees(courseDeg))
                     .spread(variance, 0, variance);

@@ -116,6 +116,8 @@ public final class Changes {
     /** Takes in what a report says of its object, besides where it is. */
     public void describe(Track track, Report report) {
         track.lastErrorM = report.errorM;
+        track.sensorRun =
+                track.lastSensorKey == report.sensor.key ? Math.min(track.sensorRun + 1, Track.LONGEST_RUN) : 1;
         track.lastSensorKey = report.sensor.key;
         if (report.kind != Kind.UNKNOWN && (track.kind == Kind.UNKNOWN || report.hasIdentity())) {
             track.kind = report.kind;
@@ -136,6 +138,7 @@ public final class Changes {
 
     private void hear(Track track, Report fix) {
         track.fixReachM = (float) fix.reachM();
+        track.lastFixTimeWasCut = fix.sensorTimeMs % 1000 == 0;
         track.fixBefore = track.lastFix;
         track.lastFix = fix.fingerprint;
         if (!track.hasIdentity()) {
@@ -197,6 +200,8 @@ public final class Changes {
         holder.label = null;
         holder.fixCourse = null;
         holder.outline = Outline.NONE;
+        holder.dissent = null;
+        holder.vouchedUntilAwakeMs = 0;
         holder.identityIntervalS = 0;
         holder.condition = Condition.NONE;
         // A ship left with an aircraft's kind or height could never be merged with its double.
@@ -306,6 +311,7 @@ public final class Changes {
         }
         survivor.kind = survivor.kind == Kind.UNKNOWN ? merged.kind : survivor.kind;
         survivor.score = Math.max(survivor.score, merged.score);
+        survivor.vouchedUntilAwakeMs = Math.max(survivor.vouchedUntilAwakeMs, merged.vouchedUntilAwakeMs);
         survivor.heardAwakeMs = Math.max(survivor.heardAwakeMs, merged.heardAwakeMs);
         if (!survivor.isSuppressed() && !survivor.isPublishedLive() && (merged.isLive() || merged.isUnconfirmed)) {
             survivor.isUnconfirmed = merged.isUnconfirmed;

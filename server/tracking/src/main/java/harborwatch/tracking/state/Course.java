@@ -11,12 +11,13 @@ public record Course(long timeMs, int latE7, int lonE7, float eastMps, float nor
 
     /** A fix's own, with its track's velocity if it has none. */
     public static Course of(Report fix, Track track) {
+        boolean isStated = fix.hasVelocity() && track.believesVelocities();
         return new Course(
                 fix.timeMs,
                 fix.position.latE7,
                 fix.position.lonE7,
-                fix.hasVelocity() ? (float) fix.velocity.east : track.eastMps,
-                fix.hasVelocity() ? (float) fix.velocity.north : track.northMps,
+                isStated ? (float) fix.velocity.east : track.eastMps,
+                isStated ? (float) fix.velocity.north : track.northMps,
                 (float) Math.sqrt(fix.error.ee));
     }
 

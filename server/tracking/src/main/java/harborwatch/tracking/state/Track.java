@@ -11,8 +11,11 @@ import harborwatch.tracking.existence.Part;
 import harborwatch.tracking.existence.Removal;
 import harborwatch.tracking.filtering.Leap;
 import harborwatch.tracking.filtering.Motion;
+import harborwatch.tracking.filtering.StatedVelocity;
 import harborwatch.tracking.geometry.Position;
+import harborwatch.tracking.identity.Dissent;
 import harborwatch.tracking.sensor.Patch;
+import harborwatch.tracking.sensor.Report;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +27,8 @@ public final class Track extends Estimate {
     private static final float COARSER = 5;
     /** A row cannot tell ages much above these 40 days apart. */
     private static final long OLDEST_RANKED_MS = 40 * 86_400_000L;
+
+    static final int LONGEST_RUN = 4;
 
     /** Zero for a candidate that no observation has met yet. */
     public long id;
@@ -136,8 +141,19 @@ public final class Track extends Estimate {
     public long heardAwakeMs;
 
     public int lastSensorKey;
+    /** How many reports in a row that sensor has given it, up to a few. */
+    public int sensorRun;
     /** The error of the last report that it took in. */
     public float lastErrorM;
+
+    /** Until when its reports keep it on the screen; see {@code Steadiness}. */
+    public long vouchedUntilAwakeMs;
+
+    /** Set once a report has stated its velocity. */
+    public @Nullable StatedVelocity statedVelocity;
+
+    /** Set while its transponder's fixes lie elsewhere. */
+    public @Nullable Dissent dissent;
 
     /** Until when it is not handed on. */
     public long stayAwakeMs;
@@ -172,6 +188,8 @@ public final class Track extends Estimate {
     public @Nullable Course fixCourse;
     /** The last of its fixes that a relay has repeated, at the time of the repeat. */
     public @Nullable Course relayedFix;
+
+    public int relayKey;
     /** The sensors that have heard its transponder, by {@code Sensor.bit}; none for a track that was read from a row. */
     public long fixSensors;
 
@@ -185,6 +203,9 @@ public final class Track extends Estimate {
     public int lastFix;
 
     public int fixBefore;
+    /** Its time was in whole seconds. */
+    public boolean lastFixTimeWasCut;
+
     public boolean lastFixWasFarOff;
     public boolean lastFixFitted = true;
     /** How far from its object the last fix may have been. */
@@ -229,6 +250,21 @@ public final class Track extends Estimate {
 
     public boolean isLive() {
         return status == Status.LIVE;
+    }
+
+    /** In s2. The error of a sensor's clock is no error beside that sensor's own earlier reports. */
+    public double timeVariance(Report report) {
+        boolean isItsOnlySensor = sensorRun == LONGEST_RUN && lastSensorKey == report.sensor.key;
+        return report.timeVariance - (isItsOnlySensor ? report.sensor.clockS.variance() : 0);
+    }
+
+    public boolean isOnScreen() {
+        return isLive() || isUnconfirmed;
+    }
+
+    /** False once positions have belied what its reports state. */
+    public boolean believesVelocities() {
+        return statedVelocity == null || !statedVelocity.isBelied();
     }
 
     boolean isPublishedLive() {

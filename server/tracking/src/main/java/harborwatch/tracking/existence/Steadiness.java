@@ -1,0 +1,78 @@
+package harborwatch.tracking.existence;
+
+import harborwatch.tracking.identity.Identities;
+import harborwatch.tracking.sensor.Report;
+import harborwatch.tracking.state.Track;
+import harborwatch.tracking.state.Tracks;
+
+/**
+ * Keeps one invariant: <b>what is steadily reported is on the screen.</b> A fix vouches for the track that lies on it,
+ * and so does a sensor that sees a track scan after scan. Until the next reports are overdue, no rule can then end that
+ * track or take it off the screen. Doubt can only make it unconfirmed.
+ *
+ * <p>Reports that agree with each other but with no track are given one first: plots by {@code Runs}, and fixes by
+ * {@code Dissent}.
+ */
+public final class Steadiness {
+    private static final int LAST_SCANS = 0xff;
+    private static final int STEADY_SCANS = 5;
+    private static final int SCANS_TO_STAY = 3;
+    private static final double ALONE = 0.1;
+    /** Plots that a shown neighbour could as well have had, or that clutter explains, count for less than this. */
+    private static final double LEAST_EVIDENCE = 1.5;
+    /** A sensor may miss its object once. */
+    private static final double SCANS_VOUCHED = 2.3;
+
+    private static final int MISSES_TO_BE_GONE = 3;
+    private static final long LATELY_MS = 45_000;
+
+    private Steadiness() {}
+
+    /** Call it for a plot that a track has won, with a bit for each of that sensor's last scans that saw the track. */
+    public static void notePlot(Track track, Report plot, int seenScans) {
+        if (Integer.bitCount(seenScans & LAST_SCANS) >= (track.wasEverLive ? SCANS_TO_STAY : STEADY_SCANS)
+                && (track.evidence > LEAST_EVIDENCE || track.crowding < ALONE)
+                && !plot.isInHeavyClutter()) {
+            noteRun(track, plot, plot.sensor.rhythm.periodMs());
+        }
+    }
+
+    /** Call it for a plot that ends a proven run, with the time between that run's plots. */
+    public static void noteRun(Track track, Report plot, double periodMs) {
+        vouch(track, plot.dueAwakeMs + (long) (SCANS_VOUCHED * periodMs));
+    }
+
+    /** Call it for a fix of a track's own transponder, if the track lies on it. */
+    public static void noteFix(Track track, Report fix) {
+        vouch(track, fix.dueAwakeMs + Identities.patienceMs(track));
+    }
+
+    private static void vouch(Track track, long untilAwakeMs) {
+        track.vouchedUntilAwakeMs = Math.max(track.vouchedUntilAwakeMs, untilAwakeMs);
+    }
+
+    /** True if the track must be on the screen. One fix of an object that is shown elsewhere agrees with nothing. */
+    static boolean holds(Track track, Tracks tracks, long awakeMs) {
+        return awakeMs < track.vouchedUntilAwakeMs
+                && !track.isWithheld()
+                && !hasGone(track, tracks)
+                && ((track.identityIntervalS > 0 && !track.lastFixWasFarOff) || !isShownElsewhere(track, tracks));
+    }
+
+    /** One sensor can lose an object behind another, but two do not lose it at once. */
+    private static boolean hasGone(Track track, Tracks tracks) {
+        return track.missesInARow >= MISSES_TO_BE_GONE
+                && tracks.detections.seersSince(track, track.timeMs - LATELY_MS) > 1;
+    }
+
+    private static boolean isShownElsewhere(Track track, Tracks tracks) {
+        for (Track other = track.hasIdentity() ? tracks.holders.first(track.identity) : null;
+                other != null;
+                other = other.nextWithIdentity) {
+            if (other != track && (other.isOnScreen() || other.isWithheld())) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,78 @@
+package harborwatch.tracking.existence;
+
+import static harborwatch.tracking.geometry.Numbers.square;
+
+import harborwatch.tracking.Tuning;
+import harborwatch.tracking.geometry.Measurement;
+import harborwatch.tracking.geometry.Offset;
+import harborwatch.tracking.geometry.Position;
+import harborwatch.tracking.state.AwakeClock;
+import harborwatch.tracking.state.Track;
+import harborwatch.tracking.state.Tracks;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+
+/**
+ * No trail may hold two objects' points. A nameless track that has gone unseen for long is found again by its place
+ * alone, so it ends if a neighbour may have come to that place meanwhile. Its object then gets a new track.
+ */
+final class Tracing {
+    /** A backlog can still bridge a shorter silence. None follows a downtime. */
+    private static final long UNSEEN_MS = 50_000;
+
+    private static final long DOWNTIME_MS = 30_000;
+    private static final int UNSEEN_GAPS = 3;
+    private static final double ERRORS = 3;
+
+    private final Tracks tracks;
+    private final AwakeClock clock;
+    private final Position place = new Position();
+    private final Position otherPlace = new Position();
+    private final Measurement reach = new Measurement();
+    private final Offset gap = new Offset();
+
+    Tracing(Tracks tracks, AwakeClock clock) {
+        this.tracks = tracks;
+        this.clock = clock;
+    }
+
+    boolean hasLost(Track track) {
+        long nowMs = clock.nowMs();
+        long unseenMs = nowMs - track.timeMs;
+        boolean wasDown = clock.downtimeSince(track.heardAwakeMs) > DOWNTIME_MS;
+        if (!(wasDown || unseenMs > UNSEEN_MS)
+                || unseenMs < UNSEEN_GAPS * track.usualGapMs
+                || track.hasIdentity()
+                || track.label != null
+                || track.isInDistress()) {
+            return false;
+        }
+        if (!track.wasEverLive) {
+            return wasDown;
+        }
+        double radiusM = strayM(track);
+        IntArrayList slots = tracks.index.near(
+                track.positionAt(nowMs, place), nowMs, reach.spread(square(radiusM), 0, square(radiusM)), 1);
+        for (int i = 0; i < slots.size(); i++) {
+            Track other = tracks.at(slots.getInt(i));
+            if (other != null && other != track && other.wasEverLive && other.birthMs < track.timeMs) {
+                other.positionAt(nowMs, otherPlace);
+                gap.between(place.latE7, place.lonE7, otherPlace.latE7, otherPlace.lonE7);
+                // A ship that has steered off its course keeps clear of one that lies still.
+                double otherM = isAtRest(track) && !isAtRest(other) ? 0 : strayM(other);
+                if (gap.length() < radiusM + otherM) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private double strayM(Track track) {
+        double seconds = isAtRest(track) ? 0 : (clock.nowMs() - track.timeMs) * 1e-3;
+        return ERRORS * track.errM + (track.errMps + 2 * Tuning.OFF_COURSE_SHARE * track.speedMps()) * seconds;
+    }
+
+    private boolean isAtRest(Track track) {
+        return tracks.filters.stillness(track) > Tuning.SURELY_STILL;
+    }
+}

@@ -1,0 +1,148 @@
+package harborwatch.tracking.identity;
+
+import static harborwatch.tracking.geometry.Numbers.square;
+
+import harborwatch.model.Status;
+import harborwatch.tracking.existence.Steadiness;
+import harborwatch.tracking.filtering.Updater;
+import harborwatch.tracking.geometry.Offset;
+import harborwatch.tracking.sensor.Report;
+import harborwatch.tracking.state.Changes;
+import harborwatch.tracking.state.Course;
+import harborwatch.tracking.state.Track;
+import harborwatch.tracking.state.Tracks;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one invariant: <b>positions outrank guesses.</b> The rules may hold a fix to be wild, relayed or a second
+ * transponder's, or trust its stated velocity or its ship's berth above it. This sees each fix after them. Once fixes
+ * that agree with each other have left the shown track behind, that track is put where they are.
+ */
+final class LastWord {
+    private static final double SIGMAS = 3;
+    private static final double MARGIN_M = 10;
+    private static final double MISTIMING_S = 0.3;
+    private static final double WHOLE_SECOND_S = 0.7;
+    /** Fixes this close in time say nothing of each other's pace. */
+    private static final long SAME_MOMENT_MS = 400;
+
+    private final Tracks tracks;
+    private final Changes changes;
+    private final Updater updater;
+    private final Offset offset = new Offset();
+
+    LastWord(Tracks tracks, Changes changes, Updater updater) {
+        this.tracks = tracks;
+        this.changes = changes;
+        this.updater = updater;
+    }
+
+    /** Call it for each fix, with the track of ours that it was listed on, and that track's last fix before it. */
+    void review(Report fix, Track taker, @Nullable Course fixBefore) {
+        if (!tracks.holds(taker) || fix.timeMs < taker.identityTimeMs) {
+            return;
+        }
+        boolean liesOnIt = missM(taker, fix) < toleranceM(taker, fix);
+        Track shown = liesOnIt && taker.isOnScreen() ? taker : nearestShown(fix);
+        if (liesOnIt && (taker.identity == fix.identity || shown == null)) {
+            Steadiness.noteFix(taker, fix);
+        }
+        if (shown == null || shown.isGhost() || fix.isLate()) {
+            return;
+        }
+        Course origin = shown == taker ? fixBefore : shown.fixCourse;
+        if (shown == taker && liesOnIt) {
+            if (shown.dissent != null && shown.dissent.isAnsweredBy(shown)) {
+                shown.dissent = null;
+            }
+        } else if (origin != null) {
+            hear(shown, origin, fix, taker);
+        }
+    }
+
+    private void hear(Track shown, Course origin, Report fix, Track taker) {
+        Dissent before = shown.dissent;
+        if (before == null) {
+            shown.dissent = Dissent.of(origin, fix, taker);
+            return;
+        }
+        if (isRepeatOf(before.last(), fix)) {
+            return;
+        }
+        Dissent dissent = before.with(fix, taker, origin);
+        shown.dissent = dissent;
+        if (!dissent.isProven()) {
+            return;
+        }
+        // A track that is still fed is on some object. If that is not the transponder's, Swaps frees the name.
+        boolean tookIt = taker == shown && shown.identityTimeMs == fix.timeMs;
+        boolean isFed =
+                shown.timeMs > Math.max(shown.identityTimeMs, before.last().timeMs())
+                        || (!tookIt && shown.identityTimeMs > dissent.first().timeMs());
+        boolean isNew = taker.identity == fix.identity && !taker.isOnScreen() && !taker.wasEverLive;
+        if (!isFed && (tookIt || dissent.isWithinReach())) {
+            if (isNew) {
+                changes.mergeInto(taker, shown, false);
+            }
+            shown.relayedFix = null;
+            overrule(shown, dissent, fix);
+        } else if (isNew) {
+            taker.identityIntervalS = (fix.timeMs - before.last().timeMs()) * 1e-3f;
+            overrule(taker, dissent, fix);
+        } else {
+            return;
+        }
+        shown.dissent = null;
+        if (dissent.proof() == Dissent.Proof.BY_POSITIONS && fix.hasVelocity()) {
+            endStrays(fix);
+        }
+    }
+
+    private void overrule(Track track, Dissent dissent, Report fix) {
+        track.lastFixWasFarOff = false;
+        Steadiness.noteFix(track, fix);
+        updater.overrule(
+                track, fix, dissent.last().eastMps(), dissent.last().northMps(), dissent.velocityVariance(fix));
+    }
+
+    /** A false velocity has started a track with each fix, and those would compete for the next. */
+    private void endStrays(Report fix) {
+        for (Track track = tracks.holders.first(fix.identity), next; track != null; track = next) {
+            next = track.nextWithIdentity;
+            if (!track.wasEverLive && !track.isOnScreen() && !track.isGhost() && track.timeMs < fix.timeMs) {
+                changes.finish(track, Status.ENDED, 0);
+            }
+        }
+    }
+
+    private static boolean isRepeatOf(Course last, Report fix) {
+        long sinceMs = fix.timeMs - last.timeMs();
+        return sinceMs < SAME_MOMENT_MS
+                || (sinceMs < Identities.ECHO_MS
+                        && last.latE7() == fix.position.latE7
+                        && last.lonE7() == fix.position.lonE7);
+    }
+
+    private @Nullable Track nearestShown(Report fix) {
+        Track nearest = null;
+        for (Track holder = tracks.holders.first(fix.identity); holder != null; holder = holder.nextWithIdentity) {
+            if (holder.isOnScreen() && (nearest == null || missM(holder, fix) < missM(nearest, fix))) {
+                nearest = holder;
+            }
+        }
+        return nearest;
+    }
+
+    private double missM(Track track, Report fix) {
+        double seconds = (fix.timeMs - track.timeMs) * 1e-3;
+        offset.between(track.latE7, track.lonE7, fix.position.latE7, fix.position.lonE7);
+        return Math.sqrt(
+                square(offset.east - track.eastMps * seconds) + square(offset.north - track.northMps * seconds));
+    }
+
+    private static double toleranceM(Track track, Report fix) {
+        return MARGIN_M
+                + SIGMAS * fix.errorM
+                + (fix.sensorTimeMs % 1000 == 0 ? WHOLE_SECOND_S : MISTIMING_S) * track.speedMps();
+    }
+}
