@@ -14,7 +14,8 @@ One wrong frame with good parity gave a phantom hundreds of kilometres away, sin
 | Also hold first positions until a second frame of each parity agrees | Chosen. `ModeSDecoderTest` puts a wrong frame anywhere among the first twelve, with fading and repeated receptions, and no phantom comes of 500 seeds. |
 
 The cost is that a new aircraft appears two frames, usually one second, later. The held positions keep their own times, so a
-real recording of 2,000 frames gives the same 933 positions as before.
+real recording of 2,000 frames gives the same 933 positions as before. The checks make the decoder a tenth slower
+(0.89 to 0.92 of 0.5.0's rate, with both timed by turns in one process, on three seeds).
 
 ## The clock of an AIS log without times
 

@@ -300,7 +300,7 @@ public final class AisCsvDecoder extends LineDecoder {
     /** A cell with a digit, such as "12 kn", was meant as a value, so the user is told that it is left out. */
     private double optionalNumber(CsvColumns header, Column column) {
         int field = header.field(column);
-        double value = fields.number(field);
+        double value = field < 0 ? Double.NaN : fields.number(field);
         if (Double.isNaN(value)
                 && !fields.isEmpty(field)
                 && fields.text(field).chars().anyMatch(Character::isDigit)) {

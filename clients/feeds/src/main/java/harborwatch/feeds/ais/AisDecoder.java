@@ -15,6 +15,7 @@ import java.util.Arrays;
 public final class AisDecoder extends LineDecoder {
     private static final int TYPE_OFFSET = "!AI".length();
     private static final int FIELDS_OFFSET = "!AIVDM,".length();
+    private static final int CHARS_IN_A_WORD = 10;
     private static final Skip COMMENT = Skip.noPosition("a comment");
     private static final Skip OTHER_SENTENCE = Skip.noPosition("an NMEA sentence that is not AIS");
     private static final Skip NOT_NMEA = Skip.damaged("not an NMEA sentence");
@@ -152,10 +153,15 @@ public final class AisDecoder extends LineDecoder {
         }
         bits.clear();
         int illegal = 0;
-        for (int at = from; at < to; at++) {
-            int value = Nmea.unarmour(bytes[at]);
-            illegal |= value;
-            bits.append(value, 6);
+        for (int at = from; at < to; at += CHARS_IN_A_WORD) {
+            int count = Math.min(CHARS_IN_A_WORD, to - at);
+            long word = 0;
+            for (int i = 0; i < count; i++) {
+                int value = Nmea.unarmour(bytes[at + i]);
+                illegal |= value;
+                word = word << 6 | value;
+            }
+            bits.append(word, 6 * count);
         }
         return illegal >= 0;
     }

@@ -92,7 +92,8 @@ final class CotParser {
                 event.alerts = event.type.startsWith(ALERT_TYPE);
                 event.cancels = event.type.startsWith(CANCEL_TYPE);
                 event.timeMs = time(element, "time");
-                event.startMs = time(element, "start");
+                event.startMs =
+                        text(element, "start").equals(text(element, "time")) ? event.timeMs : time(element, "start");
                 event.staleMs = time(element, "stale");
             }
             case "point" -> {
@@ -123,7 +124,7 @@ final class CotParser {
             }
             case "kinematicData" ->
                 event.alerts |= text(element, "operationalStatus").equalsIgnoreCase("emergency");
-            default -> readSquawk(text(element, "squawk"), event);
+            default -> readSquawk(element.getAttributeCount() == 0 ? "" : text(element, "squawk"), event);
         }
     }
 

@@ -2,6 +2,7 @@ package harborwatch.feeds.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.HexFormat;
 import java.util.regex.Pattern;
 
 /** Searches and numbers on a range of bytes, with no allocation for well-formed input. */
@@ -48,8 +49,7 @@ public final class Ascii {
     public static int hex(byte[] bytes, int from, int to) {
         int value = from < to && to - from < 8 ? 0 : -1;
         for (int at = from; at < to && value >= 0; at++) {
-            int digit = Character.digit(bytes[at], 16);
-            value = digit < 0 ? -1 : value << 4 | digit;
+            value = HexFormat.isHexDigit(bytes[at]) ? value << 4 | HexFormat.fromHexDigit(bytes[at]) : -1;
         }
         return value;
     }

@@ -62,7 +62,9 @@ public final class Fields {
     }
 
     public String text(int field) {
-        return new String(bytes, start(field), end(field) - start(field), UTF_8).replace("\"\"", "\"");
+        return isEmpty(field)
+                ? ""
+                : new String(bytes, start(field), end(field) - start(field), UTF_8).replace("\"\"", "\"");
     }
 
     /** NaN if the field is not a number. */
