@@ -33,7 +33,10 @@ final class Patience {
 
     void onHeard(int node, long nowMs) {
         Long sinceMs = givenUpMs.isEmpty() ? null : givenUpMs.remove(node);
-        if (sinceMs != null && nowMs - sinceMs < FALSE_IF_BACK_WITHIN_MS) {
+        // One silence is one alarm, however many logs it troubles.
+        if (sinceMs != null
+                && nowMs - sinceMs < FALSE_IF_BACK_WITHIN_MS
+                && (doublings(nowMs) == 0 || sinceMs - last.atMs >= silenceMs(nowMs))) {
             last = new FalseAlarm(nowMs, Math.min(MOST_DOUBLINGS, doublings(nowMs) + 1));
         }
     }

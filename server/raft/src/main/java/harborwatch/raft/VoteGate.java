@@ -49,6 +49,7 @@ final class VoteGate {
     private final Raft raft;
     private final RaftLog log;
     private final long run;
+    private final List<Integer> placed;
     private final Set<Integer> nodesToAsk;
     private final Map<Integer, Long> calledMs = new TreeMap<>();
     private final Map<Integer, Heard> heard = new TreeMap<>();
@@ -66,6 +67,7 @@ final class VoteGate {
         this.mark = mark;
         log = raft.log;
         run = raft.random.nextLong();
+        placed = List.copyOf(members);
         nodesToAsk = new TreeSet<>(members);
         askAtMs = raft.nowMs;
         target = mark == null ? null : mark.progress();
@@ -141,7 +143,8 @@ final class VoteGate {
             calledMs.values().removeIf(atMs -> raft.nowMs - atMs > CALL_COUNTS_FOR_MS);
             nodesToAsk.addAll(calledMs.keySet());
             nodesToAsk.remove(raft.self);
-            nodesToAsk.forEach(node -> raft.send(node, new Message.ReportRequest(fence, run)));
+            var request = new Message.ReportRequest(raft.nowMs >= fenceAtMs ? fence : 0, run);
+            nodesToAsk.forEach(node -> raft.send(node, request));
         }
         return askAtMs;
     }
@@ -158,17 +161,14 @@ final class VoteGate {
         }
         if (fresh.leaveNoPromiseOpen()) {
             lowerTarget(fresh.highest(), fresh.highest().end().equals(LogEnd.EMPTY));
-        } else if (fence > 0) {
+        } else {
+            fence = fence == 0 ? fresh.highest().term() + 1 : fence;
+            fenceAtMs = Math.min(fenceAtMs, raft.nowMs + FENCE_AFTER_MS);
             Witnesses fenced = fresh.only(report -> report.term() >= fence);
             if (fenced.areEnough()) {
                 Progress found = fenced.highest().max(new Progress(fence, LogEnd.EMPTY));
                 lowerTarget(found, found.end().equals(LogEnd.EMPTY));
             }
-        } else if (raft.nowMs >= fenceAtMs) {
-            fence = fresh.highest().term() + 1;
-            askAtMs = raft.nowMs;
-        } else {
-            fenceAtMs = Math.min(fenceAtMs, raft.nowMs + FENCE_AFTER_MS);
         }
     }
 
@@ -192,6 +192,7 @@ final class VoteGate {
                 raft.writer.abandonDamagedFiles();
             }
             target = found;
+            fenceAtMs = Raft.NEVER;
         }
     }
 
@@ -203,7 +204,7 @@ final class VoteGate {
             }
         });
         reports.put(raft.self, report(run));
-        return new Witnesses(raft.self, reports);
+        return new Witnesses(raft.self, placed, reports);
     }
 
     private Set<Integer> silent(Witnesses fresh) {
@@ -243,6 +244,9 @@ final class VoteGate {
     private String need() {
         Witnesses fresh = witnesses(REPORT_HOLDS_FOR_MS);
         Set<Integer> silent = silent(fresh);
+        if (silent.isEmpty() && !fresh.areEnough()) {
+            placed.stream().filter(node -> !fresh.reports().containsKey(node)).forEach(silent::add);
+        }
         if (target == null) {
             if (fresh.areEnough() && silent.isEmpty()) {
                 return "it must hear once more from the other replicas";

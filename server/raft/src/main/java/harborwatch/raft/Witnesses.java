@@ -11,13 +11,14 @@ import java.util.function.Predicate;
 /**
  * What some replicas' reports prove, if fewer than half of a log's disks are bad at a time.
  *
+ * @param placed the nodes that the log is said to be on
  * @param reports by node, the asker's own among them. All were made after the asker started.
  */
-record Witnesses(int self, Map<Integer, Report> reports) {
+record Witnesses(int self, List<Integer> placed, Map<Integer, Report> reports) {
     Witnesses only(Predicate<Report> test) {
         var kept = new TreeMap<>(reports);
         kept.entrySet().removeIf(report -> report.getKey() != self && !test.test(report.getValue()));
-        return new Witnesses(self, kept);
+        return new Witnesses(self, placed, kept);
     }
 
     Progress highest() {
@@ -43,7 +44,10 @@ record Witnesses(int self, Map<Integer, Report> reports) {
                 .filter(Objects::nonNull)
                 .filter(report -> report.trust() == Trust.CURRENT || (allHeard && report.trust() == Trust.UNPROVEN))
                 .count();
-        return allHeard ? 2 * sound >= voters.size() || areAllBlank() : 2 * sound > voters.size();
+        // Half will do, so that a log of two can mend one disk. But half may have missed the next change of members,
+        // and all that followed, so the nodes that hold the log now must be heard as well.
+        boolean halfWillDo = allHeard && reports.keySet().containsAll(placed);
+        return 2 * sound > voters.size() || (halfWillDo && 2 * sound == voters.size()) || (allHeard && areAllBlank());
     }
 
     /** Whether nobody can still be holding a vote or a confirmation of the asker's that these reports do not cover. */

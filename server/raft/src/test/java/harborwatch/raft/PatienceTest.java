@@ -19,12 +19,22 @@ class PatienceTest {
     }
 
     @Test
+    void oneSilenceCountsOnceForAllLogs() {
+        for (int log = 0; log < 3; log++) {
+            patience.onGivenUp(2, log);
+            patience.onHeard(2, log);
+        }
+        assertThat(patience.silenceMs(3)).isEqualTo(1000);
+    }
+
+    @Test
     void aRealOutageDoesNot() {
         loseAndHearAgainAfter(10);
         assertThat(patience.silenceMs(nowMs)).isEqualTo(500);
     }
 
     private void loseAndHearAgainAfter(int seconds) {
+        nowMs += patience.silenceMs(nowMs);
         patience.onGivenUp(2, nowMs);
         nowMs += seconds * 1000L;
         patience.onHeard(2, nowMs);

@@ -57,6 +57,14 @@ class WitnessesTest {
     }
 
     @Test
+    void oneOfTwoIsEnoughOnlyIfTheLogIsStillOnThoseTwo() {
+        Witnesses heard = heard(BLANK, report(CURRENT, List.of(1, 2)));
+
+        assertThat(new Witnesses(1, List.of(1, 2), heard.reports()).areEnough()).isTrue();
+        assertThat(new Witnesses(1, List.of(4), heard.reports()).areEnough()).isFalse();
+    }
+
+    @Test
     void onlyALeaderWhoseVotersAreAllHeardSparesTheFence() {
         Report follower = report(CURRENT, FIVE);
         var leader = new Report(follower.term(), 0, follower.end(), CURRENT, FIVE, true);
@@ -76,6 +84,6 @@ class WitnessesTest {
     private static Witnesses heard(Report... fromNodeOneOn) {
         Map<Integer, Report> reports = new TreeMap<>();
         Stream.of(fromNodeOneOn).forEach(report -> reports.put(reports.size() + 1, report));
-        return new Witnesses(1, reports);
+        return new Witnesses(1, THREE, reports);
     }
 }

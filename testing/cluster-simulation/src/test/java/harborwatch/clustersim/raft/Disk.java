@@ -110,6 +110,11 @@ public final class Disk {
         }
     }
 
+    /** Whether its replica has caught up since the disk was new or last harmed. */
+    public boolean isSound() {
+        return !harmed && incomplete.isEmpty();
+    }
+
     public void reboot() {
         mark = null;
     }

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs one replica's {@link Raft} on a simulated disk and network, for the life of one process. */
 public final class Driver implements Effects {
     private static final int MOST_ENTRIES_A_READ = 20;
+    private static final long COPY_PINS_THE_LOG_MS = 2000;
 
     /** The process that the replica runs in. */
     public interface Surroundings {
@@ -39,6 +40,11 @@ public final class Driver implements Effects {
 
         /** The nodes that the log is known to be on. */
         List<Integer> members();
+
+        default void onLeader(int node, long term) {}
+
+        /** The replica's status may have changed. */
+        default void onFlushed() {}
 
         default void onMoment(Moment moment) {}
 
@@ -85,6 +91,7 @@ public final class Driver implements Effects {
     private @Nullable Write writing;
     private long flushAtMs = Raft.NEVER;
     private long copyAtMs = Long.MIN_VALUE;
+    private long pinnedUntilMs = Long.MIN_VALUE;
     private LogEnd applied = LogEnd.EMPTY;
     private List<Entry.Members> appliedMembers = List.of();
     private List<Integer> storedVoters = List.of();
@@ -188,6 +195,7 @@ public final class Driver implements Effects {
             disk.harmed = false;
             process.onMoment(Moment.GATE_OPENED);
         }
+        process.onFlushed();
     }
 
     private void apply(Entry entry) {
@@ -207,8 +215,10 @@ public final class Driver implements Effects {
         raft.onApplied(applied.index());
         if (applied.index() - disk.checkpointEnd().index() >= retention.checkpointEvery) {
             disk.install(capture());
-            disk.cutBefore(applied.index() - retention.kept);
-            raft.onCut(disk.firstIndex());
+            if (process.clockMs() >= pinnedUntilMs) {
+                disk.cutBefore(applied.index() - retention.kept);
+                raft.onCut(disk.firstIndex());
+            }
         }
     }
 
@@ -290,6 +300,7 @@ public final class Driver implements Effects {
     private void export(int to, long leastIndex) {
         if (applied.index() >= leastIndex) {
             Disk.Checkpoint copy = capture();
+            pinnedUntilMs = process.clockMs() + COPY_PINS_THE_LOG_MS;
             process.send(to, peer -> peer.install(copy), true);
         }
     }
@@ -308,6 +319,7 @@ public final class Driver implements Effects {
     @Override
     public void onLeader(int leader, long term) {
         invariants.onLeader(leader, term);
+        process.onLeader(leader, term);
         if (leader == node) {
             invariants.onElected(term, disk.end());
             process.onMoment(Moment.ELECTED);

@@ -28,6 +28,7 @@ final class Faults {
         STALL_DISK,
         FILL_DISK,
         HARM_DISK,
+        FORGET_A_PROMISE,
         CANNOT_SERVE,
         HAND_OVER,
         CHANGE_MEMBERS
@@ -150,6 +151,7 @@ final class Faults {
                 later(lastsMs, () -> server.localNode().setRoom(Room.AMPLE));
             }
             case HARM_DISK -> harmDisk(server, lastsMs);
+            case FORGET_A_PROMISE -> forgetAPromise(server, lastsMs);
             case CANNOT_SERVE -> {
                 server.localNode().setCanServe(false);
                 later(lastsMs, () -> server.localNode().setCanServe(true));
@@ -185,6 +187,23 @@ final class Faults {
     private void cut(int from, int to, int lastsMs) {
         simulation.network.cut(from, to, random.nextBoolean());
         later(lastsMs + random.nextInt(300), () -> simulation.network.mend(from, to));
+    }
+
+    /** A follower confirms what no other has, and loses its disk while the leader, which holds its word, is silent. */
+    private void forgetAPromise(Server follower, int lastsMs) {
+        Server leader = simulation.leader();
+        if (leader != null && leader.node != follower.node) {
+            for (Server other : simulation.servers) {
+                if (other.node != follower.node) {
+                    simulation.network.cut(leader.node, other.node, true);
+                    later(random.nextInt(250, 600), () -> simulation.network.mend(leader.node, other.node));
+                }
+            }
+            later(100, () -> {
+                cut(leader.node, follower.node, lastsMs);
+                harmDisk(follower, 100);
+            });
+        }
     }
 
     private void harmDisk(Server server, int lastsMs) {

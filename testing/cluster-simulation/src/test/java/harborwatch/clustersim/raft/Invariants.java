@@ -145,7 +145,7 @@ public final class Invariants {
 
     /** This finds at once what would otherwise need a further series of faults to show. */
     private void requireUnelectableWithout(LogEnd entry, int node, Disk disk) {
-        if (!isSound(disk) || disk.holds(entry)) {
+        if (!disk.isSound() || disk.holds(entry)) {
             return;
         }
         List<Entry.Members> memberships = disk.memberships();
@@ -153,7 +153,7 @@ public final class Invariants {
                 memberships.isEmpty() ? List.of() : memberships.getLast().voters();
         long votes = voters.stream()
                 .map(disks::get)
-                .filter(voter -> voter != null && isSound(voter) && !disk.end().isBefore(voter.end()))
+                .filter(voter -> voter != null && voter.isSound() && !disk.end().isBefore(voter.end()))
                 .count();
         require(
                 !voters.contains(node) || votes <= voters.size() / 2,
@@ -162,10 +162,6 @@ public final class Invariants {
                 node,
                 voters,
                 entry);
-    }
-
-    private static boolean isSound(Disk disk) {
-        return !disk.harmed && disk.incomplete.isEmpty();
     }
 
     void onApplied(int node, Entry entry) {

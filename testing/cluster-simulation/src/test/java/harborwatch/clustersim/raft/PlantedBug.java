@@ -12,23 +12,23 @@ enum PlantedBug {
             "Stream.concat(log.voters().stream(),",
             "Stream.concat(log.voters().stream().filter(node -> node == raft.self || goal.contains(node)),",
             Rule.LEADER_COMPLETENESS,
-            4),
+            3),
     /** As Ratis does. */
     A_NEWCOMER_GIVES_NO_VOTE(
             "Raft",
             "&& gate.admits(theirs)",
             "&& gate.admits(theirs) && log.voters().contains(self)",
             Rule.MAJORITY_SUFFICES,
-            103),
+            108),
     /** As Ratis does. */
     NO_VOTE_FOR_AN_UNKNOWN_CANDIDATE(
             "Raft",
             "&& wouldVoteFor(theirs)",
             "&& wouldVoteFor(theirs) && (log.voters().contains(candidate) || !log.voters().contains(self))",
             Rule.MAJORITY_SUFFICES,
-            45),
+            36),
     /** Figure 3.7 of the thesis. */
-    COMMITS_AN_EARLIER_TERMS_ENTRY("Leader", "onMajority >= firstIndex", "true", Rule.LEADER_COMPLETENESS, 112),
+    COMMITS_AN_EARLIER_TERMS_ENTRY("Leader", "onMajority >= firstIndex", "true", Rule.LEADER_COMPLETENESS, 153),
     VOTES_BEFORE_THE_FSYNC(
             "Raft",
             "send(candidate, new Message.Vote(term))",
@@ -43,18 +43,18 @@ enum PlantedBug {
             "goal.isEmpty() || !log.areMembersCommitted()",
             "goal.isEmpty()",
             Rule.LEADER_COMPLETENESS,
-            4),
-    VOTES_TWICE("Raft", "(votedFor == 0 || votedFor == candidate)", "true", Rule.ONE_LEADER_A_TERM, 13),
+            6),
+    VOTES_TWICE("Raft", "(votedFor == 0 || votedFor == candidate)", "true", Rule.ONE_LEADER_A_TERM, 23),
     COMMITS_BY_STORING_WHAT_THE_LEADER_HAS_NOT(
             "Leader",
             "oneIsEnough ? log.durableIndex()",
             "oneIsEnough ? log.end().index()",
             Rule.LEADER_COMPLETENESS,
             3),
-    COUNTS_A_TRUNCATED_WRITE("Follower", "raft.writer.onTruncated(entry.index());", "", Rule.LOG_MATCHING, 52),
+    COUNTS_A_TRUNCATED_WRITE("Follower", "raft.writer.onTruncated(entry.index());", "", Rule.LOG_MATCHING, 125),
     TRUSTS_ANY_DISK("VoteGate", "mark == null ? null : mark.progress()", "Progress.NONE", Rule.LEADER_COMPLETENESS, 2),
     /** As the vote gate of 0.5.0 does. */
-    SETS_NO_FENCE("VoteGate", "fresh.leaveNoPromiseOpen()", "true", Rule.LEADER_COMPLETENESS, 1);
+    SETS_NO_FENCE("VoteGate", "fresh.leaveNoPromiseOpen()", "true", Rule.LEADER_COMPLETENESS, 2);
 
     private final String file;
     private final String right;
