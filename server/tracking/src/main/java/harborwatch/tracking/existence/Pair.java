@@ -21,6 +21,9 @@ final class Pair {
     /** Closer than this, sensors seldom tell two objects apart, and a spare track can live on its neighbours' plots. */
     private static final double TOUCHING_M = 26;
 
+    private static final double CROSSING_MPS = 5;
+    private static final double CROSSING_SIGMAS = 3;
+
     /** From the first to the second. */
     final Measurement gap = new Measurement();
 
@@ -79,8 +82,21 @@ final class Pair {
                 || (track.label != null && other.label != null && !track.label.equals(other.label))
                 || track.isFarCoarserThan(other)
                 || other.isFarCoarserThan(track)
+                || cross(track, other)
                 || overflies(track, other)
                 || overflies(other, track);
+    }
+
+    /** Two settled tracks that are both being fed, on courses that one object cannot be on. */
+    private static boolean cross(Track track, Track other) {
+        double partingSquared = square(track.eastMps - other.eastMps) + square(track.northMps - other.northMps);
+        double doubtMps = CROSSING_MPS + CROSSING_SIGMAS * (track.errMps + other.errMps);
+        return partingSquared > square(doubtMps)
+                && Math.min(track.hits, other.hits) >= YOUNG_HITS
+                && track.missesInARow + other.missesInARow == 0
+                && track.leap == null
+                && other.leap == null
+                && Math.abs(track.timeMs - other.timeMs) < Math.min(track.overdueMs(), other.overdueMs()) + 2_000;
     }
 
     private static boolean overflies(Track aircraft, Track ship) {

@@ -19,7 +19,7 @@ public final class Steadiness {
     private static final int SCANS_TO_STAY = 3;
     private static final double ALONE = 0.1;
     /** Plots that a shown neighbour could as well have had, or that clutter explains, count for less than this. */
-    private static final double LEAST_EVIDENCE = 1.5;
+    private static final double LEAST_EVIDENCE = 3;
     /** A sensor may miss its object once. */
     private static final double SCANS_VOUCHED = 2.3;
 
@@ -51,18 +51,25 @@ public final class Steadiness {
         track.vouchedUntilAwakeMs = Math.max(track.vouchedUntilAwakeMs, untilAwakeMs);
     }
 
-    /** True if the track must be on the screen. One fix of an object that is shown elsewhere agrees with nothing. */
+    /** True if the track must be on the screen. */
     static boolean holds(Track track, Tracks tracks, long awakeMs) {
-        return awakeMs < track.vouchedUntilAwakeMs
-                && !track.isWithheld()
-                && !hasGone(track, tracks)
-                && ((track.identityIntervalS > 0 && !track.lastFixWasFarOff) || !isShownElsewhere(track, tracks));
+        if (awakeMs >= track.vouchedUntilAwakeMs) {
+            return false;
+        }
+        // One fix of an object that is shown elsewhere agrees with nothing, even once that one's ghost has lapsed.
+        if ((track.identityIntervalS == 0 || track.lastFixWasFarOff) && isShownElsewhere(track, tracks)) {
+            track.vouchedUntilAwakeMs = 0;
+            return false;
+        }
+        return !track.isWithheld() && !hasGone(track, tracks);
     }
 
-    /** One sensor can lose an object behind another, but two do not lose it at once. */
+    /** One sensor can lose an object behind another, but two do not lose it at once. Nor is a backlog news to a radar. */
     private static boolean hasGone(Track track, Tracks tracks) {
-        return track.missesInARow >= MISSES_TO_BE_GONE
-                && tracks.detections.seersSince(track, track.timeMs - LATELY_MS) > 1;
+        return track.isBehind
+                ? track.missesInARow > 0 || (!track.wasEverLive && tracks.radarCover.exists(track))
+                : track.missesInARow >= MISSES_TO_BE_GONE
+                        && tracks.detections.seersSince(track, track.timeMs - LATELY_MS) > 1;
     }
 
     private static boolean isShownElsewhere(Track track, Tracks tracks) {

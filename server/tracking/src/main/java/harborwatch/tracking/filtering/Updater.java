@@ -268,6 +268,7 @@ public final class Updater {
         track.lastFixFitted = gate.distanceSquared < FITTING_SQUARED && missM < FITTING_M;
         // After a long silence the gate is so wide that a wild fix can fit it.
         boolean offCourse = !track.isLive()
+                && (track.hits > 1 || report.hasVelocity())
                 && missM
                         > Math.max(3 * Math.sqrt(report.error.ee), OFF_COURSE_M)
                                 + Tuning.OFF_COURSE_SHARE * track.speedMps() * seconds;
