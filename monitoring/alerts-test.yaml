@@ -19,6 +19,8 @@ tests:
       - {series: 'harborwatch_observations_total{verdict="saved"}', values: 0+1000x71}
       - {series: 'harborwatch_observations_total{verdict="late"}', values: 0+1x30 100+100x40}
       - {series: 'harborwatch_observations_total{verdict="overload"}', values: 0x30 1+1x40}
+      - {series: 'harborwatch_shard_thinned_areas{shard="0"}', values: 0x30 3x40}
+      - {series: 'harborwatch_shard_closed_areas{shard="0"}', values: 0x30 3x40}
       - {series: 'harborwatch_save_seconds_bucket{le="2.0"}', values: 0+100x30 3090+90x40}
       - {series: 'harborwatch_save_seconds_bucket{le="3.0"}', values: 0+100x71}
       - {series: 'harborwatch_save_seconds_bucket{le="+Inf"}', values: 0+100x71}
@@ -45,6 +47,8 @@ tests:
           - {labels: '{alertname="ShardHasNoWorker"}', value: 1}
           - {labels: '{alertname="PictureSlow"}', value: 1}
           - {labels: '{alertname="ObservationsShed"}', value: 1}
+          - {labels: '{alertname="PictureThinned"}', value: 1}
+          - {labels: '{alertname="WaterClosed"}', value: 1}
           - {labels: '{alertname="ObservationsMistimed"}', value: 1}
           - {labels: '{alertname="ClocksDisagree"}', value: 1}
           - {labels: '{alertname="DuplicatesLinger"}', value: 1}

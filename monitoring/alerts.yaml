@@ -65,6 +65,20 @@ groups:
         annotations:
           summary: The cluster is refusing observations for overload.
           action: Look for a runaway sensor on the health page. If the load is real, add nodes.
+      - alert: PictureThinned
+        expr: max by (shard) (harborwatch_shard_thinned_areas) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Shard {{ $labels.shard }} is overloaded and skips scans, so its ships update more slowly.
+          action: Look for a runaway sensor on the health page. If the load is real, add nodes.
+      - alert: WaterClosed
+        expr: max by (shard) (harborwatch_shard_closed_areas) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: Shard {{ $labels.shard }} is overloaded and refuses whole areas, whose ships may not be shown.
+          action: The map marks the areas. Mute a runaway sensor, or add nodes.
       - alert: ObservationsMistimed
         expr: >-
           sum(rate(harborwatch_observations_total{verdict=~"late|future"}[5m]))

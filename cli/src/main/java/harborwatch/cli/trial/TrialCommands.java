@@ -7,6 +7,6 @@ public final class TrialCommands {
     private TrialCommands() {}
 
     public static List<Class<?>> all() {
-        return List.of(SimulateCommand.class, CheckCommand.class, FaultsCommand.class);
+        return List.of(SimulateCommand.class, CheckCommand.class, FloodCommand.class, FaultsCommand.class);
     }
 }

@@ -1,13 +1,11 @@
 package harborwatch.client;
 
 import harborwatch.client.Packet.Part;
-import harborwatch.model.ClosedAreas;
 import harborwatch.model.ObservationFormat;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 
 /**
@@ -29,40 +27,29 @@ final class Lane {
     private static final long OVERLOAD_MEMORY_MS = 500;
     private static final long LONGEST_WAIT_IN_OVERLOAD_MS = 250;
 
-    // A node reads all its requests at once, and no worker can see how long that takes. So no more is under way than
-    // was lately saved in about 3 s, and a little to begin with.
-    private static final int FIRST_WINDOW_ROWS = 40_000;
-    private static final double SAVED_MEMORY_MS = 1_500;
-    private static final long LONGEST_FADING_MS = 500;
-    private static final int WINDOW_OVER_SAVED = 2;
-
-    private static final long CLOSED_FOR_MS = 1_000;
-    /** A node that is short of CPU answers seldom. */
-    private static final long CLOSED_WHILE_WAITING_MS = 3_000;
+    /** Distress has these to itself. */
+    private static final int MAX_DISTRESS_REQUESTS = 32;
 
     /** An answer came at {@code time}, when {@code added} fresh parts had joined. */
     private record Mark(long added, long time) {}
 
     final Detour detour = new Detour();
 
+    private final Queue<Part> distress = new ArrayDeque<>();
     private final Queue<Part> resends = new ArrayDeque<>();
     private final Queue<Part> fresh = new ArrayDeque<>();
     private final Deque<Mark> marks = new ArrayDeque<>();
     private long added;
     private long waitingRows;
     private int requests;
-    private long rowsUnderWay;
-    private double recentlySaved;
-    private long savedAt;
     private long lastRequestAt;
     private long overloadAt = Long.MIN_VALUE / 2;
 
-    private Map<Integer, ClosedAreas> closedAreas = Map.of();
-    private long closedAt;
-
     synchronized void add(Part part) {
         waitingRows += part.rows().size();
-        if (part.failedAttempts() > 0) {
+        if (part.isDistress()) {
+            distress.add(part);
+        } else if (part.failedAttempts() > 0) {
             resends.add(part);
         } else {
             fresh.add(part);
@@ -75,17 +62,15 @@ final class Lane {
      * waits to fill. Otherwise a slow spell would use them all up at its start, and the rest would queue behind it.
      */
     synchronized List<Part> takeRequest(long now) {
-        Queue<Part> source = resends.isEmpty() ? fresh : resends;
+        boolean isUrgent = !distress.isEmpty() && requests < MAX_REQUESTS + MAX_DISTRESS_REQUESTS;
+        Queue<Part> source = isUrgent ? distress : resends.isEmpty() ? fresh : resends;
         boolean due = Math.abs(now - lastRequestAt) >= (long) requests * requests / PACING
                 ? requests < MAX_REQUESTS
                 : requests < MAX_FULL_REQUESTS && waitingRows >= ObservationFormat.MAX_PER_REQUEST;
         var parts = new ArrayList<Part>();
-        double window = WINDOW_OVER_SAVED * recentlySaved
-                + (isOverloaded(now) ? ObservationFormat.MAX_PER_REQUEST : FIRST_WINDOW_ROWS);
-        int room = due && rowsUnderWay < window ? ObservationFormat.MAX_PER_REQUEST : 0;
+        int room = due || isUrgent ? ObservationFormat.MAX_PER_REQUEST : 0;
         while (!source.isEmpty() && source.element().rows().size() <= room) {
             room -= source.element().rows().size();
-            rowsUnderWay += source.element().rows().size();
             parts.add(take(source));
         }
         if (!parts.isEmpty()) {
@@ -95,42 +80,19 @@ final class Lane {
         return parts;
     }
 
-    synchronized void onRequestEnded(int rows, boolean answered, long now) {
-        rowsUnderWay -= rows;
+    synchronized void onRequestEnded(boolean answered, long now) {
         requests--;
         if (answered) {
             marks.add(new Mark(added, now));
         }
     }
 
-    /** The memory fades only with answers, so an outage leaves the window as it was. */
-    synchronized void onSaved(int rows, long now) {
-        recentlySaved =
-                recentlySaved * Math.exp(-Math.min(Math.abs(now - savedAt), LONGEST_FADING_MS) / SAVED_MEMORY_MS)
-                        + rows;
-        savedAt = now;
-    }
-
     synchronized void onOverload(long now) {
         overloadAt = now;
     }
 
-    synchronized void onClosedAreas(Map<Integer, ClosedAreas> byShard, long now) {
-        closedAreas = byShard;
-        closedAt = now;
-    }
-
-    /** By shard, as the last answer gave them. They lapse, since a lane that is sent nothing gets no answers. */
-    synchronized Map<Integer, ClosedAreas> closedAreas(long now) {
-        if (Math.abs(now - closedAt) >= (requests > 0 ? CLOSED_WHILE_WAITING_MS : CLOSED_FOR_MS)) {
-            closedAreas = Map.of();
-        }
-        return closedAreas;
-    }
-
     synchronized boolean isOverloaded(long now) {
-        return Math.abs(now - overloadAt) < OVERLOAD_MEMORY_MS
-                || !closedAreas(now).isEmpty();
+        return Math.abs(now - overloadAt) < OVERLOAD_MEMORY_MS;
     }
 
     /** The parts that have waited too long. Those in doubt stay, since only their worker can say what became of them. */

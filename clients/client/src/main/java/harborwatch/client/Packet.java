@@ -20,10 +20,11 @@ final class Packet {
      *
      * @param failedAttempts how many attempts had an unknown outcome; any of them may yet save the rows
      * @param refusedAttempts how many attempts since then were refused
+     * @param isDistress whether they go ahead of all others, in a request of their own
      */
-    record Part(Packet packet, IntList rows, int failedAttempts, int refusedAttempts) {
-        Part withRows(IntList others) {
-            return new Part(packet, others, failedAttempts, refusedAttempts);
+    record Part(Packet packet, IntList rows, int failedAttempts, int refusedAttempts, boolean isDistress) {
+        Part withRows(IntList others, boolean areDistress) {
+            return new Part(packet, others, failedAttempts, refusedAttempts, areDistress);
         }
     }
 
@@ -33,6 +34,8 @@ final class Packet {
     final long sentAt;
     private final Receipt receipt;
     private final AtomicInteger unsettled;
+    /** For each row, the attempts that may have saved it. */
+    private short[] doubts = {};
 
     Packet(Observations source, long now) {
         observations = new Observations(source.size());
@@ -54,11 +57,21 @@ final class Packet {
             }
         }
         settled(observations.size() - valid.size());
-        return new Part(this, valid, 0, 0);
+        return new Part(this, valid, 0, 0, false);
     }
 
     void record(int row, @Nullable Verdict verdict, @Nullable String detail) {
         receipt.set(row, verdict, detail);
+    }
+
+    /** Takes 1 for an attempt that went unanswered, and -1 if it turns out to have been refused. */
+    synchronized void addDoubt(int row, int attempts) {
+        doubts = doubts.length == 0 ? new short[observations.size()] : doubts;
+        doubts[row] += (short) attempts;
+    }
+
+    synchronized boolean isInDoubt(int row) {
+        return doubts.length > 0 && doubts[row] > 0;
     }
 
     void settled(int rows) {

@@ -5,9 +5,10 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import harborwatch.client.Packet.Part;
 import harborwatch.model.Cells;
-import harborwatch.model.ClosedAreas;
+import harborwatch.model.DistressLane;
 import harborwatch.model.ObservationFormat;
 import harborwatch.model.Observations;
+import harborwatch.model.Thinning;
 import harborwatch.model.Verdict;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -36,16 +37,23 @@ public final class Sender implements AutoCloseable {
     private static final Duration ROUTES_TIMEOUT = Duration.ofSeconds(2);
     private static final long FIRST_RESEND_DELAY_MS = 10;
     private static final long RESEND_DELAY_MS = 250;
-    private static final int MOST_RESEND_DELAYS = 4;
+    private static final int MOST_DOUBLINGS = 3;
     /** In failed attempts. A node that is refusing rows is slow, and sending them twice would make it slower. */
     private static final int PATIENCE_IN_OVERLOAD = 2;
 
     private static final int MAX_UNSETTLED_ROWS = 4_000_000;
 
+    /** A worker that goes on thinning says so with each answer, and the probes see to it that answers come. */
+    private static final long THINNING_HOLDS_MS = 700;
+
+    private record Advice(Thinning thinning, long atMs) {}
+
     private final Nodes nodes;
     private final Format format;
     private final InstantSource clock;
     private final Map<Integer, Lane> lanes = new ConcurrentHashMap<>();
+    private final Map<Integer, Advice> told = new ConcurrentHashMap<>();
+    private final DistressLane distress = new DistressLane();
     private final Semaphore room = new Semaphore(MAX_UNSETTLED_ROWS);
     private final Watchdog watchdog;
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
@@ -65,8 +73,8 @@ public final class Sender implements AutoCloseable {
     /**
      * Sends a copy of a packet. Its rows for one node stay in one request, so pass a radar's sector in one call.
      * Blocks only while four million rows are unanswered. Overload is reported, not retried; it is also the
-     * verdict for rows that have queued here for a second behind a node that is answering, and for those in an area
-     * that an overloaded worker has closed. A row whose attempt went unanswered is sent until it is saved or late.
+     * verdict for rows that have queued here for a second behind a node that is answering, and for those that an
+     * overloaded worker has said that it will not take. Distress goes ahead of all else. A row whose attempt went unanswered is sent until it is saved or late.
      *
      * @return fails only with a {@link RefusedException}, as for a bad token
      */
@@ -94,16 +102,21 @@ public final class Sender implements AutoCloseable {
     private void enqueue(Part part) {
         Routes current = routes;
         Observations observations = part.packet().observations;
-        // Only the worker can settle a row that is in doubt.
-        Map<Integer, ClosedAreas> closed = part.failedAttempts() == 0 ? closedAreas() : Map.of();
+        Map<Integer, Thinning> thinning = thinningByShard();
         var rowsByWorker = new Int2ObjectOpenHashMap<IntList>();
         int refused = 0;
         for (int i = 0; i < part.rows().size(); i++) {
             int row = part.rows().getInt(i);
             long leaf = Cells.leafAt(observations.latE7[row], observations.lonE7[row]);
             int shard = current.cells().ownerOf(leaf);
-            if (!closed.isEmpty()
-                    && closed.getOrDefault(shard, ClosedAreas.NONE).refuses(observations, row, leaf)) {
+            if (DistressLane.isDistress(observations, row)
+                    && (part.isDistress() || hasRoomForDistress(observations, row))) {
+                laneOf(current.workerOf(shard)).add(part.withRows(IntList.of(row), true));
+            } else if (!thinning.isEmpty()
+                    && thinning.getOrDefault(shard, Thinning.NONE).refuses(observations, row, leaf)
+                    && !Thinning.isProbe(observations, row)
+                    // Only the worker can settle a row that is in doubt.
+                    && !(part.failedAttempts() > 0 && part.packet().isInDoubt(row))) {
                 part.packet().record(row, Verdict.OVERLOAD, "the worker for this area has no time for it");
                 refused++;
             } else {
@@ -116,17 +129,27 @@ public final class Sender implements AutoCloseable {
             part.packet().settled(refused);
         }
         rowsByWorker.forEach((worker, rows) -> {
-            Lane lane = lanes.computeIfAbsent(worker, id -> new Lane());
+            Lane lane = laneOf(worker);
             for (int from = 0; from < rows.size(); from += ObservationFormat.MAX_PER_REQUEST) {
                 int to = Math.min(rows.size(), from + ObservationFormat.MAX_PER_REQUEST);
-                lane.add(part.withRows(rows.subList(from, to)));
+                lane.add(part.withRows(rows.subList(from, to), false));
             }
         });
     }
 
-    private Map<Integer, ClosedAreas> closedAreas() {
-        var byShard = new HashMap<Integer, ClosedAreas>();
-        lanes.values().forEach(lane -> byShard.putAll(lane.closedAreas(clock.millis())));
+    private Lane laneOf(int worker) {
+        return lanes.computeIfAbsent(worker, _ -> new Lane());
+    }
+
+    private synchronized boolean hasRoomForDistress(Observations rows, int row) {
+        return distress.passes(rows, row, clock.millis());
+    }
+
+    private Map<Integer, Thinning> thinningByShard() {
+        long now = clock.millis();
+        told.values().removeIf(advice -> Math.abs(now - advice.atMs()) >= THINNING_HOLDS_MS);
+        var byShard = new HashMap<Integer, Thinning>();
+        told.forEach((shard, advice) -> byShard.put(shard, advice.thinning()));
         return byShard;
     }
 
@@ -157,25 +180,25 @@ public final class Sender implements AutoCloseable {
                         exchange,
                         shipment.failedAttempts() + (lane.isOverloaded(clock.millis()) ? PATIENCE_IN_OVERLOAD : 0))
                 .whenComplete((reply, failure) -> {
-                    lane.onRequestEnded(shipment.size(), failure == null && reply.statusCode() < 500, clock.millis());
+                    lane.onRequestEnded(failure == null && reply.statusCode() < 500, clock.millis());
                     if (failure == null) {
-                        lane.onClosedAreas(
-                                reply.headers()
-                                        .firstValue(ClosedAreas.HEADER)
-                                        .map(ClosedAreas::fromHeader)
-                                        .orElse(Map.of()),
-                                clock.millis());
+                        reply.headers()
+                                .firstValue(Thinning.HEADER)
+                                .map(Thinning::fromHeader)
+                                .orElse(Map.of())
+                                .forEach((shard, thinning) -> told.put(shard, new Advice(thinning, clock.millis())));
                     }
                     if (failure == null && reply.statusCode() == 200) {
                         lane.detour.onAnswer(isDetour, monotonicMs() - sentAtMs, monotonicMs());
                     }
                 })
                 .thenApply(reply -> onReply(shipment, node, reply))
-                .exceptionally(failure -> onFailure(shipment, node, String.valueOf(failure.getCause())))
+                .exceptionally(failure -> {
+                    List<Part> again = onFailure(shipment, node, String.valueOf(failure.getCause()));
+                    var _ = exchange.thenAccept(late -> shipment.onLateReply(late.statusCode(), late.body()));
+                    return again;
+                })
                 .thenAccept(again -> {
-                    if (shipment.saved() > 0) {
-                        lane.onSaved(shipment.saved(), clock.millis());
-                    }
                     if (shipment.metOverload()) {
                         lane.onOverload(clock.millis());
                     }
@@ -206,7 +229,7 @@ public final class Sender implements AutoCloseable {
     private void resend(Part part) {
         long delayMs = part.failedAttempts() + part.refusedAttempts() == 1
                 ? FIRST_RESEND_DELAY_MS
-                : RESEND_DELAY_MS * Math.clamp(part.refusedAttempts(), 1, MOST_RESEND_DELAYS);
+                : RESEND_DELAY_MS << Math.clamp(part.refusedAttempts() - 1, 0, MOST_DOUBLINGS);
         var _ = timer.schedule(() -> enqueue(part), delayMs, MILLISECONDS);
     }
 

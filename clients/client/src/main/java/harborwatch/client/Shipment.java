@@ -2,11 +2,11 @@ package harborwatch.client;
 
 import harborwatch.client.Packet.Part;
 import harborwatch.model.ByteWriter;
-import harborwatch.model.ClosedAreas;
 import harborwatch.model.ObservationCodec;
 import harborwatch.model.ObservationFormat;
 import harborwatch.model.ObservationJson;
 import harborwatch.model.Observations;
+import harborwatch.model.Thinning;
 import harborwatch.model.Verdict;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
@@ -26,7 +26,6 @@ final class Shipment {
     private final List<Part> parts;
     private final int size;
     private boolean metOverload;
-    private int saved;
 
     Shipment(List<Part> parts) {
         this.parts = parts;
@@ -35,14 +34,6 @@ final class Shipment {
 
     int failedAttempts() {
         return parts.stream().mapToInt(Part::failedAttempts).max().orElse(0);
-    }
-
-    int size() {
-        return size;
-    }
-
-    int saved() {
-        return saved;
     }
 
     boolean metOverload() {
@@ -66,19 +57,39 @@ final class Shipment {
 
     /** Status 200. Like the methods below, it returns the parts to send again. */
     List<Part> onVerdicts(byte[] reply, long now) {
+        var details = filled(new String[size], "");
+        return settle(readVerdicts(reply, details), details, now);
+    }
+
+    /** A reply that came after the rows had been sent again. Those that it refuses are no longer in doubt for its sake. */
+    void onLateReply(int status, byte[] reply) {
+        if (status != 200 && status != 429) {
+            return;
+        }
+        Verdict[] verdicts =
+                status == 200 ? readVerdicts(reply, new String[size]) : filled(new Verdict[size], Verdict.OVERLOAD);
+        int line = 0;
+        for (Part part : parts) {
+            for (int i = 0; i < part.rows().size(); i++) {
+                if (verdicts[line++] != Verdict.SAVED) {
+                    part.packet().addDoubt(part.rows().getInt(i), -1);
+                }
+            }
+        }
+    }
+
+    private Verdict[] readVerdicts(byte[] reply, String[] details) {
         JsonNode json = JsonMapper.shared().readTree(reply);
         if (json.path("saved").asInt(-1) + json.path("refused").size() != size) {
             throw new IllegalStateException("the reply does not account for all " + size + " observations");
         }
-        saved = json.path("saved").asInt();
         var verdicts = filled(new Verdict[size], Verdict.SAVED);
-        var details = filled(new String[size], "");
         for (JsonNode refusal : json.path("refused")) {
             int row = refusal.path("line").asInt() - 1;
             verdicts[row] = Verdict.valueOf(refusal.path("reason").asString().toUpperCase(Locale.ROOT));
             details[row] = refusal.path("detail").asString("");
         }
-        return settle(verdicts, details, now);
+        return verdicts;
     }
 
     List<Part> onOverload(String detail, long now) {
@@ -88,11 +99,17 @@ final class Shipment {
     List<Part> onUnknownOutcome(String cause, long now) {
         var again = new ArrayList<Part>();
         for (Part part : parts) {
+            part.rows().forEach(row -> part.packet().addDoubt(row, 1));
             if (part.packet().isExpired(now)) {
                 part.rows().forEach(row -> part.packet().record(row, null, "the outcome is unknown: " + cause));
                 part.packet().settled(part.rows().size());
             } else {
-                again.add(new Part(part.packet(), part.rows(), part.failedAttempts() + 1, part.refusedAttempts()));
+                again.add(new Part(
+                        part.packet(),
+                        part.rows(),
+                        part.failedAttempts() + 1,
+                        part.refusedAttempts(),
+                        part.isDistress()));
             }
         }
         return again;
@@ -108,10 +125,10 @@ final class Shipment {
         int line = 0;
         for (Part part : parts) {
             Packet packet = part.packet();
-            boolean inDoubt = part.failedAttempts() > 0;
             var open = new IntArrayList();
             for (int i = 0; i < part.rows().size(); i++, line++) {
                 int row = part.rows().getInt(i);
+                boolean inDoubt = part.failedAttempts() > 0 && packet.isInDoubt(row);
                 metOverload |= verdicts[line] == Verdict.OVERLOAD;
                 boolean mayYetBeSaved = inDoubt && packet.mayYetBeSaved(row, verdicts[line], now);
                 if (mayYetBeSaved && !packet.isExpired(now)) {
@@ -124,7 +141,7 @@ final class Shipment {
             }
             packet.settled(part.rows().size() - open.size());
             if (!open.isEmpty()) {
-                again.add(new Part(packet, open, part.failedAttempts(), part.refusedAttempts() + 1));
+                again.add(new Part(packet, open, part.failedAttempts(), part.refusedAttempts() + 1, part.isDistress()));
             }
         }
         return again;
@@ -132,7 +149,7 @@ final class Shipment {
 
     private static HttpRequest post(HttpRequest.Builder request, String type, byte[] body, int length) {
         return request.header("Content-Type", type)
-                .header(ClosedAreas.HEADER, "?")
+                .header(Thinning.HEADER, "?")
                 .POST(HttpRequest.BodyPublishers.ofByteArray(body, 0, length))
                 .build();
     }

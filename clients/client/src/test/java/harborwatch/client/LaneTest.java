@@ -3,10 +3,8 @@ package harborwatch.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.client.Packet.Part;
-import harborwatch.model.ClosedAreas;
 import harborwatch.model.Observations;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -16,9 +14,9 @@ class LaneTest {
     @Test
     void keepsEverythingThroughAnOutageAndItsEnd() {
         fillAndShip(40);
-        lane.onRequestEnded(10_000, false, 700);
+        lane.onRequestEnded(false, 700);
         assertThat(lane.takeOverdue(20_000)).isEmpty();
-        lane.onRequestEnded(10_000, true, 20_000);
+        lane.onRequestEnded(true, 20_000);
         assertThat(lane.takeOverdue(20_900)).isEmpty();
     }
 
@@ -27,10 +25,10 @@ class LaneTest {
         fillAndShip(40);
         Part resend = part(1);
         lane.add(resend);
-        lane.onRequestEnded(10_000, true, 100);
+        lane.onRequestEnded(true, 100);
         Part recent = part(0);
         lane.add(recent);
-        lane.onRequestEnded(10_000, true, 1_000);
+        lane.onRequestEnded(true, 1_000);
 
         assertThat(lane.takeOverdue(1_200)).hasSize(8);
         assertThat(lane.takeRequest(1_200)).containsExactly(resend);
@@ -41,7 +39,7 @@ class LaneTest {
     void inOverloadWaitsLessButKeepsWhatIsInDoubt() {
         fillAndShip(40);
         lane.add(part(1));
-        lane.onRequestEnded(10_000, true, 2_500);
+        lane.onRequestEnded(true, 2_500);
         assertThat(lane.takeOverdue(2_800)).isEmpty();
 
         lane.onOverload(2_800);
@@ -54,7 +52,7 @@ class LaneTest {
         long longestGap = 0;
         long lastSent = 0;
         for (long now = 0; now < 3_000; now += 5) {
-            lane.add(new Part(new Packet(new Observations(), 0), IntArrayList.of(0), 0, 0));
+            lane.add(new Part(new Packet(new Observations(), 0), IntArrayList.of(0), 0, 0, false));
             lastSent = lane.takeRequest(now).isEmpty() ? lastSent : now;
             longestGap = Math.max(longestGap, now - lastSent);
         }
@@ -62,30 +60,15 @@ class LaneTest {
     }
 
     @Test
-    void hasLittleMoreUnderWayThanWasLatelySaved() {
-        IntStream.range(0, 40).forEach(i -> lane.add(part(0)));
-        assertThat(shipAll(0)).isEqualTo(4);
+    void distressGoesAheadOfAFullLaneAndIsNeverGivenUp() {
+        fillAndShip(40);
+        Part distress = part(0).withRows(IntArrayList.of(0), true);
+        lane.add(distress);
+        assertThat(lane.takeRequest(0)).containsExactly(distress);
 
-        lane.onRequestEnded(10_000, true, 100);
-        lane.onSaved(10_000, 100);
-        assertThat(shipAll(100)).isEqualTo(3);
-
-        lane.onOverload(200);
-        IntStream.range(0, 6).forEach(i -> lane.onRequestEnded(10_000, true, 200));
-        assertThat(shipAll(200)).isEqualTo(3);
-    }
-
-    @Test
-    void closedAreasLapseForGood() {
-        var closed = Map.of(0, ClosedAreas.fromBytes(new byte[] {1}));
-        lane.onClosedAreas(closed, 0);
-        lane.add(part(0));
-        assertThat(shipAll(1_500)).isOne();
-        assertThat(lane.closedAreas(1_500)).isEmpty();
-
-        lane.onClosedAreas(closed, 2_000);
-        assertThat(lane.closedAreas(4_000)).isEqualTo(closed);
-        assertThat(lane.closedAreas(5_000)).isEmpty();
+        lane.add(distress);
+        lane.onRequestEnded(true, 100);
+        assertThat(lane.takeOverdue(5_000)).hasSize(8).doesNotContain(distress);
     }
 
     private int shipAll(long now) {
@@ -93,12 +76,12 @@ class LaneTest {
     }
 
     private void fillAndShip(int parts) {
-        lane.onSaved(200_000, 0);
         IntStream.range(0, parts).forEach(i -> lane.add(part(0)));
         assertThat(shipAll(0)).isEqualTo(32);
     }
 
     private static Part part(int failedAttempts) {
-        return new Part(new Packet(new Observations(), 0), IntArrayList.wrap(new int[10_000]), failedAttempts, 0);
+        return new Part(
+                new Packet(new Observations(), 0), IntArrayList.wrap(new int[10_000]), failedAttempts, 0, false);
     }
 }

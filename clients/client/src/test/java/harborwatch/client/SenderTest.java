@@ -11,15 +11,16 @@ import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.CellMap;
 import harborwatch.model.Cells;
-import harborwatch.model.ClosedAreas;
 import harborwatch.model.ObservationCodec;
 import harborwatch.model.Observations;
+import harborwatch.model.Thinning;
 import harborwatch.model.Verdict;
+import it.unimi.dsi.fastutil.ints.Int2IntMaps;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.time.Instant;
 import java.util.Base64;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -197,6 +198,21 @@ class SenderTest {
     }
 
     @Test
+    void aNodeThatOnlyPausedEndsTheDoubtWithItsRefusal() {
+        var resent = new Semaphore(0);
+        first.on(PATH, exchange -> {
+            resent.acquireUninterruptibly();
+            reply(exchange, 429, "{}");
+        });
+        second.on(PATH, exchange -> {
+            resent.release();
+            reply(exchange, 429, "{}");
+        });
+
+        assertThat(sender.send(packet(1)).join().verdict(0)).isEqualTo(Verdict.OVERLOAD);
+    }
+
+    @Test
     void lateIsNotBelievedOnceTheClusterMayHaveForgottenTheSavedCopy() {
         bothNodes(exchange -> {
             now.addAndGet(29_000);
@@ -219,11 +235,9 @@ class SenderTest {
 
     @Test
     void rowsInAClosedAreaAreRefusedUnsentUntilThatLapses() {
-        var bits = new BitSet();
-        bits.set(ClosedAreas.bit(ClosedAreas.areaOf(Cells.leafAt(0, 10_000_000)), false));
+        var thinning = new Thinning(Int2IntMaps.EMPTY_MAP, IntSet.of(Thinning.areaOf(Cells.leafAt(0, 10_000_000))));
         bothNodes(exchange -> {
-            exchange.getResponseHeaders()
-                    .add(ClosedAreas.HEADER, ClosedAreas.toHeader(Map.of(0, new ClosedAreas(bits))));
+            exchange.getResponseHeaders().add(Thinning.HEADER, Thinning.toHeader(Map.of(0, thinning)));
             save(exchange);
         });
         assertThat(sender.send(packet(3)).join().saved()).isEqualTo(3);

@@ -7,13 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harborwatch.api.http.Limits;
 import harborwatch.api.http.Replies;
 import harborwatch.model.ByteWriter;
-import harborwatch.model.ClosedAreas;
 import harborwatch.model.Identity;
 import harborwatch.model.ObservationCodec;
 import harborwatch.model.ObservationFormat;
 import harborwatch.model.Observations;
+import harborwatch.model.Thinning;
 import harborwatch.model.Verdict;
 import harborwatch.stream.gateway.Outcome;
+import it.unimi.dsi.fastutil.ints.Int2IntMaps;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.http.HttpRequest;
@@ -109,8 +111,8 @@ class IngestTest {
                     (byte) random.nextInt();
             assertThat(postBinary(damaged).statusCode()).isIn(200, 400);
         }
-        whole[0] = 3;
-        assertThat(postBinary(whole).body()).contains("format version 3");
+        whole[0] = 99;
+        assertThat(postBinary(whole).body()).contains("format version 99");
     }
 
     @Test
@@ -132,7 +134,7 @@ class IngestTest {
         var held = new CompletableFuture<Outcome>();
         server.workers = batch -> held;
         HttpRequest.Builder request = server.post(PATH, ADMIN, line("r", 1).repeat(10_000));
-        var waiting = new CompletableFuture<?>[12];
+        var waiting = new CompletableFuture<?>[13];
         for (int i = 0; i < waiting.length; i++) {
             waiting[i] = server.sendAsync(request);
             server.submitted.take();
@@ -151,27 +153,48 @@ class IngestTest {
         assertThat(server.send(server.request("/metrics", ADMIN)).body())
                 .contains(
                         "harborwatch_ingest_in_flight_bytes 0.0",
-                        "harborwatch_observations_total{verdict=\"saved\"} 120000.0");
+                        "harborwatch_observations_total{verdict=\"saved\"} 130000.0");
     }
 
     @Test
-    void aSenderWithoutCreditIsRefusedBeforeItsBodyIsParsed() {
-        server.hasCredit = false;
-        assertThat(postBinary(new byte[] {99}).statusCode()).isEqualTo(429);
-        server.hasCredit = true;
-        assertThat(post(line("r", 1)).body()).startsWith("{\"saved\":1,");
+    void aNodeThatRefusesBodiesUnreadStillTakesDistressHoweverItIsSpelled() throws InterruptedException {
+        server.workers = batch -> batch.size() < 10
+                ? CompletableFuture.completedFuture(new Outcome(List.of()))
+                : new CompletableFuture<>();
+        for (int i = 0; i < 13; i++) {
+            var _ = server.sendAsync(server.post(PATH, ADMIN, line("r", 1).repeat(10_000)));
+            server.submitted.take();
+        }
+        assertThat(post(line("r", 1).replace("}", ",\"emergency\":null}")).statusCode())
+                .isEqualTo(429);
+        assertThat(postBinary(encode(batchOf(3))).statusCode()).isEqualTo(429);
+
+        for (String sign : List.of(
+                "\"identity\":\"mmsi:972000001\"",
+                "\"identity\":\"mmsi:\\u003970000001\"",
+                "\"emergency\" : \"squawk_7700\"")) {
+            String body = line("r", 1) + "\n" + line("r", 2).replace("}", "," + sign + "}") + line("r", 3);
+            JsonNode reply = Replies.JSON.readTree(post(body).body());
+            assertThat(reply.path("refused").findValuesAsString("line")).containsExactly("1", "4");
+            assertThat(reply.path("refused").findValuesAsString("reason")).containsOnly("overload");
+            assertThat(server.submitted.remove().seq[0]).isEqualTo(2);
+        }
+        Observations batch = batchOf(3);
+        batch.identity[1] = Identity.mmsi(974_000_001);
+        assertThat(postBinary(encode(batch)).body()).startsWith("{\"saved\":1,");
+        assertThat(server.submitted.remove().seq[0]).isEqualTo(1);
     }
 
     @Test
-    void closedAreasAreToldToThoseWhoAskEvenWithA429() {
-        var asking =
-                server.post("/v1/observations", TestServer.ADMIN, line("r", 1)).header(ClosedAreas.HEADER, "?");
-        assertThat(server.send(asking).headers().firstValue(ClosedAreas.HEADER)).isEmpty();
-        server.closedAreas = Map.of(3, ClosedAreas.fromBytes(new byte[] {1}));
-        assertThat(post(line("r", 1)).headers().firstValue(ClosedAreas.HEADER)).isEmpty();
-        assertThat(server.send(asking).headers().firstValue(ClosedAreas.HEADER)).hasValue("3:AQ==");
-        server.hasCredit = false;
-        assertThat(server.send(asking).headers().firstValue(ClosedAreas.HEADER)).hasValue("3:AQ==");
+    void thinningIsToldToThoseWhoAsk() {
+        var asking = server.post(PATH, ADMIN, line("r", 1)).header(Thinning.HEADER, "?");
+        assertThat(server.send(asking).headers().firstValue(Thinning.HEADER)).isEmpty();
+
+        var thinning = Map.of(3, new Thinning(Int2IntMaps.singleton(-8, 2), IntSet.of(77)));
+        server.workers = _ -> CompletableFuture.completedFuture(new Outcome(List.of(), thinning));
+        assertThat(post(line("r", 1)).headers().firstValue(Thinning.HEADER)).isEmpty();
+        assertThat(server.send(asking).headers().firstValue(Thinning.HEADER).map(Thinning::fromHeader))
+                .hasValue(thinning);
     }
 
     @Test

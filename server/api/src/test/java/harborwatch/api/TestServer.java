@@ -11,7 +11,6 @@ import harborwatch.api.ingest.IngestEndpoints;
 import harborwatch.api.monitoring.MonitoringEndpoints;
 import harborwatch.api.sensors.SensorLedger;
 import harborwatch.api.tokens.TokenEndpoints;
-import harborwatch.model.ClosedAreas;
 import harborwatch.model.Observations;
 import harborwatch.stream.gateway.Outcome;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -24,7 +23,6 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -34,11 +32,9 @@ import tools.jackson.databind.JsonNode;
 
 /** The real server on a free port, with workers that the test plays. */
 final class TestServer implements AutoCloseable {
-    public volatile boolean hasCredit = true;
-    public volatile Map<Integer, ClosedAreas> closedAreas = Map.of();
     static final String ADMIN = Tokens.mint();
     static final String OTHER_NODE = "http://127.0.0.1:9";
-    static final Limits ROOMY = Limits.forHeap(1L << 30);
+    static final Limits ROOMY = Limits.forNode(1L << 30, 4);
 
     final BlockingQueue<Observations> submitted = new LinkedBlockingQueue<>();
     final HttpClient http = HttpClient.newHttpClient();
@@ -56,19 +52,14 @@ final class TestServer implements AutoCloseable {
     TestServer(String host, Limits limits) throws IOException {
         var metrics = new PrometheusRegistry();
         var tokens = new Tokens(Tokens.hash(ADMIN), node, node);
-        IngestEndpoints.Workers recorded = (_, batch) -> {
+        IngestEndpoints.Workers recorded = (_, batch, _) -> {
             CompletableFuture<Outcome> outcome = workers.apply(batch);
             submitted.add(batch);
             return outcome;
         };
         List<Endpoints> endpoints = List.of(
                 new IngestEndpoints(
-                        recorded,
-                        _ -> hasCredit,
-                        _ -> closedAreas,
-                        new SensorLedger(limits.sensors(), InstantSource.system()),
-                        limits,
-                        metrics),
+                        recorded, new SensorLedger(limits.sensors(), InstantSource.system()), limits, metrics),
                 new TokenEndpoints(tokens, InstantSource.system()),
                 new MonitoringEndpoints(metrics, () -> Optional.of("no shard has a worker")),
                 routes -> routes.subscription(

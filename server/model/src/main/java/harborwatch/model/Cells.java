@@ -1,6 +1,9 @@
 package harborwatch.model;
 
+import com.google.common.geometry.S2Cell;
 import com.google.common.geometry.S2CellId;
+import com.google.common.geometry.S2LatLng;
+import java.util.stream.IntStream;
 
 /** S2 cells as plain ids. */
 public final class Cells {
@@ -23,6 +26,14 @@ public final class Cells {
     public static long parent(long cell, int level) {
         long lowestBit = S2CellId.lowestOnBitForLevel(level);
         return (cell & -lowestBit) | lowestBit;
+    }
+
+    /** The latitude and longitude of each of its four corners, anticlockwise. */
+    public static int[] cornersE7(long cell) {
+        return IntStream.range(0, 4)
+                .mapToObj(corner -> new S2LatLng(new S2Cell(new S2CellId(cell)).getVertex(corner)))
+                .flatMapToInt(at -> IntStream.of(Degrees.toE7(at.latDegrees()), Degrees.toE7(at.lngDegrees())))
+                .toArray();
     }
 
     public static boolean contains(long cell, long leaf) {

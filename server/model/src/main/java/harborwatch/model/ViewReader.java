@@ -14,6 +14,7 @@ public final class ViewReader {
     private static final int TILE_SIZE_BITS = 19;
     private static final int GONE = 3;
     private static final int UNCONFIRMED_TILE = 4;
+    private static final int OVERLOAD = 5;
 
     /** A track on the screen. It changes in place as frames are read. */
     public static final class Track {
@@ -42,9 +43,15 @@ public final class ViewReader {
 
     private final Long2ObjectOpenHashMap<Track> tracks = new Long2ObjectOpenHashMap<>();
     private final Map<Tile, List<Track>> slots = new HashMap<>();
+    private List<int[]> strainedAreas = List.of();
 
     public Collection<Track> tracks() {
         return tracks.values();
+    }
+
+    /** Each is 1 if it is thinned or 2 if it is closed, and four corners of latitude, longitude. */
+    public List<int[]> strainedAreas() {
+        return strainedAreas;
     }
 
     public boolean has(long id) {
@@ -60,23 +67,31 @@ public final class ViewReader {
             frame.staleShards().add(in.getVarintAsInt());
             in.getLong();
         }
-        for (int left = in.getCount(); left > 0; left--) {
-            int[] area = new int[9];
-            for (int i = 0; i < area.length; i++) {
-                area[i] = i == 0 ? in.getVarintAsInt() : in.getInt();
-            }
-            frame.staleAreas().add(area);
-        }
+        frame.staleAreas().addAll(readAreas(in));
         while (in.remaining() > 0) {
             int section = in.getByte();
             if (section == GONE) {
                 tracks.remove(in.getLong());
                 in.take(in.getByte() == 2 ? Long.BYTES : 0);
+            } else if (section == OVERLOAD) {
+                strainedAreas = readAreas(in);
             } else {
                 readTile(in, new Tile(section, (int) in.getSignedVarint(), (int) in.getSignedVarint()), now, onChange);
             }
         }
         return frame;
+    }
+
+    private static List<int[]> readAreas(ByteReader in) {
+        var areas = new ArrayList<int[]>();
+        for (int left = in.getCount(); left > 0; left--) {
+            int[] area = new int[9];
+            for (int i = 0; i < area.length; i++) {
+                area[i] = i == 0 ? in.getVarintAsInt() : in.getInt();
+            }
+            areas.add(area);
+        }
+        return areas;
     }
 
     private void readTile(ByteReader in, Tile tile, long now, Consumer<Track> onChange) {

@@ -45,7 +45,7 @@ import java.util.stream.Stream;
 final class HttpFront implements AutoCloseable {
     private final Vertx vertx = Vertx.vertx(new VertxOptions().setPreferNativeTransport(true));
     private final PrometheusRegistry metrics;
-    private final Limits limits = Limits.forHeap(Runtime.getRuntime().maxMemory());
+    private final Limits limits;
     private final NodeConfig config;
     private final ClusterView cluster;
     private final Tokens tokens;
@@ -61,6 +61,8 @@ final class HttpFront implements AutoCloseable {
             WarmUp warmUp)
             throws IOException {
         this.metrics = metrics;
+        Runtime runtime = Runtime.getRuntime();
+        limits = Limits.forNode(runtime.maxMemory(), (double) runtime.availableProcessors() / config.nodesOnThisHost());
         this.config = config;
         this.cluster = cluster;
         tokens = new Tokens(config.adminTokenSha256(), cluster.controller(), contact);
@@ -74,13 +76,7 @@ final class HttpFront implements AutoCloseable {
                 metrics);
         NodeConfig.Chart chart = config.chart();
         endpoints = List.of(
-                new IngestEndpoints(
-                        data.router()::submit,
-                        data.router()::hasCredit,
-                        data.router()::closedAreas,
-                        ledger,
-                        limits,
-                        metrics),
+                new IngestEndpoints(data.router()::submit, ledger, limits, metrics),
                 new PictureEndpoints(data.picture()),
                 new SearchEndpoint(data.picture(), data.history()::tracksOf, data.names()),
                 new StorageEndpoint(cluster.self(), config.data(), data.history(), cluster.controller(), metrics),

@@ -63,6 +63,11 @@ public final class Picture implements CommitListener {
         viewFeeds.loop().postNews(() -> viewFeeds.onLocalCommit(commit));
     }
 
+    /** For how long the oldest commit has been waiting to be encoded for update streams. No reader's pace counts. */
+    public long publishingLagMs() {
+        return updateFeeds.loop().lagMs();
+    }
+
     /** Lets time pass. Commits are sent on as they come, without waiting for this. */
     public void poll() {
         updateFeeds.loop().post(() -> {});

@@ -2,6 +2,7 @@ package harborwatch.picture;
 
 import harborwatch.model.CellMap;
 import harborwatch.model.Name;
+import harborwatch.model.StrainedAreas;
 import harborwatch.picture.port.LocalShards;
 import harborwatch.picture.port.PictureContext;
 import harborwatch.stream.cluster.Directory;
@@ -35,6 +36,7 @@ final class FakeCluster implements Directory {
 
     final World world;
     final Map<Long, Name> names = new HashMap<>();
+    StrainedAreas strainedInShard0 = StrainedAreas.NONE;
     long nowMs = 1_800_000_000_000L;
 
     private final List<Node> nodes = new ArrayList<>();
@@ -99,6 +101,11 @@ final class FakeCluster implements Directory {
     @Override
     public Leader leader(int shard) {
         return new Leader(1 + shard % HOSTS.size(), 1);
+    }
+
+    @Override
+    public StrainedAreas strainedAreas(int shard) {
+        return shard == 0 ? strainedInShard0 : StrainedAreas.NONE;
     }
 
     private void after(long ms, Runnable action) {

@@ -8,6 +8,7 @@ import harborwatch.model.ViewReader;
 import harborwatch.picture.view.Layer;
 import harborwatch.picture.view.ViewQuery;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,7 @@ final class Screen {
 
     ViewReader.Frame frame = new ViewReader.Frame(false, 0, List.of(), List.of());
     long bytes;
+    int framesWithTracks;
 
     private final ViewQuery query;
     private final Map<Long, Long> fromJson = new HashMap<>();
@@ -60,7 +62,10 @@ final class Screen {
     private void readBinary(byte[] written) {
         bytes += written.length;
         assertThat(Integer.reverseBytes(ByteBuffer.wrap(written).getInt())).isEqualTo(written.length - 4);
-        frame = binary.read(ByteBuffer.wrap(written, 4, written.length - 4), track -> note(track.id, track.version));
+        var changed = new ArrayList<ViewReader.Track>();
+        frame = binary.read(ByteBuffer.wrap(written, 4, written.length - 4), changed::add);
+        changed.forEach(track -> note(track.id, track.version));
+        framesWithTracks += changed.isEmpty() ? 0 : 1;
     }
 
     private void readJson(byte[] written) {

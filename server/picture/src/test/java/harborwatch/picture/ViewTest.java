@@ -1,12 +1,16 @@
 package harborwatch.picture;
 
 import static harborwatch.picture.World.LAT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import harborwatch.model.Bbox;
+import harborwatch.model.Cells;
 import harborwatch.model.Identity;
 import harborwatch.model.Name;
+import harborwatch.model.StrainedAreas;
+import harborwatch.model.Thinning;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackTable;
 import harborwatch.model.ViewReader;
@@ -18,6 +22,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.LongStream;
 import org.assertj.core.data.Percentage;
 import org.junit.jupiter.api.Test;
@@ -209,11 +214,43 @@ class ViewTest {
         var screen = new Screen(cluster.node(1), EVERYTHING);
         cluster.run(1_000);
         long before = screen.bytes;
-        int framesBefore = screen.connection.writes;
+        int framesBefore = screen.framesWithTracks;
         cluster.run(2_000);
 
         assertThat(screen.shown()).hasSize(12_000);
-        assertThat(screen.connection.writes - framesBefore).isBetween(8, 16);
+        assertThat(screen.framesWithTracks - framesBefore).isEqualTo(8);
         assertThat((screen.bytes - before) / 8.0 / 12_000).isBetween(10.0, 17.0);
+    }
+
+    @Test
+    void viewsSayWhereTheirBoxIsThinnedOrClosedAndWhenThatEnds() {
+        Bbox box = Bbox.ofDegrees(20, 38, 25, 41);
+        var asking = new Screen(cluster.node(1), new ViewQuery(box, Set.of(Layer.LIVE), true, true));
+        var older = new Screen(cluster.node(1), new ViewQuery(box, false, true));
+        var json = new StringBuilder();
+        cluster.node(1)
+                .picture
+                .subscribe(
+                        new ViewQuery(box, false, false),
+                        new FakeSubscriber(bytes -> json.append(new String(bytes, UTF_8))));
+        IntFunction<Integer> areaAt = lon -> Thinning.areaOf(Cells.leafAt(390_000_000, lon * 10_000_000));
+        cluster.strainedInShard0 =
+                new StrainedAreas(List.of(areaAt.apply(21), areaAt.apply(60)), List.of(areaAt.apply(23)));
+        cluster.run(2_500);
+
+        assertThat(asking.binary.strainedAreas())
+                .map(area -> List.of(area[0], Math.round(area[2] / 1e7f)))
+                .containsExactly(List.of(1, 21), List.of(2, 23));
+        assertThat(older.binary.strainedAreas()).isEmpty();
+        String corners = "\"corners\":\\[(\\[2[0-9.]+,3[0-9.]+],?){4}]}";
+        assertThat(json)
+                .containsOnlyOnce("overload")
+                .containsPattern("\"overload\":\\[\\{\"state\":\"thinned\"," + corners + ",\\{\"state\":\"closed\","
+                        + corners + "]}\n");
+
+        cluster.strainedInShard0 = StrainedAreas.NONE;
+        cluster.run(1_500);
+        assertThat(asking.binary.strainedAreas()).isEmpty();
+        assertThat(json).containsOnlyOnce("\"overload\":[]}");
     }
 }

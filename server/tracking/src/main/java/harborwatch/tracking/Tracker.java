@@ -148,6 +148,11 @@ public final class Tracker implements Tracking {
     }
 
     @Override
+    public void noteOverload() {
+        sensors.doubtRhythms();
+    }
+
+    @Override
     public List<SensorEstimate> sensorEstimates() {
         return sensors.estimates();
     }

@@ -32,5 +32,8 @@ public interface Tracking {
     /** Does the upkeep that is due, and ends the step. */
     Step finishStep(long nowMs);
 
+    /** More reports are coming than can be taken, so parts of each sensor's time are being skipped. */
+    default void noteOverload() {}
+
     List<SensorEstimate> sensorEstimates();
 }

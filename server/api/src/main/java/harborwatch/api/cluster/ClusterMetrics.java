@@ -23,6 +23,8 @@ public final class ClusterMetrics {
         shards.add("epoch", "Rises with each new worker.", ClusterStatus.Shard::epoch);
         shards.add("tracks", "Live tracks.", ClusterStatus.Shard::tracks);
         shards.add("load", "Observations offered in the last second.", ClusterStatus.Shard::load);
+        shards.add("thinned_areas", "Areas where overload makes it skip scans.", ClusterStatus.Shard::thinnedAreas);
+        shards.add("closed_areas", "Areas whose plots it refuses for overload.", ClusterStatus.Shard::closedAreas);
         shards.add("lag_seconds", "The longest wait for a commit in the last second.", shard -> shard.lagMs() / 1e3);
         shards.add("replicas_missing", "Replicas on nodes that are down.", shard -> (double)
                 shard.replicas().stream().filter(node -> !cluster.isUp(node)).count());

@@ -51,6 +51,8 @@ public record ClusterStatus(int node, List<Node> nodes, List<Shard> shards, Cont
             int tracks,
             long lagMs,
             int load,
+            int thinnedAreas,
+            int closedAreas,
             List<Integer> replicas,
             @Nullable List<Integer> movingTo) {}
 
@@ -143,6 +145,8 @@ public record ClusterStatus(int node, List<Node> nodes, List<Shard> shards, Cont
                 report.tracks(),
                 report.lagMs(),
                 report.load(),
+                report.strained().thinned().size(),
+                report.strained().closed().size(),
                 sorted(placement.replicas()),
                 movingTo(placement));
     }

@@ -11,7 +11,14 @@ public record Limits(int connections, int subscriptions, int sensors, long inFli
     public static final int MAX_OBSERVATION_BODY_BYTES = 16 << 20;
     public static final int MAX_OTHER_BODY_BYTES = 64 << 10;
 
-    public static Limits forHeap(long heapBytes) {
-        return new Limits(10_000, 4_000, 100_000, Math.min(512 << 20, heapBytes / 6));
+    /** Over a second of a core's work. More could not be published in time, and would make collections long. */
+    private static final long IN_FLIGHT_BYTES_A_CORE = 48 << 20;
+
+    public static Limits forNode(long heapBytes, double cores) {
+        return new Limits(
+                10_000,
+                4_000,
+                100_000,
+                Math.min(Math.round(IN_FLIGHT_BYTES_A_CORE * Math.max(cores, 0.67)), heapBytes / 6));
     }
 }

@@ -1,36 +1,40 @@
 package harborwatch.api.ingest;
 
 import harborwatch.model.ByteReader;
+import harborwatch.model.DistressLane;
 import harborwatch.model.FormatException;
 import harborwatch.model.ObservationCodec;
 import harborwatch.model.ObservationRules;
 import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
-import io.vertx.core.buffer.Buffer;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** One batch of {@link ObservationCodec}. Its rows count as lines. */
 final class BinaryBody implements Body {
-    private final MemoryBudget.Claim memory;
-    private final List<Buffer> pieces = new ArrayList<>();
-    private int length;
+    private final ByteBuffer bytes;
 
-    BinaryBody(MemoryBudget.Claim memory) {
-        this.memory = memory;
+    BinaryBody(byte[] bytes) {
+        this.bytes = ByteBuffer.wrap(bytes);
     }
 
     @Override
-    public void add(Buffer piece) {
-        pieces.add(piece);
-        length += piece.length();
+    public Submission read() {
+        return check(decode());
     }
 
     @Override
-    public Submission finish() {
-        Observations batch = decode(joined());
+    public @Nullable Submission readDistress() {
+        Observations batch = decode();
+        return IntStream.range(0, batch.size()).anyMatch(row -> DistressLane.isDistress(batch, row))
+                ? check(batch)
+                : null;
+    }
+
+    private static Submission check(Observations batch) {
         int[] lines = new int[batch.size()];
         for (int row = 0; row < lines.length; row++) {
             lines[row] = row + 1;
@@ -48,24 +52,11 @@ final class BinaryBody implements Body {
         return submission;
     }
 
-    private ByteBuffer joined() {
-        byte[] bytes = new byte[length];
-        int filled = 0;
-        for (Buffer piece : pieces) {
-            piece.getBytes(bytes, filled);
-            filled += piece.length();
-        }
-        pieces.clear();
-        return ByteBuffer.wrap(bytes);
-    }
-
-    private Observations decode(ByteBuffer bytes) {
+    private Observations decode() {
         // The count follows the format version, and is checked before any memory is spent on it.
         var head = new ByteReader(bytes);
         head.getByte();
-        int rows = head.getCount();
-        Body.checkCount(rows);
-        memory.add((long) rows * BYTES_PER_LINE);
+        Body.checkCount(head.getCount());
         var in = new ByteReader(bytes);
         Observations batch = ObservationCodec.read(in);
         if (in.remaining() > 0) {

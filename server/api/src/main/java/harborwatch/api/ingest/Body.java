@@ -2,16 +2,15 @@ package harborwatch.api.ingest;
 
 import harborwatch.api.http.ApiException;
 import harborwatch.model.ObservationFormat;
-import io.vertx.core.buffer.Buffer;
+import org.jspecify.annotations.Nullable;
 
-/** Turns a request's bytes, as they come, into valid observations and refused lines. */
+/** Turns a request's bytes into valid observations and refused lines. */
 sealed interface Body permits BinaryBody, JsonBody {
-    /** The memory of a row in a batch that grows by doubling, with its copy on the way to a worker. */
-    int BYTES_PER_LINE = 256;
+    Submission read();
 
-    void add(Buffer piece);
-
-    Submission finish();
+    /** For a body that there is no time to read. Null if it has no distress; else other lines may be refused unread. */
+    @Nullable
+    Submission readDistress();
 
     static void checkCount(long observations) {
         if (observations > ObservationFormat.MAX_PER_REQUEST) {

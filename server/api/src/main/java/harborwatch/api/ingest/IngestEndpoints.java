@@ -1,53 +1,68 @@
 package harborwatch.api.ingest;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import harborwatch.api.access.Access;
 import harborwatch.api.access.Grant;
+import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Limits;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.api.sensors.SensorLedger;
-import harborwatch.model.ClosedAreas;
+import harborwatch.model.DistressLane;
 import harborwatch.model.Observations;
+import harborwatch.model.Thinning;
 import harborwatch.model.Verdict;
 import harborwatch.stream.gateway.Outcome;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.ext.web.RoutingContext;
+import java.time.Duration;
 import java.util.List;
-import java.util.Map;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
-import java.util.function.IntPredicate;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** {@code POST /v1/observations}: read and check the lines, hand them to their workers, account for each. */
 public final class IngestEndpoints implements Endpoints {
     private static final String PATH = "/v1/observations";
 
+    /** The memory of a row in a batch that grows by doubling, with its copy on the way to a worker. */
+    private static final int BYTES_PER_ROW = 256;
+
+    private static final Executor READERS = Executors.newFixedThreadPool(
+            Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4),
+            Thread.ofPlatform().name("ingest-", 0).daemon().factory());
+
     private final Workers workers;
-    private final IntPredicate hasCredit;
-    private final IntFunction<Map<Integer, ClosedAreas>> closedAreas;
     private final SensorLedger sensors;
     private final MemoryBudget budget;
     private final IngestMetrics metrics;
+    private final ReadingQueue unread = new ReadingQueue(READERS, IngestEndpoints::monotonicMs);
+    private final LoadingCache<Integer, DistressLane> distressBySender = CacheBuilder.newBuilder()
+            .expireAfterAccess(Duration.ofSeconds(2))
+            .build(CacheLoader.from(DistressLane::new));
+    /** How long an event loop's last turn took, which is how long a request may have lain in its socket. */
+    private volatile long turnMs;
 
     /** See {@link harborwatch.stream.gateway.Router#submit}. */
     public interface Workers {
-        CompletableFuture<Outcome> submit(int sender, Observations batch);
+        CompletableFuture<Outcome> submit(int sender, Observations batch, long waitedMs);
     }
 
-    public IngestEndpoints(
-            Workers workers,
-            IntPredicate hasCredit,
-            IntFunction<Map<Integer, ClosedAreas>> closedAreas,
-            SensorLedger sensors,
-            Limits limits,
-            PrometheusRegistry registry) {
+    /** A request's lines, on their way to the workers. */
+    private record Submitted(Submission submission, CompletableFuture<Outcome> outcome, long arrivedAtMs) {}
+
+    public IngestEndpoints(Workers workers, SensorLedger sensors, Limits limits, PrometheusRegistry registry) {
         this.workers = workers;
-        this.hasCredit = hasCredit;
-        this.closedAreas = closedAreas;
         this.sensors = sensors;
-        budget = new MemoryBudget(limits.inFlightBytes());
+        budget = new MemoryBudget(limits.inFlightBytes(), limits.connections() / 2);
         metrics = new IngestMetrics(registry, budget);
     }
 
@@ -59,34 +74,71 @@ public final class IngestEndpoints implements Endpoints {
 
     private void post(RoutingContext request) {
         int sender = Senders.idOf(request);
-        MemoryBudget.Claim memory = budget.claim();
-        Future.fromCompletionStage(Upload.receive(request, memory, () -> hasCredit.test(sender)))
-                .compose(submission -> save(request, sender, submission))
-                .andThen(_ -> tellClosedAreas(request, sender))
-                .compose(submission -> Replies.send(request, "application/json", submission.toReply()))
-                .andThen(sent -> memory.release())
+        MemoryBudget.Claim memory = budget.claim(sender);
+        Context eventLoop = request.vertx().getOrCreateContext();
+        long headAtMs = monotonicMs();
+        eventLoop.runOnContext(_ -> turnMs = monotonicMs() - headAtMs);
+        Upload.receive(request, memory)
+                .compose(body -> Future.fromCompletionStage(admit(request, sender, body, memory), eventLoop))
+                .compose(submitted -> {
+                    request.addEndHandler(_ -> submitted.outcome().cancel(false));
+                    return Future.fromCompletionStage(submitted.outcome(), eventLoop)
+                            .compose(outcome -> reply(request, submitted, outcome));
+                })
+                .andThen(_ -> memory.release())
                 .onFailure(request::fail);
     }
 
-    private void tellClosedAreas(RoutingContext request, int sender) {
-        if (request.request().headers().contains(ClosedAreas.HEADER)) {
-            Map<Integer, ClosedAreas> closed = closedAreas.apply(sender);
-            if (!closed.isEmpty()) {
-                request.response().putHeader(ClosedAreas.HEADER, ClosedAreas.toHeader(closed));
+    /** The time that an upload takes is its sender's, and does not count as waiting. */
+    private CompletableFuture<Submitted> admit(
+            RoutingContext request, int sender, Body body, MemoryBudget.Claim memory) {
+        Grant caller = Routes.caller(request);
+        long arrivedAtMs = monotonicMs() - turnMs;
+        var reading = new CompletableFuture<Supplier<Submission>>();
+        CompletableFuture<Submitted> submitted = reading.thenApply(lines -> {
+            if (request.response().closed()) {
+                throw new CancellationException("the sender has gone");
+            }
+            Submission submission = lines.get();
+            memory.add((long) submission.batch().size() * BYTES_PER_ROW);
+            screenSensors(submission, caller);
+            return new Submitted(
+                    submission, workers.submit(sender, submission.batch(), monotonicMs() - arrivedAtMs), arrivedAtMs);
+        });
+        Runnable refuse = () -> reading.complete(() -> onlyDistress(sender, body));
+        if (memory.isOverBudget()) {
+            refuse.run();
+        } else {
+            unread.add(sender, () -> reading.complete(body::read), refuse);
+        }
+        return submitted;
+    }
+
+    private Submission onlyDistress(int sender, Body body) {
+        Submission submission = body.readDistress();
+        if (submission != null) {
+            DistressLane lane = distressBySender.getUnchecked(sender);
+            long nowMs = monotonicMs();
+            synchronized (lane) {
+                submission.keepOnly(row -> lane.passes(submission.batch(), row, nowMs));
             }
         }
+        if (submission == null || submission.saved() == 0) {
+            throw new ApiException(429, "this node is receiving more than it can publish in time");
+        }
+        return submission;
     }
 
-    private Future<Submission> save(RoutingContext request, int sender, Submission submission) {
-        long start = System.nanoTime();
-        screenSensors(submission, Routes.caller(request));
-        return Future.fromCompletionStage(
-                        workers.submit(sender, submission.batch()),
-                        request.vertx().getOrCreateContext())
-                .map(outcome -> account(submission, outcome, System.nanoTime() - start));
+    private Future<Void> reply(RoutingContext request, Submitted submitted, Outcome outcome) {
+        account(submitted.submission(), outcome);
+        metrics.onAnswered(submitted.submission(), monotonicMs() - submitted.arrivedAtMs());
+        if (!outcome.thinningByShard().isEmpty() && request.request().headers().contains(Thinning.HEADER)) {
+            request.response().putHeader(Thinning.HEADER, Thinning.toHeader(outcome.thinningByShard()));
+        }
+        return Replies.send(request, "application/json", submitted.submission().toReply());
     }
 
-    private Submission account(Submission submission, Outcome outcome, long tookNanos) {
+    private void account(Submission submission, Outcome outcome) {
         long[] times = submission.batch().time;
         List<Outcome.Refusal> refusals = outcome.refusals();
         int end = 0;
@@ -102,8 +154,6 @@ public final class IngestEndpoints implements Endpoints {
                 .refusals()
                 .forEach(refusal ->
                         sensors.onRefused(refusal.sensor(), refusal.lines(), refusal.reason(), refusal.detail()));
-        metrics.onAnswered(submission, tookNanos);
-        return submission;
     }
 
     private void screenSensors(Submission submission, Grant caller) {
@@ -124,6 +174,10 @@ public final class IngestEndpoints implements Endpoints {
             }
         }
         submission.dropRefused();
+    }
+
+    private static long monotonicMs() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 
     private static boolean areShedTogether(Outcome.Refusal one, Outcome.Refusal next) {

@@ -43,12 +43,12 @@ final class IngestMetrics {
                 .register(registry);
     }
 
-    void onAnswered(Submission submission, long saveNanos) {
+    void onAnswered(Submission submission, long saveMs) {
         byVerdict.get(Verdict.SAVED.ordinal()).inc(submission.saved());
         submission
                 .refusals()
                 .forEach(refusal -> byVerdict.get(refusal.reason().ordinal()).inc(refusal.lines()));
-        saveSeconds.observe(saveNanos / 1e9);
+        saveSeconds.observe(saveMs / 1e3);
     }
 
     void onStatus(int status) {

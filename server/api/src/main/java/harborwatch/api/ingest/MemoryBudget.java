@@ -1,37 +1,62 @@
 package harborwatch.api.ingest;
 
+import com.google.common.util.concurrent.AtomicLongMap;
 import harborwatch.api.http.ApiException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Bounds the memory of all requests whose observations have not been answered. Thread-safe. */
+/**
+ * Bounds the number and the memory of requests whose observations have not been answered. Past either limit only distress
+ * is taken, for which bodies must still be received. Thread-safe.
+ */
 final class MemoryBudget {
-    /** What one request holds. For one thread. */
+    /** What one request holds. For one thread at a time. */
     final class Claim {
+        private final int sender;
         private long bytes;
 
-        /** Refuses the request if the budget is spent. */
+        private Claim(int sender) {
+            this.sender = sender;
+        }
+
+        /** A sender that holds little is not kept out by one that holds much. */
+        boolean isOverBudget() {
+            return requests.get() > mostRequests
+                    || (used.get() > mostBytes && usedBySender.get(sender) > used.get() / 8)
+                    || used.get() > 1.5 * mostBytes;
+        }
+
+        /** Refuses the request if even the room for finding distress is spent. */
         void add(long more) {
             bytes += more;
-            if (used.addAndGet(more) > limit) {
+            var _ = usedBySender.addAndGet(sender, more);
+            if (used.addAndGet(more) > 2 * mostBytes) {
                 throw new ApiException(429, "this node holds all the unanswered observations that it can");
             }
         }
 
         void release() {
             used.addAndGet(-bytes);
-            bytes = 0;
+            var _ = usedBySender.addAndGet(sender, -bytes);
+            usedBySender.removeIfZero(sender);
+            requests.decrementAndGet();
         }
     }
 
-    private final long limit;
+    private final long mostBytes;
+    private final int mostRequests;
     private final AtomicLong used = new AtomicLong();
+    private final AtomicLongMap<Integer> usedBySender = AtomicLongMap.create();
+    private final AtomicInteger requests = new AtomicInteger();
 
-    MemoryBudget(long limit) {
-        this.limit = limit;
+    MemoryBudget(long mostBytes, int mostRequests) {
+        this.mostBytes = mostBytes;
+        this.mostRequests = mostRequests;
     }
 
-    Claim claim() {
-        return new Claim();
+    Claim claim(int sender) {
+        requests.incrementAndGet();
+        return new Claim(sender);
     }
 
     long used() {

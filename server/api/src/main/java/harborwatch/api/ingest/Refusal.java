@@ -7,6 +7,9 @@ import harborwatch.model.Verdict;
  * is no time to treat each apart. {@code sensor} is empty if the lines name none.
  */
 record Refusal(int firstLine, int lines, String sensor, Verdict reason, String detail) {
+    /** Short, since it may be on every line. */
+    static final String NO_TIME = "no time for it";
+
     /** A time below this, in 1973, was most likely meant as seconds. */
     private static final long LEAST_PLAUSIBLE_TIME = 100_000_000_000L;
 
@@ -17,7 +20,7 @@ record Refusal(int firstLine, int lines, String sensor, Verdict reason, String d
                 seconds(logTime - time) + " s old; the limit is " + Verdict.LATE_AFTER_MS / 1000 + " s"
                         + (time < LEAST_PLAUSIBLE_TIME ? ", and time counts milliseconds, not seconds" : "");
             case FUTURE -> seconds(time - logTime) + " s ahead; the limit is " + Verdict.FUTURE_AFTER_MS / 1000 + " s";
-            case OVERLOAD -> "the worker for this area could not publish it in time";
+            case OVERLOAD -> NO_TIME;
             case INVALID -> "the tracker failed on this report, or lately on two from its sensor; see the node's log";
             case REUSED -> "this sensor has used that seq for a different report; send this one under a new seq";
             case SAVED, FORBIDDEN, MUTED -> "refused by the worker for this area";

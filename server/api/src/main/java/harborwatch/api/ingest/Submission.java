@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /** One request's lines. Each is either a row of the batch, or refused. */
 final class Submission {
@@ -53,6 +54,18 @@ final class Submission {
             } while (end < to && followsOn(end));
             refusals.add(new Refusal(lineOfRow.getInt(start), end - start, batch.sensor[start], reason, detail));
         }
+    }
+
+    /** Refuses the other rows for overload. */
+    void keepOnly(IntPredicate isKept) {
+        int from = 0;
+        for (int row = 0; row <= batch.size(); row++) {
+            if (row == batch.size() || isKept.test(row)) {
+                refuse(from, row, Verdict.OVERLOAD, Refusal.NO_TIME);
+                from = row + 1;
+            }
+        }
+        dropRefused();
     }
 
     void dropRefused() {

@@ -3,93 +3,87 @@ package harborwatch.api.ingest;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Limits;
 import harborwatch.model.ObservationFormat;
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.RoutingContext;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Receives one request's body within the limits. After a refusal the rest is read and thrown away: closing the
- * connection instead could destroy the reply before the sender has read it.
+ * Receives one request's body within the limits, and does not look into it. After a refusal the rest is read and thrown away:
+ * closing the connection instead could destroy the reply before the sender has read it.
  */
 final class Upload {
     private static final long DEADLINE_S = 30;
-    /** The request's own objects. */
-    private static final int FIXED_BYTES = 4 << 10;
 
     private final MemoryBudget.Claim memory;
-    private final BooleanSupplier hasCredit;
-    private final CompletableFuture<Submission> result = new CompletableFuture<>();
-    private @Nullable Body body;
-    private long received;
+    private final boolean isBinary;
+    private final Promise<Body> result = Promise.promise();
+    private final List<Buffer> pieces = new ArrayList<>();
+    private int received;
 
-    private Upload(MemoryBudget.Claim memory, BooleanSupplier hasCredit, Body body) {
-        this.hasCredit = hasCredit;
+    private Upload(MemoryBudget.Claim memory, boolean isBinary) {
         this.memory = memory;
-        this.body = body;
+        this.isBinary = isBinary;
     }
 
     /** Completes on the request's event loop. */
-    static CompletableFuture<Submission> receive(
-            RoutingContext context, MemoryBudget.Claim memory, BooleanSupplier hasCredit) {
+    static Future<Body> receive(RoutingContext context, MemoryBudget.Claim memory) {
         HttpServerRequest request = context.request();
-        boolean binary = header(request, HttpHeaders.CONTENT_TYPE, "").startsWith(ObservationFormat.BINARY_TYPE);
-        var upload = new Upload(memory, hasCredit, binary ? new BinaryBody(memory) : new JsonBody(memory));
-        request.handler(upload::onPiece).endHandler(end -> upload.onEnd());
-        request.exceptionHandler(failure -> upload.refuse(new ApiException(400, "the body was cut short")));
-        upload.onHead(request);
+        var upload = new Upload(
+                memory, header(request, HttpHeaders.CONTENT_TYPE, "").startsWith(ObservationFormat.BINARY_TYPE));
+        request.handler(piece -> upload.attempt(() -> upload.onPiece(piece)));
+        request.endHandler(_ -> upload.attempt(upload::onEnd));
+        request.exceptionHandler(_ -> upload.refuse(new ApiException(400, "the body was cut short")));
+        upload.attempt(() -> onHead(request));
         // Most bodies come with their head, and are spared the timer.
         context.vertx().runOnContext(_ -> upload.setDeadline(context.vertx()));
-        return upload.result;
+        return upload.result.future();
     }
 
     private void setDeadline(Vertx vertx) {
-        if (!result.isDone()) {
+        if (!result.future().isComplete()) {
             long timer = vertx.setTimer(
                     DEADLINE_S * 1000,
                     _ -> refuse(new ApiException(408, "the body took over " + DEADLINE_S + " s to come")));
-            var _ = result.whenComplete((_, _) -> vertx.cancelTimer(timer));
+            result.future().onComplete(_ -> vertx.cancelTimer(timer));
         }
     }
 
-    private void onHead(HttpServerRequest request) {
-        try {
-            if (!header(request, HttpHeaders.CONTENT_ENCODING, "identity").equalsIgnoreCase("identity")) {
-                throw new ApiException(415, "send the body without compression");
-            }
-            checkLength(Long.parseLong(header(request, HttpHeaders.CONTENT_LENGTH, "0")));
-            checkCredit();
-            memory.add(FIXED_BYTES);
-        } catch (RuntimeException e) {
-            refuse(e);
+    private static void onHead(HttpServerRequest request) {
+        if (!header(request, HttpHeaders.CONTENT_ENCODING, "identity").equalsIgnoreCase("identity")) {
+            throw new ApiException(415, "send the body without compression");
         }
+        checkLength(Long.parseLong(header(request, HttpHeaders.CONTENT_LENGTH, "0")));
     }
 
     private void onPiece(Buffer piece) {
-        try {
-            if (body != null) {
-                received += piece.length();
-                checkLength(received);
-                memory.add(piece.length());
-                body.add(piece);
-            }
-        } catch (RuntimeException e) {
-            refuse(e);
-        }
+        received += piece.length();
+        checkLength(received);
+        memory.add(piece.length());
+        pieces.add(piece);
     }
 
     private void onEnd() {
+        byte[] bytes = new byte[received];
+        int filled = 0;
+        for (Buffer piece : pieces) {
+            piece.getBytes(bytes, filled);
+            filled += piece.length();
+        }
+        pieces.clear();
+        result.complete(isBinary ? new BinaryBody(bytes) : new JsonBody(bytes));
+    }
+
+    private void attempt(Runnable step) {
         try {
-            if (body != null) {
-                // Many bodies may have been on their way in together.
-                checkCredit();
-                result.complete(body.finish());
-                body = null;
+            if (!result.future().isComplete()) {
+                step.run();
             }
         } catch (RuntimeException e) {
             refuse(e);
@@ -97,14 +91,8 @@ final class Upload {
     }
 
     private void refuse(RuntimeException reason) {
-        body = null;
-        result.completeExceptionally(reason);
-    }
-
-    private void checkCredit() {
-        if (!hasCredit.getAsBoolean()) {
-            throw new ApiException(429, "the cluster is receiving more than it can publish in time");
-        }
+        pieces.clear();
+        result.tryFail(reason);
     }
 
     private static void checkLength(long bytes) {

@@ -69,7 +69,11 @@ public final class PictureEndpoints implements Endpoints {
         if (Params.flag(request, "unconfirmed") || (plots && !isBinary(request))) {
             layers.add(Layer.UNCONFIRMED);
         }
-        var query = new ViewQuery(Params.bbox(request), layers, isBinary(request));
+        var query = new ViewQuery(
+                Params.bbox(request),
+                layers,
+                isBinary(request),
+                !isBinary(request) || Params.flag(request, "overload"));
         picture.subscribe(query, subscriber(request, outlet, query.binary()));
     }
 

@@ -278,6 +278,8 @@ components:
               tracks: {type: integer}
               lag_ms: {type: integer, format: int64, description: The longest wait for a commit in that second.}
               load: {type: integer, description: Observations a second.}
+              thinned_areas: {type: integer, description: Areas of about 9 km in which overload makes it skip scans.}
+              closed_areas: {type: integer, description: Those whose plots it refuses for overload.}
               replicas: {type: array, items: {type: integer}}
               moving_to: {type: array, items: {type: integer}, description: The nodes that are to hold it.}
         controller:

@@ -44,6 +44,10 @@ paths:
         - {name: bbox, in: query, description: 'west,south,east,north; else the world.', schema: {type: string}}
         - {name: unconfirmed, in: query, description: Adds unconfirmed tracks., schema: {type: boolean, default: false}}
         - {name: plots, in: query, description: Adds tentative tracks., schema: {type: boolean, default: false}}
+        - name: overload
+          in: query
+          description: Adds thinned and closed areas to the binary form. JSON always has them.
+          schema: {type: boolean, default: false}
         - {name: format, in: query, schema: {type: string, enum: [json, binary], default: json}}
         - name: compress
           in: query
@@ -65,6 +69,18 @@ paths:
                     properties:
                       frame: {type: integer, format: int64, description: The log time of the stalest shard.}
                       stale_shards: {type: array, items: {type: integer}}
+                      overload:
+                        type: array
+                        description: The areas in the box that suffer from overload. Present only when they change.
+                        items:
+                          type: object
+                          required: [state, corners]
+                          properties:
+                            state: {type: string, enum: [thinned, closed]}
+                            corners:
+                              type: array
+                              description: Four, each a longitude and a latitude.
+                              items: {type: array, items: {type: number}}
             application/octet-stream:
               schema: {type: string, format: binary}
         default: {$ref: '#/components/responses/Error'}

@@ -227,7 +227,7 @@ class PictureEndpointsTest {
     private OneShard start(int tracks) throws IOException {
         var shard = new OneShard(tracks);
         shards.add(shard);
-        var config = new ApiConfig("127.0.0.1", 0, null, List::of, List.of(), Limits.forHeap(1L << 30));
+        var config = new ApiConfig("127.0.0.1", 0, null, List::of, List.of(), Limits.forNode(1L << 30, 4));
         var node = new FakeNode();
         var tokens = new Tokens(Tokens.hash(TOKEN), node, node);
         var endpoints = new PictureEndpoints(shard.picture, 1 << 20);

@@ -43,7 +43,7 @@ final class StaleTokensTest {
     private final int port;
 
     StaleTokensTest() throws IOException {
-        var config = new ApiConfig("127.0.0.1", 0, null, List::of, List.of(), Limits.forHeap(1L << 30));
+        var config = new ApiConfig("127.0.0.1", 0, null, List::of, List.of(), Limits.forNode(1L << 30, 4));
         var endpoints = List.of(
                 new PictureEndpoints(shard.picture), new CotEndpoints(shard.picture::tracks, InstantSource.system()));
         port = ApiServer.start(vertx, config, tokens, new PrometheusRegistry(), endpoints)

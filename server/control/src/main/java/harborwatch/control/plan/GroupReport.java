@@ -3,6 +3,7 @@ package harborwatch.control.plan;
 import harborwatch.control.topology.Lists;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.StrainedAreas;
 import java.util.List;
 import java.util.Set;
 
@@ -22,15 +23,31 @@ public record GroupReport(
         int tracks,
         int cells,
         int load,
-        long lagMs) {
+        long lagMs,
+        StrainedAreas strained) {
+    /** Of a log whose worker refuses nothing. */
+    public GroupReport(
+            int group,
+            int leader,
+            long epoch,
+            List<Integer> members,
+            List<Integer> successors,
+            int tracks,
+            int cells,
+            int load,
+            long lagMs) {
+        this(group, leader, epoch, members, successors, tracks, cells, load, lagMs, StrainedAreas.NONE);
+    }
+
     public GroupReport laggingBy(long moreMs) {
-        return new GroupReport(group, leader, epoch, members, successors, tracks, cells, load, lagMs + moreMs);
+        return new GroupReport(
+                group, leader, epoch, members, successors, tracks, cells, load, lagMs + moreMs, strained);
     }
 
     public GroupReport withoutSuccessors(Set<Integer> nodes) {
         List<Integer> left =
                 successors.stream().filter(node -> !nodes.contains(node)).toList();
-        return new GroupReport(group, leader, epoch, members, left, tracks, cells, load, lagMs);
+        return new GroupReport(group, leader, epoch, members, left, tracks, cells, load, lagMs, strained);
     }
 
     public void write(ByteWriter out) {
@@ -38,6 +55,7 @@ public record GroupReport(
         Lists.writeInts(out, members);
         Lists.writeInts(out, successors);
         out.putVarint(tracks).putVarint(cells).putVarint(load).putVarint(lagMs);
+        strained.write(out);
     }
 
     public static GroupReport read(ByteReader in) {
@@ -50,6 +68,7 @@ public record GroupReport(
                 in.getVarintAsInt(),
                 in.getVarintAsInt(),
                 in.getVarintAsInt(),
-                in.getVarint());
+                in.getVarint(),
+                StrainedAreas.read(in));
     }
 }

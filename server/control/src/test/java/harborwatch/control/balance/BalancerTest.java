@@ -8,6 +8,7 @@ import harborwatch.model.CellMap;
 import harborwatch.model.CellMap.Run;
 import harborwatch.model.Cells;
 import harborwatch.model.Degrees;
+import harborwatch.model.StrainedAreas;
 import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.shard.ShardReport;
 import java.util.ArrayList;
@@ -184,7 +185,7 @@ class BalancerTest {
                 .toArray();
         rates[shard] = own.length * ratePerSample;
         float busy = (float) Math.min(1, rates[shard] / WORKER_CAPACITY / speeds.applyAsDouble(shard));
-        var load = new ShardReport.Load((float) rates[shard], busy, 0, false, own);
+        var load = new ShardReport.Load((float) rates[shard], busy, 0, false, own, StrainedAreas.NONE);
         return new ShardReport(shard, 1, LogPosition.START, nowMs, 0, 0, cells, load);
     }
 

@@ -1,7 +1,9 @@
 package harborwatch.node.gossip;
 
+import harborwatch.control.plan.GroupReport;
 import harborwatch.control.state.StateCopy;
 import harborwatch.model.CellMap;
+import harborwatch.model.StrainedAreas;
 import harborwatch.stream.cluster.Directory;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class ClusterDirectory implements Directory {
     private final StateCopy copy;
     private final Map<Integer, Leader> leaders = new ConcurrentHashMap<>();
+    private final Map<Integer, StrainedAreas> strained = new ConcurrentHashMap<>();
 
     public ClusterDirectory(StateCopy copy) {
         this.copy = copy;
@@ -22,6 +25,15 @@ public final class ClusterDirectory implements Directory {
         return epoch > leader(group).epoch()
                 && leaders.merge(group, heard, (known, _) -> epoch > known.epoch() ? heard : known)
                         .equals(heard);
+    }
+
+    void note(GroupReport report) {
+        strained.put(report.group(), report.strained());
+    }
+
+    @Override
+    public StrainedAreas strainedAreas(int shard) {
+        return strained.getOrDefault(shard, StrainedAreas.NONE);
     }
 
     void forget(int group, Leader leader) {

@@ -286,6 +286,7 @@ public final class Gossip {
         for (GroupReport report : heartbeat.condition().reports()) {
             if (report.epoch() >= directory.leader(report.group()).epoch()) {
                 reported.put(report.group(), new Reported(report, nowMs));
+                directory.note(report);
             }
         }
     }

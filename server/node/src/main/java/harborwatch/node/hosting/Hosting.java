@@ -152,7 +152,8 @@ public final class Hosting {
                 report.liveTracks(),
                 (int) cells,
                 Math.round(load.observationsPerSecond()),
-                load.lagMs());
+                load.lagMs(),
+                load.strained());
     }
 
     private static String nameOf(int group) {

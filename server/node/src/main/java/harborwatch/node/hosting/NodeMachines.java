@@ -8,6 +8,7 @@ import harborwatch.history.History;
 import harborwatch.history.ShardHistory;
 import harborwatch.model.CellMap;
 import harborwatch.node.gossip.Gossip;
+import harborwatch.picture.Picture;
 import harborwatch.storage.LogServer;
 import harborwatch.storage.Replica;
 import harborwatch.stream.cluster.Directory;
@@ -34,7 +35,7 @@ public final class NodeMachines implements Hosting.Machines {
             HostedShards shards,
             Gossip gossip,
             Network network,
-            CommitListener picture,
+            Picture picture,
             History history,
             PromiseWatch promises,
             Evidence evidence,
@@ -95,7 +96,13 @@ public final class NodeMachines implements Hosting.Machines {
         var founding =
                 new CellMap(directory.cells().baseLevel(), directory.cells().foundingShards());
         var context = new ShardContext(
-                System::nanoTime, parts.gossip().clock(), parts.network(), directory, Tracker::new, parts.evidence());
+                System::nanoTime,
+                parts.gossip().clock(),
+                parts.network(),
+                directory,
+                Tracker::new,
+                parts.evidence(),
+                parts.picture()::publishingLagMs);
         return new ShardReplica(
                 new ShardConfig(
                         shard, founding, parts.tickMs(), parts.savesCpu().getAsBoolean()),

@@ -64,11 +64,12 @@ public final class CommitReader {
         return fetched.isEmpty() ? reach : Reach.WITHIN;
     }
 
-    public boolean isBehind() {
+    /** One that {@code keptUp} until now is behind only if it must read the log. */
+    public boolean isBehind(boolean keptUp) {
         Commit next = tail.at(position.sequence() + 1);
         return next == null
                 ? tail.hasDropped(position.sequence() + 1)
-                : tail.logTime() - next.logTime() > BEHIND_FROM_MS;
+                : !keptUp && tail.logTime() - next.logTime() > BEHIND_FROM_MS;
     }
 
     /** The next commit, or null if it is not here yet. */

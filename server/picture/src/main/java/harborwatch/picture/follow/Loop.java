@@ -7,6 +7,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -14,6 +15,8 @@ import java.util.function.Supplier;
 public final class Loop {
     /** A pause of this process tells nothing about the others, so it counts for no more than this. */
     public static final long LONGEST_COUNTED_GAP_MS = 100;
+
+    private static final long NO_NEWS = Long.MAX_VALUE;
 
     /** What the work waits for. */
     public enum Need {
@@ -25,8 +28,10 @@ public final class Loop {
     private final PictureContext context;
     private final Executor thread;
     private final Queue<Runnable> news = new ConcurrentLinkedQueue<>();
+    private final AtomicLong newsSinceMs = new AtomicLong(NO_NEWS);
     private Supplier<Need> work = () -> Need.NOTHING;
     private volatile Need need = Need.EACH_COMMIT;
+    private volatile long workingSinceMs = NO_NEWS;
     private boolean workIsQueued;
     private long lastRunAtMs;
     private long awakeMs;
@@ -54,8 +59,15 @@ public final class Loop {
     public void postNews(Runnable task) {
         news.add(task);
         if (need == Need.EACH_COMMIT) {
+            newsSinceMs.compareAndSet(NO_NEWS, nowMs());
             post(() -> {});
         }
+    }
+
+    /** From any thread: for how long news has waited for the work to be done with it. */
+    public long lagMs() {
+        long sinceMs = Math.min(newsSinceMs.get(), workingSinceMs);
+        return sinceMs == NO_NEWS ? 0 : nowMs() - sinceMs;
     }
 
     /** From any thread: runs a task on this one, and the work after it. */
@@ -105,7 +117,12 @@ public final class Loop {
             awakeMs += Math.clamp(now - lastRunAtMs, 0, LONGEST_COUNTED_GAP_MS);
             lastRunAtMs = now;
             Need before = need;
-            need = work.get();
+            workingSinceMs = newsSinceMs.getAndSet(NO_NEWS);
+            try {
+                need = work.get();
+            } finally {
+                workingSinceMs = NO_NEWS;
+            }
             if (before != need && need == Need.EACH_COMMIT && !news.isEmpty()) {
                 post(() -> {});
             }

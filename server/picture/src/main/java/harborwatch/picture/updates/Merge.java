@@ -42,8 +42,8 @@ final class Merge {
     }
 
     /** True if some of what comes next was sent to the other subscribers long ago. */
-    boolean isBehind() {
-        return readers.values().stream().anyMatch(CommitReader::isBehind);
+    boolean isBehind(boolean keptUp) {
+        return readers.values().stream().anyMatch(reader -> reader.isBehind(keptUp));
     }
 
     /** The oldest commit that may be published now, if any. */

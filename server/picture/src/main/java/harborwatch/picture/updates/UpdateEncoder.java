@@ -39,15 +39,19 @@ final class UpdateEncoder {
         this.names = names;
     }
 
+    /** Only between rounds, so that in a round however long, every stream finds what the first has encoded. */
+    void trim() {
+        long most = turns.behind() > 1 ? CACHE_BYTES_FOR_STRAGGLERS : CACHE_BYTES;
+        while (recentBytes > most) {
+            recentBytes -= recent.pollFirstEntry().getValue().length;
+        }
+    }
+
     byte[] updates(Commit commit, UpdateQuery query) {
         var key =
                 new Key(commit.shard(), commit.position().sequence(), query.binary(), query.version(), query.lineage());
         byte[] bytes = recent.get(key);
         if (bytes == null) {
-            long most = turns.behind() > 1 ? CACHE_BYTES_FOR_STRAGGLERS : CACHE_BYTES;
-            while (recentBytes > most) {
-                recentBytes -= recent.pollFirstEntry().getValue().length;
-            }
             bytes = encode(commit, query);
             recent.put(key, bytes);
             recentBytes += bytes.length;

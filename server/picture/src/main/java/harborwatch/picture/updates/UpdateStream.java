@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 /** One subscriber's update stream. Its whole state is a cursor, so a slow subscriber only falls behind. */
 final class UpdateStream {
     private static final long MAX_UNSENT_BYTES = 2 << 20;
+    /** A stream that keeps up shares its pieces with all the others, and takes a late round's whole. */
+    private static final long MAX_ROUND_BYTES = 32 << 20;
+
     private static final long CURSOR_INTERVAL_MS = 100;
     /** How long the first line waits to learn whether the cursor can be served, which only a status can tell. */
     private static final long PROBE_MS = 1_000;
@@ -32,6 +35,9 @@ final class UpdateStream {
     private @Nullable Merge merge;
     private boolean hasSent;
     private boolean hasTurn;
+    /** It took all that there was in the last round, so if it is behind now, that is this node's doing. */
+    private boolean keptUp;
+
     private boolean cursorIsChecked;
     private long cursorDueAtMs;
     /** How much older the last commit sent was than its shard's newest. */
@@ -75,11 +81,12 @@ final class UpdateStream {
         }
         long room = MAX_UNSENT_BYTES - subscriber.unsentBytes();
         if (room <= 0 && !hasTurn) {
+            keptUp = false;
             turns.leave(this);
             return;
         }
         merge.poll(nowMs);
-        boolean isBehind = merge.isBehind();
+        boolean isBehind = merge.isBehind(keptUp);
         boolean hadTurn = hasTurn;
         hasTurn = isBehind && turns.take(this, room > MAX_UNSENT_BYTES / 2, nowMs);
         if (!isBehind) {
@@ -98,7 +105,7 @@ final class UpdateStream {
             return;
         }
         // Catching up does not give way to observations: a reader that is held back never gets into the 3 s again.
-        sendBatch(merge, mayRead ? room : 0, nowMs);
+        sendBatch(merge, !mayRead ? 0 : keptUp && !isBehind ? MAX_ROUND_BYTES : room, nowMs);
     }
 
     /** True once every shard is known to go on from the cursor. */
@@ -146,6 +153,7 @@ final class UpdateStream {
                 room -= pieces.getLast().length;
             }
         }
+        keptUp = room > 0 && !hasTurn;
         if (!pieces.isEmpty() || nowMs >= cursorDueAtMs) {
             sendWithCursor(pieces, merge, nowMs);
         }

@@ -34,5 +34,6 @@ public final class UpdateStreams {
             }
             return isOver;
         });
+        encoder.trim();
     }
 }

@@ -1,18 +1,16 @@
 package harborwatch.picture.view;
 
 import com.google.common.base.Strings;
-import com.google.common.geometry.S2Cell;
-import com.google.common.geometry.S2CellId;
-import com.google.common.geometry.S2LatLng;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.Cells;
 import harborwatch.model.Condition;
-import harborwatch.model.Degrees;
 import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Name;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.picture.view.Tombstones.Tombstone;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +24,7 @@ final class BinaryView implements ViewFormat {
     private static final int LIVE_TILE = 1;
     private static final int PLOT_TILE = 2;
     private static final int GONE = 3;
+    private static final int OVERLOAD = 5;
     private static final int UNCONFIRMED_TILE = 4;
     private static final int LONGEST_SHORT_RECORD = 7 + 4 * ByteWriter.MAX_VARINT_BYTES;
     private static final int LEFT = 0;
@@ -94,6 +93,15 @@ final class BinaryView implements ViewFormat {
     }
 
     @Override
+    public void overload(List<StrainedArea> areas) {
+        out.putByte(OVERLOAD).putVarint(areas.size());
+        for (StrainedArea area : areas) {
+            out.putByte(area.isClosed() ? 2 : 1);
+            Arrays.stream(Cells.cornersE7(area.cell())).forEach(out::putInt);
+        }
+    }
+
+    @Override
     public void copy(byte[] spelled, int from, int to) {
         out.putBytes(spelled, from, to - from);
     }
@@ -134,11 +142,7 @@ final class BinaryView implements ViewFormat {
 
     private void writeArea(StaleArea area) {
         out.putVarint(area.shard());
-        var cell = new S2Cell(new S2CellId(area.cell()));
-        for (int corner = 0; corner < 4; corner++) {
-            var at = new S2LatLng(cell.getVertex(corner));
-            out.putInt(Degrees.toE7(at.latDegrees())).putInt(Degrees.toE7(at.lngDegrees()));
-        }
+        Arrays.stream(Cells.cornersE7(area.cell())).forEach(out::putInt);
     }
 
     private static int errorStep(float errM) {

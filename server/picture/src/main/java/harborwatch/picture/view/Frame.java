@@ -7,6 +7,7 @@ import harborwatch.model.Bbox;
 import harborwatch.model.CellMap;
 import harborwatch.model.Cells;
 import harborwatch.picture.view.ViewFormat.StaleArea;
+import harborwatch.picture.view.ViewFormat.StrainedArea;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,13 +25,15 @@ final class Frame {
 
     private final TileTable table;
     private final CellMap cells;
+    private final Map<StrainedArea, Bbox> strained;
     private final ViewFormat binary = new BinaryView();
     private final ViewFormat json = new JsonView();
     private final Map<Key, Section> sections = new HashMap<>();
     private final Map<Integer, Map<Long, Bbox>> cellsByShard = new HashMap<>();
     private int[] scratch = IntArrays.EMPTY_ARRAY;
 
-    Frame(TileTable table, CellMap cells, long now) {
+    Frame(TileTable table, CellMap cells, Map<StrainedArea, Bbox> strained, long now) {
+        this.strained = strained;
         this.table = table;
         this.cells = cells;
         this.now = now;
@@ -62,6 +65,15 @@ final class Frame {
         return areas;
     }
 
+    List<StrainedArea> strainedAreas(Bbox box) {
+        return strained.isEmpty()
+                ? List.of()
+                : strained.entrySet().stream()
+                        .filter(area -> box.intersects(area.getValue()))
+                        .map(Map.Entry::getKey)
+                        .toList();
+    }
+
     private Map<Long, Bbox> occupiedCells(int shard) {
         var occupied = new LinkedHashMap<Long, Bbox>();
         for (Entry entry : table.entries()) {
@@ -75,7 +87,7 @@ final class Frame {
         return occupied;
     }
 
-    private static Bbox boundsOf(long cell) {
+    static Bbox boundsOf(long cell) {
         S2LatLngRect bounds = new S2Cell(new S2CellId(cell)).getRectBound();
         return Bbox.ofDegrees(
                 bounds.lngLo().degrees(),

@@ -2,6 +2,7 @@ package harborwatch.picture.view;
 
 import static harborwatch.model.JsonBytes.literal;
 
+import harborwatch.model.Cells;
 import harborwatch.model.JsonBytes;
 import harborwatch.model.Status;
 import harborwatch.model.UpdateJson;
@@ -16,9 +17,13 @@ final class JsonView implements ViewFormat {
     private static final byte[] INTO = literal(",\"into\":");
     private static final byte[] FRAME = literal("{\"frame\":");
     private static final byte[] STALE_SHARDS = literal(",\"stale_shards\":[");
+    private static final byte[] OVERLOAD = literal(",\"overload\":[");
+    private static final byte[] THINNED = literal("{\"state\":\"thinned\",\"corners\":[");
+    private static final byte[] CLOSED = literal("{\"state\":\"closed\",\"corners\":[");
     private static final byte[] END = literal("}\n");
 
     private final JsonBytes out = new JsonBytes();
+    private @Nullable List<StrainedArea> strained;
 
     @Override
     public void track(Tile tile, int slot, boolean full, long now) {
@@ -40,6 +45,11 @@ final class JsonView implements ViewFormat {
             out.put(INTO).putId(tombstone.survivor());
         }
         out.put(END);
+    }
+
+    @Override
+    public void overload(List<StrainedArea> areas) {
+        strained = areas;
     }
 
     @Override
@@ -67,6 +77,28 @@ final class JsonView implements ViewFormat {
                 out.putNumber(stale.get(i).shard()).put(i + 1 < stale.size() ? ',' : ']');
             }
         }
+        if (strained != null) {
+            writeOverload(strained);
+            strained = null;
+        }
         pieces.add(out.put(END).take());
+    }
+
+    private void writeOverload(List<StrainedArea> areas) {
+        out.put(OVERLOAD);
+        for (int i = 0; i < areas.size(); i++) {
+            (i == 0 ? out : out.put(',')).put(areas.get(i).isClosed() ? CLOSED : THINNED);
+            int[] corners = Cells.cornersE7(areas.get(i).cell());
+            for (int at = 0; at < corners.length; at += 2) {
+                out.put('[')
+                        .putFixed(corners[at + 1], 7)
+                        .put(',')
+                        .putFixed(corners[at], 7)
+                        .put(']');
+                out.put(at + 2 < corners.length ? ',' : ']');
+            }
+            out.put('}');
+        }
+        out.put(']');
     }
 }

@@ -18,6 +18,9 @@ interface ViewFormat {
     /** An S2 cell of a stale shard. */
     record StaleArea(int shard, long cell) {}
 
+    /** An S2 cell that overload has closed, or else thinned. */
+    record StrainedArea(long cell, boolean isClosed) {}
+
     /** What a frame says besides its tracks. */
     record Header(State state, long logTime, long now, List<StaleShard> staleShards, List<StaleArea> staleAreas) {}
 
@@ -30,6 +33,9 @@ interface ViewFormat {
     void closeTile();
 
     void gone(long id, @Nullable Tombstone tombstone);
+
+    /** Replaces the client's list of these areas. It comes last in a frame. */
+    void overload(List<StrainedArea> areas);
 
     /** Adds what was spelled before. */
     void copy(byte[] spelled, int from, int to);

@@ -5,6 +5,7 @@ import harborwatch.picture.port.Subscriber;
 import harborwatch.picture.view.ViewFormat.Header;
 import harborwatch.picture.view.ViewFormat.StaleShard;
 import harborwatch.picture.view.ViewFormat.State;
+import harborwatch.picture.view.ViewFormat.StrainedArea;
 import harborwatch.stream.cluster.ClusterTime;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -45,6 +46,7 @@ final class Viewer {
     private long logTime;
     private long sentAtMs = Long.MIN_VALUE / 2;
     private boolean hasWithheld;
+    private List<StrainedArea> toldStrained = List.of();
 
     Viewer(ViewQuery query, Subscriber subscriber, ViewFormat format, TileTable table, Mirror mirror) {
         this.query = query;
@@ -103,6 +105,13 @@ final class Viewer {
         List<StaleShard> staleShards = stale.stream()
                 .map(shard -> new StaleShard(shard, mirror.logTime(shard)))
                 .toList();
+        if (query.tellsOverload() && state != State.WAITING) {
+            List<StrainedArea> areas = frame.strainedAreas(query.box());
+            if (!areas.equals(toldStrained)) {
+                format.overload(areas);
+                toldStrained = areas;
+            }
+        }
         format.enclose(pieces, new Header(state, logTime, frame.now, staleShards, frame.areas(stale, query.box())));
         subscriber.send(pieces);
         sentAtMs = mirror.feeds().loop().nowMs();

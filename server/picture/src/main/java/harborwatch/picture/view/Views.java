@@ -1,14 +1,22 @@
 package harborwatch.picture.view;
 
+import harborwatch.model.Bbox;
+import harborwatch.model.StrainedAreas;
+import harborwatch.model.Thinning;
 import harborwatch.picture.follow.Feeds;
 import harborwatch.picture.follow.Loop;
 import harborwatch.picture.port.PictureContext;
 import harborwatch.picture.port.Subscriber;
+import harborwatch.picture.view.ViewFormat.StrainedArea;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** A node's copy of the picture, and all the views and reads that it serves. */
 public final class Views {
+    private static final long STRAINED_EVERY_MS = 1_000;
+
     private final Feeds feeds;
     private final TileTable table;
     private final Mirror mirror;
@@ -18,6 +26,8 @@ public final class Views {
     private final List<Viewer> starting = new ArrayList<>();
     private final List<Viewer> started = new ArrayList<>();
     private final FramePace pace = new FramePace();
+    private final Map<StrainedArea, Bbox> strained = new LinkedHashMap<>();
+    private long strainedAtMs;
 
     public Views(Feeds feeds) {
         this.feeds = feeds;
@@ -87,7 +97,20 @@ public final class Views {
 
     private Frame cut() {
         PictureContext context = feeds.loop().context();
-        return new Frame(
-                table, context.directory().cells(), context.wallTimeMs().getAsLong());
+        long now = context.wallTimeMs().getAsLong();
+        if (Math.abs(now - strainedAtMs) >= STRAINED_EVERY_MS) {
+            strainedAtMs = now;
+            strained.clear();
+            for (int shard = 0; shard < context.directory().shardCount(); shard++) {
+                StrainedAreas areas = context.directory().strainedAreas(shard);
+                areas.thinned().forEach(area -> noteStrained(area, false));
+                areas.closed().forEach(area -> noteStrained(area, true));
+            }
+        }
+        return new Frame(table, context.directory().cells(), strained, now);
+    }
+
+    private void noteStrained(int area, boolean isClosed) {
+        strained.put(new StrainedArea(Thinning.cellOf(area), isClosed), Frame.boundsOf(Thinning.cellOf(area)));
     }
 }

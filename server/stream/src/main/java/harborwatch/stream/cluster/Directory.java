@@ -1,6 +1,7 @@
 package harborwatch.stream.cluster;
 
 import harborwatch.model.CellMap;
+import harborwatch.model.StrainedAreas;
 import java.util.List;
 
 /** What this node has heard about the cluster. All of it is a hint that may be out of date. Thread-safe. */
@@ -19,4 +20,9 @@ public interface Directory {
     List<Integer> replicas(int shard);
 
     Leader leader(int shard);
+
+    /** Where the shard's worker last said that it was refusing reports. */
+    default StrainedAreas strainedAreas(int shard) {
+        return StrainedAreas.NONE;
+    }
 }

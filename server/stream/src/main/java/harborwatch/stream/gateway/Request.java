@@ -1,9 +1,13 @@
 package harborwatch.stream.gateway;
 
+import harborwatch.model.Thinning;
 import harborwatch.stream.gateway.Outcome.Refusal;
+import harborwatch.stream.message.Message.Answered;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** One caller's wait for all the parts that its batch was split into. */
@@ -13,12 +17,15 @@ final class Request {
 
     final CompletableFuture<Result> result = new CompletableFuture<>();
     final int sender;
+    final long arrivedAtMs;
     final long deadlineMs;
 
     private final List<Refusal> refusals = new ArrayList<>();
+    private final Map<Integer, Thinning> thinning = new HashMap<>(0);
     private int openParts;
 
-    Request(int sender, long deadlineMs) {
+    Request(int sender, long arrivedAtMs, long deadlineMs) {
+        this.arrivedAtMs = arrivedAtMs;
         this.sender = sender;
         this.deadlineMs = deadlineMs;
     }
@@ -27,15 +34,18 @@ final class Request {
         openParts += parts;
     }
 
-    void close(List<Refusal> refused, long sequence) {
+    void close(int shard, List<Refusal> refused, Answered answer) {
         synchronized (this) {
             refusals.addAll(refused);
+            if (!answer.thinning().isEmpty()) {
+                thinning.put(shard, answer.thinning());
+            }
             if (--openParts > 0) {
                 return;
             }
             refusals.sort(Comparator.comparingInt(Refusal::row));
         }
-        result.complete(new Result(new Outcome(refusals), sequence));
+        result.complete(new Result(new Outcome(refusals, thinning), answer.sequence()));
     }
 
     void fail(String reason) {

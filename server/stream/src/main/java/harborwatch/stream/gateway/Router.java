@@ -2,7 +2,6 @@ package harborwatch.stream.gateway;
 
 import harborwatch.model.CellMap;
 import harborwatch.model.Cells;
-import harborwatch.model.ClosedAreas;
 import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
 import harborwatch.stream.cluster.Directory;
@@ -21,11 +20,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Takes observations to the workers that own their cells, through elections, cell moves and lost messages. Thread-safe: whoever
@@ -51,8 +49,9 @@ public final class Router {
     private final Network network;
     private final LongSupplier nanoTime;
     private final AtomicLong requestIds;
-    private final Map<Long, Attempt> attempts = new ConcurrentHashMap<>();
-    private final Credits credits = new Credits();
+    /** In order, so that a new worker is sent the oldest first. */
+    private final Map<Long, Attempt> attempts = new ConcurrentSkipListMap<>();
+
     private volatile long inquireAtMs = Long.MIN_VALUE;
     private volatile Runnable wantPoll = () -> {};
 
@@ -71,22 +70,19 @@ public final class Router {
         wantPoll.run();
     }
 
-    /** False while the workers have as much from this sender as they can publish in time. Ask before reading a body. */
-    public boolean hasCredit(int sender) {
-        return credits.hasRoom(sender, nowMs());
-    }
-
-    /** By shard, what the workers are refusing from this sender. */
-    public Map<Integer, ClosedAreas> closedAreas(int sender) {
-        return credits.closedAreas(sender, nowMs());
+    /** For a batch that has only just come. */
+    public CompletableFuture<Outcome> submit(int sender, Observations batch) {
+        return submit(sender, batch, 0);
     }
 
     /**
-     * Saves a batch of valid observations, which the caller must not change afterwards.
+     * Saves a batch of valid observations, which the caller must not change afterwards. Once the result is cancelled, no more
+     * attempts are made.
      *
      * @param sender the same on every node for one sender: see {@link Submit}
+     * @param waitedMs since the batch reached this node's socket
      */
-    public CompletableFuture<Outcome> submit(int sender, Observations batch) {
+    public CompletableFuture<Outcome> submit(int sender, Observations batch, long waitedMs) {
         if (batch.size() == 0) {
             return CompletableFuture.completedFuture(new Outcome(List.of()));
         }
@@ -96,21 +92,23 @@ public final class Router {
             rows[row] = row;
         }
         CellMap cells = directory.cells();
-        var request = new Request(sender, nowMs() + DEADLINE_MS);
+        var request = new Request(sender, nowMs() - waitedMs, nowMs() + DEADLINE_MS);
         var whole = new Part(request, Part.NO_SHARD, batch, leaves, rows, false);
         start(request, whole.split(row -> cells.ownerOf(leaves[row])));
-        return request.result.thenApply(Request.Result::outcome);
+        CompletableFuture<Outcome> outcome = request.result.thenApply(Request.Result::outcome);
+        var _ = outcome.whenComplete((_, _) -> request.result.cancel(false));
+        return outcome;
     }
 
     /** The sequence of a commit that was appended after this call, and so covers all that any client has seen. */
     public CompletableFuture<Long> barrier(int shard) {
-        var request = new Request(Submit.UNKNOWN_SENDER, nowMs() + DEADLINE_MS);
+        var request = new Request(Submit.UNKNOWN_SENDER, nowMs(), nowMs() + DEADLINE_MS);
         start(request, List.of(new Part(request, shard, new Observations(0), new long[0], new int[0], false)));
         return request.result.thenApply(Request.Result::sequence);
     }
 
     public void receive(Message.ToRouter reply) {
-        Attempt attempt = untrack(reply.requestId());
+        Attempt attempt = attempts.remove(reply.requestId());
         if (attempt == null) {
             return;
         }
@@ -129,7 +127,7 @@ public final class Router {
             boolean due = now >= part.request().deadlineMs
                     || (!attempt.sent() && now - attempt.sinceMs() >= RETRY_DECLINED_AFTER_MS)
                     || directory.leader(part.shard()).epoch() > attempt.epoch();
-            if (due && untrack(id) != null) {
+            if (due && attempts.remove(id) != null) {
                 send(attempt.sent() ? part.doubted() : part);
             }
         });
@@ -166,7 +164,7 @@ public final class Router {
     private void send(Part part) {
         long now = nowMs();
         Leader leader = directory.leader(part.shard());
-        if (now >= part.request().deadlineMs) {
+        if (now >= part.request().deadlineMs || part.request().result.isDone()) {
             part.request().fail("shard " + part.shard() + " gave no answer in time");
         } else if (leader.node() == Leader.UNKNOWN.node()) {
             hold(part, leader.epoch());
@@ -175,7 +173,15 @@ public final class Router {
             track(id, new Attempt(part, true, leader.epoch(), now));
             network.send(
                     leader.node(),
-                    new Submit(part.shard(), node, id, part.request().sender, part.observations(), part.leaves()));
+                    new Submit(
+                            part.shard(),
+                            node,
+                            id,
+                            part.request().sender,
+                            (int) (now - part.request().arrivedAtMs),
+                            now,
+                            part.observations(),
+                            part.leaves()));
         }
     }
 
@@ -184,21 +190,11 @@ public final class Router {
     }
 
     private void track(long id, Attempt attempt) {
-        credits.addUnanswered(attempt.part(), attempt.part().leaves().length, nowMs());
         attempts.put(id, attempt);
         wantPoll.run();
     }
 
-    private @Nullable Attempt untrack(long id) {
-        Attempt attempt = attempts.remove(id);
-        if (attempt != null) {
-            credits.addUnanswered(attempt.part(), -attempt.part().leaves().length, nowMs());
-        }
-        return attempt;
-    }
-
     private void settle(Part part, Answered answered) {
-        credits.grant(part, answered, nowMs());
         var refusals = new ArrayList<Refusal>();
         for (int i = 0; i < answered.rows().length; i++) {
             int answer = answered.answers()[i];
@@ -214,7 +210,7 @@ public final class Router {
         if (refusals.size() < answered.rows().length) {
             start(part.request(), redirected(part, answered));
         }
-        part.request().close(refusals, answered.sequence());
+        part.request().close(part.shard(), refusals, answered);
     }
 
     private static List<Part> redirected(Part part, Answered answered) {

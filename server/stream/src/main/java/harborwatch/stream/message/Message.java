@@ -1,8 +1,8 @@
 package harborwatch.stream.message;
 
 import harborwatch.model.CellMap;
-import harborwatch.model.ClosedAreas;
 import harborwatch.model.Observations;
+import harborwatch.model.Thinning;
 import harborwatch.stream.commit.Transfer;
 
 /** What routers and workers say to each other. A message is never changed once sent. */
@@ -21,9 +21,19 @@ public sealed interface Message {
      * Observations to admit. With none, it asks only for a fresh commit.
      *
      * @param sender tells apart those between whom an overloaded worker shares its time
+     * @param waitedMs how long they have been at their gateway
+     * @param sentAtMs by the gateway's monotonic clock
      * @param leaves each row's leaf cell, which the router has already worked out
      */
-    record Submit(int shard, int replyNode, long requestId, int sender, Observations observations, long[] leaves)
+    record Submit(
+            int shard,
+            int replyNode,
+            long requestId,
+            int sender,
+            int waitedMs,
+            long sentAtMs,
+            Observations observations,
+            long[] leaves)
             implements ToShard {
         public static final int UNKNOWN_SENDER = 0;
 
@@ -39,16 +49,11 @@ public sealed interface Message {
     /**
      * The committed answer to a {@link Submit}. Rows that are not listed are saved.
      *
-     * @param credit how many rows the gateway may have unanswered here for this sender
-     * @param closed what this sender need not send for now
+     * @param thinning what this sender need not send for now
      * @param answers for each listed row, a verdict's code, or {@link #redirectTo} a shard that should know better
      */
-    record Answered(
-            long requestId, long sequence, long logTime, int credit, ClosedAreas closed, int[] rows, int[] answers)
+    record Answered(long requestId, long sequence, long logTime, Thinning thinning, int[] rows, int[] answers)
             implements ToRouter {
-        /** While a worker says nothing else. It takes a burst, and bounds what piles up for a worker that is away. */
-        public static final int USUAL_CREDIT = 30_000;
-
         public static int redirectTo(int shard) {
             return ~shard;
         }

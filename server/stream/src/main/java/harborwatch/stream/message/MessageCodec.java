@@ -3,10 +3,10 @@ package harborwatch.stream.message;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.CellMap;
-import harborwatch.model.ClosedAreas;
 import harborwatch.model.FormatException;
 import harborwatch.model.ObservationCodec;
 import harborwatch.model.Observations;
+import harborwatch.model.Thinning;
 import harborwatch.stream.commit.Transfer;
 import harborwatch.stream.message.Message.Answered;
 import harborwatch.stream.message.Message.ClaimQuery;
@@ -37,19 +37,15 @@ public final class MessageCodec {
                 out.putByte('S').putVarint(m.shard()).putVarint(m.replyNode()).putLong(m.requestId());
                 ObservationCodec.write(out, m.observations());
                 out.putLongs(m.leaves(), rows);
-                out.putInt(m.sender());
+                out.putInt(m.sender()).putInt(m.waitedMs()).putLong(m.sentAtMs());
             }
             case Inquiry m -> {
                 out.putByte('I').putVarint(m.shard()).putVarint(m.replyNode());
                 out.putVarint(m.requestIds().length).putLongs(m.requestIds(), m.requestIds().length);
             }
             case Answered m -> {
-                out.putByte('A')
-                        .putLong(m.requestId())
-                        .putVarint(m.sequence())
-                        .putLong(m.logTime())
-                        .putInt(m.credit())
-                        .putBlob(m.closed().toBytes());
+                out.putByte('A').putLong(m.requestId()).putVarint(m.sequence()).putLong(m.logTime());
+                m.thinning().write(out);
                 out.putVarint(m.rows().length).putInts(m.rows(), m.rows().length);
                 out.putInts(m.answers(), m.rows().length);
             }
@@ -117,7 +113,7 @@ public final class MessageCodec {
         Observations observations = ObservationCodec.read(in);
         long[] leaves = new long[observations.size()];
         in.getLongs(leaves, leaves.length);
-        return new Submit(shard, replyNode, requestId, in.getInt(), observations, leaves);
+        return new Submit(shard, replyNode, requestId, in.getInt(), in.getInt(), in.getLong(), observations, leaves);
     }
 
     private static long[] readLongs(ByteReader in) {
@@ -130,12 +126,11 @@ public final class MessageCodec {
         long requestId = in.getLong();
         long sequence = in.getVarint();
         long logTime = in.getLong();
-        int credit = in.getInt();
-        ClosedAreas closed = ClosedAreas.fromBytes(in.getBlob());
+        Thinning thinning = Thinning.read(in);
         int[] rows = new int[in.getCount()];
         int[] answers = new int[rows.length];
         in.getInts(rows, rows.length);
         in.getInts(answers, rows.length);
-        return new Answered(requestId, sequence, logTime, credit, closed, rows, answers);
+        return new Answered(requestId, sequence, logTime, thinning, rows, answers);
     }
 }

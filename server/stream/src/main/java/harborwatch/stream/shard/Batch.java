@@ -1,7 +1,6 @@
 package harborwatch.stream.shard;
 
-import harborwatch.model.ClosedAreas;
-import harborwatch.model.Verdict;
+import harborwatch.model.Thinning;
 import harborwatch.stream.message.Message.Answered;
 import harborwatch.stream.message.Message.Dropped;
 import harborwatch.stream.message.Message.Submit;
@@ -12,13 +11,19 @@ import java.util.BitSet;
 /** A {@link Submit} at its worker. It may take several steps, and is answered when the last is committed. */
 final class Batch {
     final Submit submit;
+    /** When it reached its gateway's socket, by this node's monotonic clock. */
     final long arrivedAtMs;
-    /** When it came, by the cluster's clock. */
+    /** The same by the cluster's clock. */
     final long logTime;
+    /** The rows that are late by their sensor's standard. */
+    final BitSet stale = new BitSet(0);
     /** The first row that no step has taken. */
     int next;
+    /** How many of its rows would have been admitted as it came. */
+    int wantedRows;
+    /** How many of those had not been held up before they were sent. */
+    int liveRows;
 
-    private final BitSet shed = new BitSet(0);
     private final IntArrayList unsavedRows = new IntArrayList();
     private final IntArrayList answers = new IntArrayList();
 
@@ -32,48 +37,14 @@ final class Batch {
         return submit.observations().size();
     }
 
-    /** The row keeps its place in the queue, since only a step can tell whether it is a repeat. */
-    void shed(int row) {
-        shed.set(row);
-    }
-
-    /** The first row from this one on that is not shed. */
-    int nextWanted(int row) {
-        return shed.nextClearBit(row);
-    }
-
-    /** How many rows are neither taken nor shed. */
-    int wantedRows() {
-        return rows() - next - shed.cardinality();
-    }
-
-    /** Takes the next run of shed rows, or else of at most {@code mostRows} others. */
-    Slice take(int mostRows, Verdict ifNew) {
-        int from = next;
-        if (shed.get(from)) {
-            next = shed.nextClearBit(from);
-            shed.clear(from, next);
-            return new Slice(this, from, next, Verdict.OVERLOAD);
-        }
-        int nextShed = shed.nextSetBit(from);
-        next += Math.min(mostRows, (nextShed < 0 ? rows() : nextShed) - from);
-        return new Slice(this, from, next, ifNew);
-    }
-
     void noteCommitted(IntList rows, IntList theirAnswers) {
         unsavedRows.addAll(rows);
         answers.addAll(theirAnswers);
     }
 
-    Answered answer(long sequence, long answeredAt, int credit, ClosedAreas closed) {
+    Answered answer(long sequence, long answeredAt, Thinning thinning) {
         return new Answered(
-                submit.requestId(),
-                sequence,
-                answeredAt,
-                credit,
-                closed,
-                unsavedRows.toIntArray(),
-                answers.toIntArray());
+                submit.requestId(), sequence, answeredAt, thinning, unsavedRows.toIntArray(), answers.toIntArray());
     }
 
     Dropped dropped() {

@@ -142,6 +142,16 @@ final class Composer {
         return published || moves.wantsRecord();
     }
 
+    void noteOverload() {
+        if (tracker != null) {
+            tracker.noteOverload();
+        }
+    }
+
+    long tracksBorn() {
+        return tracksBorn;
+    }
+
     long logTime() {
         return logTime;
     }

@@ -1,5 +1,6 @@
 package harborwatch.stream.shard;
 
+import harborwatch.model.StrainedAreas;
 import harborwatch.stream.shard.ShardReport.Load;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
@@ -15,7 +16,7 @@ final class LoadMeter {
     private long sampleEvery = 1;
     private double busyMs;
     private long lagMs;
-    private Load last = new Load(0, 0, 0, false, new long[0]);
+    private Load last = new Load(0, 0, 0, false, new long[0], StrainedAreas.NONE);
 
     LoadMeter(long nowMs) {
         windowStartMs = nowMs;
@@ -41,7 +42,8 @@ final class LoadMeter {
         long elapsedMs = nowMs - windowStartMs;
         if (elapsedMs >= WINDOW_MS) {
             float rate = offered * 1000f / elapsedMs;
-            last = new Load(rate, (float) (busyMs / elapsedMs), (int) lagMs, false, samples.toLongArray());
+            last = new Load(
+                    rate, (float) (busyMs / elapsedMs), (int) lagMs, false, samples.toLongArray(), StrainedAreas.NONE);
             samples.clear();
             windowStartMs = nowMs;
             offered = 0;
@@ -51,9 +53,18 @@ final class LoadMeter {
         }
     }
 
-    Load load(boolean movingCell) {
+    double observationsPerSecond() {
+        return last.observationsPerSecond();
+    }
+
+    Load load(boolean movingCell, StrainedAreas strained) {
         return new Load(
-                last.observationsPerSecond(), last.busyFraction(), last.lagMs(), movingCell, last.sampledLeaves());
+                last.observationsPerSecond(),
+                last.busyFraction(),
+                last.lagMs(),
+                movingCell,
+                last.sampledLeaves(),
+                strained);
     }
 
     private void dropEveryOtherSample() {

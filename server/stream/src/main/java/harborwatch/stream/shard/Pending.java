@@ -29,6 +29,8 @@ final class Pending {
     /** See {@link TransferSender#onAppend}. */
     ShardCounters announced = ShardCounters.ZERO;
 
+    long cutAtMs;
+
     @Nullable
     Restored restored;
 

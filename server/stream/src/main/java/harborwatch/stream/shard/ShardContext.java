@@ -15,6 +15,7 @@ import java.util.function.LongSupplier;
  *
  * @param nanoTime a monotonic clock
  * @param trackers makes a tracker, given its territory and a source of new track ids
+ * @param publishingLagMs how long a commit has been waiting to be made ready for this node's readers
  */
 public record ShardContext(
         LongSupplier nanoTime,
@@ -22,7 +23,8 @@ public record ShardContext(
         Network network,
         Directory directory,
         BiFunction<Territory, LongSupplier, Tracking> trackers,
-        Evidence evidence) {
+        Evidence evidence,
+        LongSupplier publishingLagMs) {
 
     /** For a trial run. */
     public ShardContext(
@@ -31,7 +33,7 @@ public record ShardContext(
             Network network,
             Directory directory,
             BiFunction<Territory, LongSupplier, Tracking> trackers) {
-        this(nanoTime, time, network, directory, trackers, Evidence.NONE);
+        this(nanoTime, time, network, directory, trackers, Evidence.NONE, () -> 0);
     }
 
     long monotonicMs() {

@@ -3,6 +3,7 @@ package harborwatch.stream.shard;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.CellMap;
+import harborwatch.model.StrainedAreas;
 import harborwatch.stream.commit.LogPosition;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,12 @@ public record ShardReport(
      * @param sampledLeaves where an even sample of the observations lay
      */
     public record Load(
-            float observationsPerSecond, float busyFraction, int lagMs, boolean movingCell, long[] sampledLeaves) {}
+            float observationsPerSecond,
+            float busyFraction,
+            int lagMs,
+            boolean movingCell,
+            long[] sampledLeaves,
+            StrainedAreas strained) {}
 
     public void write(ByteWriter out) {
         out.putByte(VERSION).putVarint(shard).putVarint(epoch);
@@ -43,6 +49,7 @@ public record ShardReport(
         if (load != null) {
             out.putFloat(load.observationsPerSecond()).putFloat(load.busyFraction());
             out.putVarint(load.lagMs()).putByte(load.movingCell() ? 1 : 0);
+            load.strained().write(out);
             out.putVarint(load.sampledLeaves().length).putLongs(load.sampledLeaves(), load.sampledLeaves().length);
         }
     }
@@ -60,9 +67,13 @@ public record ShardReport(
     }
 
     private static Load readLoad(ByteReader in) {
-        var load =
-                new Load(in.getFloat(), in.getFloat(), in.getVarintAsInt(), in.getByte() != 0, new long[in.getCount()]);
-        in.getLongs(load.sampledLeaves(), load.sampledLeaves().length);
-        return load;
+        float rate = in.getFloat();
+        float busyFraction = in.getFloat();
+        int lagMs = in.getVarintAsInt();
+        boolean movingCell = in.getByte() != 0;
+        StrainedAreas strained = StrainedAreas.read(in);
+        long[] leaves = new long[in.getCount()];
+        in.getLongs(leaves, leaves.length);
+        return new Load(rate, busyFraction, lagMs, movingCell, leaves, strained);
     }
 }

@@ -1,209 +1,238 @@
 package harborwatch.stream.shard;
 
-import static harborwatch.model.ClosedAreas.AREAS;
-import static harborwatch.model.ClosedAreas.PARTS_OF_AN_AREA;
-
-import harborwatch.model.ClosedAreas;
-import harborwatch.model.Observations;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntIterator;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
-import java.util.Arrays;
-import java.util.BitSet;
+import harborwatch.model.StrainedAreas;
+import harborwatch.model.Thinning;
+import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
+import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.ToDoubleFunction;
+import java.util.function.ToIntFunction;
 
 /**
- * Chooses which of one sender's rows are refused. A tracker's time goes by the objects that it follows, so thinning all their
- * reports would hardly relieve it, and whole areas are closed instead. Each row has a rank, and the highest go first:
+ * Decides what an overloaded worker refuses, as a pure function of what is offered and what it can do. Senders within an equal
+ * share lose nothing. The others lose, in this order:
  *
  * <ol>
- *   <li>the rows of a sensor that sends far more than the others;
- *   <li>old rows;
- *   <li>the areas that the sender began to report last. Fixes are few and name their ships, so they outlast plots;
- *   <li>distress.
+ *   <li>reports that are late by their sensor's standard;
+ *   <li>whole scans of the fastest sensors, until each is heard as often as a usual radar;
+ *   <li>young areas, whose objects would all have to be found first;
+ *   <li>more scans, until a radar is heard once in ten seconds;
+ *   <li>known areas, the youngest first;
+ *   <li>fixes, unless they come many times a second.
  * </ol>
+ *
+ * <p>Nothing here adds up over time, so nothing can latch: a worker with time to spare is allowed more than it has served.
+ * See journal/overload.md.
  */
 final class Triage {
-    /** Fixes are taken from this many times as many areas as plots. */
-    private static final int REACH_OF_FIXES = 4;
+    /** The delay over the whole path that an overloaded worker keeps. Less would not even out the radars' bursts. */
+    private static final double TARGET_MS = 400;
+    /** A delay that is off the target is made good in this long. */
+    private static final double CORRECTING_MS = 1_500;
 
-    private static final long OLD_AFTER_MS = 2_000;
-    private static final double LOUD_SHARE = 0.25;
-    private static final int SAMPLE_EVERY = 8;
-    // An area that opens for a moment leaves tracks that cost for a minute, so one stall or lull must change little.
-    /** To trim a whole queue's worth of live rows closes this share of what is open. */
-    private static final double CLOSING_PER_QUEUE = 0.2;
+    private static final double USUAL_TURN_MS = 3_000;
+    private static final double SLOWEST_TURN_MS = 11_500;
+    /** Fixes are few, and name their ships. Their turns count this many times as long. */
+    private static final int WORTH_OF_FIXES = 8;
 
-    /** An excess delay of a tenth of this closes a tenth of what is open each second. */
-    private static final double STEERING_MS = 2_500;
+    private static final int MOST_HALVINGS = 10;
+    /** A scan that was skipped before looks this much cheaper, so that sensors do not take turns at being thinned. */
+    private static final double HABIT = 0.7;
+    /** An area is young until a track in it has been updated this often. */
+    private static final int KNOWN_VERSION = 12;
+    /** In steady rows, what finding an object costs at once. All of an area's are met within one turn. */
+    static final int BIRTH_ROWS = 15;
+    // Closing and opening an area costs half a minute of following it, so there is a dead band between them.
+    private static final double CLOSE_OVER = 1.15;
+    private static final double OPEN_UNDER = 0.9;
+    /** By then a sensor's turn has been measured, and one stall has been worked off. */
+    private static final long LASTING_MS = 4_000;
 
-    private static final double GROWTH_WHEN_IDLE = 5;
+    private static final int MOST_AREAS_SHOWN = 500;
 
-    /** A long queue drains if live rows come at this share of the rate at which rows are served. */
-    private static final double DRAINING_SHARE = 0.8;
+    /**
+     * The timely reports of one source in one area, refused or not.
+     *
+     * @param turnMs how often the source reports an object
+     */
+    record Flow(int sender, int source, int area, double rowsPerSecond, double turnMs) {
+        /** The area of fixes that are taken wherever they lie. */
+        static final int ANYWHERE = -1;
 
-    private static final double ALL_OPEN = Double.POSITIVE_INFINITY;
+        double priceOf(int halvings) {
+            return turnMs * (1 << halvings) * (Thinning.givesFixes(source) ? WORTH_OF_FIXES : 1);
+        }
 
-    /** Counts from 1, in the order in which areas were first heard of. */
-    private final short[] seniority = new short[AREAS];
-
-    private int areas;
-    private String firstSensor = "";
-    private boolean severalSensors;
-    private double highestOpenRank = ALL_OPEN;
-    /** Of the queue after the last trim, while it stays long: old rows and loud sensors' rows, for which no area is closed. */
-    private double lesserShare;
-
-    private ClosedAreas closed = ClosedAreas.NONE;
-
-    /** While areas are closed, sheds their rows, and old ones: those may have waited where no worker could see it. */
-    void screen(Batch batch) {
-        Observations rows = batch.submit.observations();
-        for (int row = 0; row < batch.rows(); row += isClosing() ? 1 : SAMPLE_EVERY) {
-            if (rank(batch, row, Set.of()) > highestOpenRank) {
-                batch.shed(row);
-            }
-            if (!severalSensors) {
-                firstSensor = firstSensor.isEmpty() ? rows.sensor[row] : firstSensor;
-                severalSensors = !firstSensor.equals(rows.sensor[row]);
-            }
+        double thinnedTo(double longestTurnMs) {
+            return rowsPerSecond / (1 << Math.clamp(Math.getExponent(longestTurnMs / priceOf(0)), 0, MOST_HALVINGS));
         }
     }
 
     /**
-     * Sheds all but {@code keptRows} of what waits. The live rows of ordinary sensors are spared, unless they came too fast
-     * for the queue to drain. Areas are then closed.
-     *
-     * @param servedRows how many were served while these came
+     * @param capacity the rows that the worker serves in a second of work
+     * @param steadyCapacity the same, if it were starting no tracks
+     * @param delayMs from a report's arrival at a socket until its update is ready for readers
      */
-    void trim(Collection<Batch> waiting, int keptRows, double servedRows) {
-        Set<String> loud = loudSensors(waiting);
-        var ranks = new IntArrayList();
-        int[] rowsByRank = new int[3 * ranksByArea(AREAS)];
-        for (Batch batch : waiting) {
-            for (int row = batch.nextWanted(batch.next); row < batch.rows(); row = batch.nextWanted(row + 1)) {
-                int rank = rank(batch, row, loud);
-                ranks.add(rank);
-                rowsByRank[rank]++;
-            }
-        }
-        int liveRows = Arrays.stream(rowsByRank, 0, ranksByArea(AREAS)).sum();
-        lesserShare = Math.max(0, 1 - (double) liveRows / Math.max(keptRows, 1));
-        int allowedRows = Math.max(keptRows, Math.min(liveRows, (int) (DRAINING_SHARE * servedRows)));
-        int lastRank = rankThatFills(allowedRows, rowsByRank);
-        int room = allowedRows - Arrays.stream(rowsByRank, 0, lastRank).sum();
-        IntIterator inOrder = ranks.iterator();
-        for (Batch batch : waiting) {
-            for (int row = batch.nextWanted(batch.next); row < batch.rows(); row = batch.nextWanted(row + 1)) {
-                int rank = inOrder.nextInt();
-                if (rank > lastRank || (rank == lastRank && room-- <= 0)) {
-                    batch.shed(row);
-                }
-            }
-        }
-        if (isClosing()) {
-            grow(-CLOSING_PER_QUEUE * Math.max(0, liveRows - allowedRows) / Math.max(allowedRows, 1));
-        } else if (liveRows > allowedRows) {
-            openUpTo(rankThatFills((int) servedRows, rowsByRank));
-        }
-    }
+    record Load(
+            List<Flow> flows,
+            double capacity,
+            double steadyCapacity,
+            long delayMs,
+            boolean isBacklogged,
+            long strainedForMs,
+            Familiar familiar) {}
 
     /**
-     * Closes areas while the queue is longer than wanted, and opens them while it is shorter.
-     *
-     * @param spare the share of its time that the sender has lately left unused
+     * @param thinning for all senders but the {@code spared}
+     * @param finding the open areas with many objects still to be found
      */
-    void steer(long excessDelayMs, double spare, double elapsedMs) {
-        lesserShare = excessDelayMs > 0 ? lesserShare : 0;
-        if (isClosing()) {
-            double perSecond = lesserShare > 0
-                    ? GROWTH_WHEN_IDLE * lesserShare * lesserShare
-                    : GROWTH_WHEN_IDLE * spare * spare - (double) excessDelayMs / STEERING_MS;
-            grow(perSecond * elapsedMs / 1e3);
+    record Plan(Thinning thinning, IntSet spared, IntSet finding, StrainedAreas areas) {
+        static final Plan OPEN = new Plan(Thinning.NONE, IntSet.of(), IntSet.of(), StrainedAreas.NONE);
+
+        Thinning forSender(int sender) {
+            return spared.contains(sender) ? Thinning.NONE : thinning;
         }
     }
 
-    boolean isClosing() {
-        return highestOpenRank != ALL_OPEN;
+    private record Cut(int source, double price, double rowsPerSecond) {}
+
+    private Triage() {}
+
+    static Plan plan(Load load, Thinning before) {
+        Int2DoubleMap bySender = sum(load.flows(), Flow::sender, Flow::rowsPerSecond);
+        IntSet spared = new IntOpenHashSet();
+        double left = load.steadyCapacity();
+        for (int sender : sorted(bySender.keySet(), bySender::get)) {
+            // The largest is never spared: the delay must be somebody's.
+            if (bySender.get(sender) * (bySender.size() - spared.size()) <= left
+                    && spared.size() + 1 < bySender.size()) {
+                spared.add(sender);
+                left -= bySender.get(sender);
+            }
+        }
+        List<Flow> flows = load.flows().stream()
+                .filter(flow -> !spared.contains(flow.sender()))
+                .toList();
+        Int2DoubleMap births = births(flows, load.familiar());
+        IntSet closed = close(flows, births, left, load, before.closed());
+        closed.forEach(births::remove);
+        List<Flow> open =
+                flows.stream().filter(flow -> !closed.contains(flow.area())).toList();
+        // Skipping scans spares no birth in young water, but does spare the false ones that come with so many reports.
+        double allowed = left
+                * (!births.isEmpty() || load.delayMs() < TARGET_MS ? 1 : load.capacity() / load.steadyCapacity())
+                * Math.clamp(1 + (TARGET_MS - (double) load.delayMs()) / CORRECTING_MS, 0.7, 1.2);
+        Int2IntMap halvings = thin(open, allowed, before.halvings());
+        if (load.delayMs() > 2 * TARGET_MS) {
+            // Senders that wait for their answers seem to offer less than they have.
+            open.forEach(
+                    flow -> halvings.mergeInt(flow.source(), before.halvings().get(flow.source()), Math::max));
+            halvings.values().removeIf(count -> count == 0);
+        }
+        var areas = new StrainedAreas(
+                shown(open.stream()
+                        .filter(flow -> halvings.containsKey(flow.source()) && flow.area() != Flow.ANYWHERE)
+                        .map(Flow::area)
+                        .toList()),
+                shown(closed));
+        return new Plan(new Thinning(halvings, closed), spared, births.keySet(), areas);
     }
 
-    /** False if all the sender's rows are alike, so that a gateway may as well refuse them unread. */
-    boolean hasChoice() {
-        return areas > 1 || severalSensors;
+    /** By young area with many of its objects still to find: the rows a second that finding them is worth. */
+    private static Int2DoubleMap births(List<Flow> flows, Familiar familiar) {
+        var births = new Int2DoubleOpenHashMap();
+        for (Flow flow : flows) {
+            double objects = flow.rowsPerSecond() * flow.turnMs() / 1_000;
+            if (flow.area() != Flow.ANYWHERE
+                    && familiar.standing(flow.area()) < KNOWN_VERSION
+                    && objects > 1.2 * familiar.tracksIn(flow.area()) + 1) {
+                births.mergeDouble(
+                        flow.area(),
+                        BIRTH_ROWS * (objects - familiar.tracksIn(flow.area())) * 1_000 / USUAL_TURN_MS,
+                        Math::max);
+            }
+        }
+        return births;
     }
 
-    ClosedAreas closed() {
+    /** Takes the open areas and then the closed ones, the longest followed first, and keeps each that fits. */
+    private static IntSet close(List<Flow> flows, Int2DoubleMap births, double capacity, Load load, IntSet before) {
+        Int2DoubleMap usual = sum(flows, Flow::area, flow -> flow.thinnedTo(USUAL_TURN_MS));
+        Int2DoubleMap least = sum(flows, Flow::area, flow -> flow.thinnedTo(SLOWEST_TURN_MS));
+        double usualOpen = usual.remove(Flow.ANYWHERE);
+        double leastOpen = least.remove(Flow.ANYWHERE);
+        double birthsOpen = 0;
+        IntSet closed = new IntOpenHashSet();
+        List<Integer> inOrder = usual.keySet()
+                .intStream()
+                .sorted()
+                .boxed()
+                .sorted(Comparator.<Integer, Boolean>comparing(area -> before.contains((int) area))
+                        .thenComparingLong(area -> -load.familiar().standing(area))
+                        .thenComparingInt(area -> -load.familiar().tracksIn(area)))
+                .toList();
+        for (int area : inOrder) {
+            double room = capacity * (before.contains(area) ? OPEN_UNDER : CLOSE_OVER);
+            boolean isYoung = before.contains(area) || load.familiar().standing(area) < KNOWN_VERSION;
+            boolean fits = isYoung
+                    ? usualOpen + usual.get(area) <= room
+                    : (leastOpen + least.get(area) <= room || load.strainedForMs() < LASTING_MS);
+            boolean isInTurn = births.get(area) == 0 || birthsOpen <= (room - usualOpen) / 2;
+            boolean mustWait = before.contains(area) && load.isBacklogged();
+            if (area == inOrder.getFirst() || (fits && isInTurn && !mustWait)) {
+                usualOpen += usual.get(area);
+                leastOpen += least.get(area);
+                birthsOpen += births.get(area);
+            } else {
+                closed.add(area);
+            }
+        }
         return closed;
     }
 
-    private static int rankThatFills(int rows, int[] rowsByRank) {
-        int rank = 0;
-        for (int room = rows; rank < rowsByRank.length && rowsByRank[rank] <= room; rank++) {
-            room -= rowsByRank[rank];
-        }
-        return rank;
-    }
-
-    private void grow(double exponent) {
-        openUpTo(Math.max(1, (highestOpenRank + PARTS_OF_AN_AREA) * StrictMath.exp(exponent) - PARTS_OF_AN_AREA));
-    }
-
-    private void openUpTo(double rank) {
-        highestOpenRank = rank + 1 >= ranksByArea(areas) ? ALL_OPEN : rank;
-        var bits = new BitSet();
-        for (int area = 0; area < AREAS && isClosing(); area++) {
-            if (seniority[area] > 0) {
-                bits.set(ClosedAreas.bit(area, false), rankByArea(seniority[area], 0, false) > highestOpenRank);
-                bits.set(ClosedAreas.bit(area, true), rankByArea(seniority[area], 0, true) > highestOpenRank);
+    private static Int2IntMap thin(List<Flow> flows, double allowed, Int2IntMap before) {
+        Int2DoubleMap rates = sum(flows, Flow::source, Flow::rowsPerSecond);
+        double excess = rates.values().doubleStream().sum() - allowed;
+        var cuts = new ArrayList<Cut>();
+        for (Flow flow : flows) {
+            double rate = rates.remove(flow.source());
+            for (int halving = 1; halving <= MOST_HALVINGS && rate > 0; halving++) {
+                double price = flow.priceOf(halving) * (halving <= before.get(flow.source()) ? HABIT : 1);
+                cuts.add(new Cut(flow.source(), price, rate / (1 << halving)));
             }
         }
-        closed = new ClosedAreas(bits);
-    }
-
-    private int rank(Batch batch, int row, Set<String> loud) {
-        Observations rows = batch.submit.observations();
-        int rank = rankByArea(batch, row);
-        int tier = loud.contains(rows.sensor[row]) ? 2 : rows.time[row] < batch.logTime - OLD_AFTER_MS ? 1 : 0;
-        return rank == 0 ? 0 : tier * ranksByArea(AREAS) + rank;
-    }
-
-    private int rankByArea(Batch batch, int row) {
-        Observations rows = batch.submit.observations();
-        long leaf = batch.submit.leaves()[row];
-        int area = ClosedAreas.areaOf(leaf);
-        if (seniority[area] == 0) {
-            seniority[area] = (short) ++areas;
+        cuts.sort(Comparator.comparingDouble(Cut::price));
+        var halvings = new Int2IntOpenHashMap();
+        for (int i = 0; i < cuts.size() && excess > 0; i++) {
+            halvings.addTo(cuts.get(i).source(), 1);
+            excess -= cuts.get(i).rowsPerSecond();
         }
-        return ClosedAreas.isDistress(rows, row)
-                ? 0
-                : rankByArea(seniority[area], ClosedAreas.partOf(leaf), ClosedAreas.isFix(rows, row));
+        return halvings;
     }
 
-    private static int rankByArea(int seniority, int part, boolean isFix) {
-        return 1 + ((seniority - 1) * PARTS_OF_AN_AREA + part) / (isFix ? REACH_OF_FIXES : 1);
+    private static Int2DoubleMap sum(List<Flow> flows, ToIntFunction<Flow> key, ToDoubleFunction<Flow> value) {
+        var sums = new Int2DoubleOpenHashMap();
+        flows.forEach(flow -> sums.addTo(key.applyAsInt(flow), value.applyAsDouble(flow)));
+        return sums;
     }
 
-    private static int ranksByArea(int areas) {
-        return 1 + areas * PARTS_OF_AN_AREA;
+    private static List<Integer> sorted(IntSet keys, IntToDoubleFunction by) {
+        return keys.intStream()
+                .sorted()
+                .boxed()
+                .sorted(Comparator.comparingDouble(by::applyAsDouble))
+                .toList();
     }
 
-    /** Rows that are already shed count too, or shedding a sensor would make it seem quiet. */
-    private static Set<String> loudSensors(Collection<Batch> waiting) {
-        var samples = new Object2IntOpenHashMap<String>();
-        int all = 0;
-        for (Batch batch : waiting) {
-            for (int row = batch.next; row < batch.rows(); row += SAMPLE_EVERY, all++) {
-                samples.addTo(batch.submit.observations().sensor[row], 1);
-            }
-        }
-        var loud = new HashSet<String>();
-        for (var sensor : samples.object2IntEntrySet()) {
-            if (sensor.getIntValue() > LOUD_SHARE * all) {
-                loud.add(sensor.getKey());
-            }
-        }
-        return loud.size() == samples.size() ? Set.of() : loud;
+    private static List<Integer> shown(Collection<Integer> areas) {
+        return areas.stream().distinct().sorted().limit(MOST_AREAS_SHOWN).toList();
     }
 }

@@ -1,7 +1,6 @@
 package harborwatch.stream.shard;
 
 import harborwatch.model.CellSet;
-import harborwatch.model.Verdict;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.log.ReplicatedLog;
@@ -39,6 +38,7 @@ final class Worker {
     private static final long RESTING_TICK_MS = 2_000;
     private static final long REST_AFTER_MS = 10_000;
     private static final int MAX_PENDING_RECORDS = 3;
+    private static final long HARMLESS_PUBLISHING_LAG_MS = 200;
     // The log hands over sooner when it can see the cause. This catches an append that was lost in silence.
     private static final long STALL_LIMIT_MS = 5_000;
 
@@ -48,7 +48,7 @@ final class Worker {
     private final ShardState state;
     private final ReplicatedLog log;
     private final ShardContext context;
-    private final FairQueue queue;
+    private final Intake queue;
     private final TransferSender outgoing;
     private final LoadMeter meter;
     private final Deque<Pending> pending = new ArrayDeque<>();
@@ -59,6 +59,7 @@ final class Worker {
     private long lastMessageAtMs;
     private long tickMs;
     private long progressAtMs;
+    private long commitMs;
 
     Worker(long epoch, ShardConfig config, ShardState state, ReplicatedLog log, ShardContext context) {
         this.epoch = epoch;
@@ -67,7 +68,7 @@ final class Worker {
         this.log = log;
         this.context = context;
         tickMs = config.tickMs();
-        queue = new FairQueue(context.monotonicMs());
+        queue = new Intake(context.monotonicMs(), state::tracks);
         outgoing = new TransferSender(config.shard(), state.outbox, context);
         meter = new LoadMeter(context.monotonicMs());
         stepper = new Stepper(
@@ -125,13 +126,19 @@ final class Worker {
             throw new IllegalStateException("record " + record.sequence + " came back as " + commit.position());
         }
         progressAtMs = context.monotonicMs();
+        commitMs = progressAtMs - record.cutAtMs;
         for (Pending.Reply reply : record.replies) {
             Batch batch = reply.slice().batch();
             batch.noteCommitted(reply.rows(), reply.answers());
             if (reply.slice().isLast()) {
                 meter.noteLag(progressAtMs - batch.arrivedAtMs);
                 context.network()
-                        .send(batch.submit.replyNode(), queue.answer(batch, record.sequence, commit.logTime()));
+                        .send(
+                                batch.submit.replyNode(),
+                                batch.answer(
+                                        record.sequence,
+                                        commit.logTime(),
+                                        queue.plan().forSender(batch.submit.sender())));
             }
         }
         outgoing.onCommit(record.announced);
@@ -172,7 +179,7 @@ final class Worker {
     }
 
     ShardReport.Load load() {
-        return meter.load(stepper.composer().isMovingCells());
+        return meter.load(stepper.composer().isMovingCells(), queue.plan().areas());
     }
 
     List<SensorEstimate> sensorEstimates() {
@@ -190,6 +197,11 @@ final class Worker {
     }
 
     private long nextRecordAtMs() {
+        // Publishing what was accepted comes before accepting more.
+        long unpublishedMs = context.publishingLagMs().getAsLong() - HARMLESS_PUBLISHING_LAG_MS;
+        if (unpublishedMs > 0) {
+            return lastRecordAtMs + Math.min(tickMs + unpublishedMs, 2 * IDLE_TICK_MS);
+        }
         if (stepper.composer().hasTracker() && queue.hasFullStep() && recovery.mayAdmit(context.monotonicMs())) {
             return lastRecordAtMs;
         }
@@ -234,6 +246,11 @@ final class Worker {
         Pending record =
                 recovery.recordAfter(pending.isEmpty() ? state.position.sequence() : pending.getLast().sequence);
         record.restored = restored;
+        record.cutAtMs = lastRecordAtMs;
+        if (queue.isStrained()) {
+            stepper.composer().noteOverload();
+        }
+        long bornBefore = stepper.composer().tracksBorn();
         ByteBuffer entry = stepper.step(record, clusterTime, this::takeStep, earlierIds);
         if (entry == null) {
             return;
@@ -248,9 +265,10 @@ final class Worker {
         log.append(epoch, entry);
 
         double tookMs = (context.nanoTime().getAsLong() - startNanos) / 1e6;
-        queue.onStepDone(restores ? 0 : tookMs, context.monotonicMs());
-        meter.noteStep(tookMs, queue.isClosing(), context.monotonicMs());
-        double load = meter.load(false).observationsPerSecond();
+        queue.onStepDone(
+                restores ? 0 : tookMs, commitMs, stepper.composer().tracksBorn() - bornBefore, context.monotonicMs());
+        meter.noteStep(tookMs, !queue.plan().thinning().isEmpty(), context.monotonicMs());
+        double load = meter.observationsPerSecond();
         tickMs = Tick.msToNext(clusterTime, config.tickMs(), config.savesCpu() ? load : 0);
     }
 
@@ -258,6 +276,7 @@ final class Worker {
         if (!recovery.mayAdmit(context.monotonicMs())) {
             return List.of();
         }
-        return queue.takeStep(log.hasRoom() ? Verdict.SAVED : Verdict.OVERLOAD, context.monotonicMs());
+        return queue.takeStep(
+                log.hasRoom(), commitMs + context.publishingLagMs().getAsLong(), context.monotonicMs());
     }
 }

@@ -3,8 +3,8 @@ package harborwatch.stream.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.CellMap;
-import harborwatch.model.ClosedAreas;
 import harborwatch.model.Observations;
+import harborwatch.model.Thinning;
 import harborwatch.model.Verdict;
 import harborwatch.stream.cluster.Directory.Leader;
 import harborwatch.stream.cluster.SoleNodeDirectory;
@@ -103,9 +103,17 @@ class RouterTest {
         assertThat(asked).hasValue(3);
     }
 
+    @Test
+    void makesNoMoreAttemptsForASenderThatHasGone() {
+        outcome.cancel(false);
+        leader = new Leader(2, 6);
+        router.poll();
+
+        assertThat(sent).hasSize(1);
+    }
+
     private void answer(int[] rows, int... answers) {
-        router.receive(
-                new Answered(sent.getLast().requestId(), 1, 0, Integer.MAX_VALUE, ClosedAreas.NONE, rows, answers));
+        router.receive(new Answered(sent.getLast().requestId(), 1, 0, Thinning.NONE, rows, answers));
     }
 
     private static Observations twoReports() {

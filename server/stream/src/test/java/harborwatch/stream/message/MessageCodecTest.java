@@ -8,7 +8,8 @@ import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
 
 class MessageCodecTest {
-    private final ByteBuffer bytes = MessageCodec.encode(new Submit(3, 1, 9, -42, new Observations(), new long[0]));
+    private final ByteBuffer bytes =
+            MessageCodec.encode(new Submit(3, 1, 9, -42, 7, 8, new Observations(), new long[0]));
 
     @Test
     void aSubmitNamesItsSender() {

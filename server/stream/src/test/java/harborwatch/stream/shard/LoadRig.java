@@ -2,22 +2,21 @@ package harborwatch.stream.shard;
 
 import harborwatch.model.CellMap;
 import harborwatch.model.Cells;
-import harborwatch.model.ClosedAreas;
-import harborwatch.model.Condition;
-import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
-import harborwatch.model.NavStatus;
 import harborwatch.model.Observations;
+import harborwatch.model.Thinning;
+import harborwatch.model.TrackRows;
 import harborwatch.stream.cluster.SoleNodeDirectory;
 import harborwatch.stream.gateway.Outcome;
 import harborwatch.stream.gateway.Router;
 import harborwatch.stream.message.Message;
+import harborwatch.tracking.Step;
 import harborwatch.tracking.Tracker;
 import harborwatch.tracking.Tracking;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
@@ -25,28 +24,40 @@ import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
-/** A real router and worker under simulated time, with a tracker that only takes time. */
+/**
+ * A real router, worker and tracker under simulated time. A step takes time for what the tracker did, in about the measured
+ * proportions: for each report, each track that it started, and each track that it holds.
+ */
 final class LoadRig {
-    private static final double MS_PER_ROW = 0.1;
-    private static final long COMMIT_MS = 4;
+    /** With few tracks, the worker serves nearly this many rows a second. */
+    static final int CAPACITY = 10_000;
 
-    /** Longitudes on the equator, a degree apart. */
-    private static final int[] PLACES =
-            IntStream.range(0, 60).map(area -> area * 10_000_000).toArray();
+    private static final double MS_PER_ROW = 1_000.0 / CAPACITY;
+    private static final double ROWS_PER_BIRTH = 15;
+    private static final double ROWS_PER_TRACK_SECOND = 0.5;
+    private static final long COMMIT_MS = 4;
+    /** Ships lie still on the equator, in rows of ten, 330 m apart. Each area is a degree further east. */
+    private static final int SPACING_E7 = 30_000;
+
+    private static final int AREA_E7 = 10_000_000;
 
     private record Event(long atMs, Runnable action) {}
 
     final SplittableRandom random;
+    /** Above 1 for code that is not compiled yet. */
+    double slowness = 1;
+
     long upkeepMsPerStep;
     private long logStalledUntilMs;
-
     private final List<Feed> feeds = new ArrayList<>();
     private final PriorityQueue<Event> events = new PriorityQueue<>(Comparator.comparingLong(Event::atMs));
     private final Deque<Message.ToShard> toWorker = new ArrayDeque<>();
-    private final ShardRig shard = new ShardRig((territory, ids) -> slow(new Tracker(territory, ids)));
+    final ShardRig shard = new ShardRig((territory, ids) -> timed(new Tracker(territory, ids)));
     private final Router router;
     private long nowMs = shard.nowMs;
     private long term = 1;
+    private final LongOpenHashSet tracks = new LongOpenHashSet();
+    private long chargedUntilMs = nowMs;
 
     LoadRig(long seed) {
         random = new SplittableRandom(seed);
@@ -59,34 +70,36 @@ final class LoadRig {
         shard.replica.onLeader(term);
     }
 
-    /** One sensor, whose requests come at random moments and in random sizes. It has a sender to itself unless told. */
+    /** One sensor that reports its ships in turn, in requests at random moments. It has a sender to itself unless told. */
     final class Feed {
-        int rowsPerSecond;
-        double cost = 1;
+        final int ships;
+        double turnMs = 2_500;
         long ageMs;
         int longestUploadMs;
-        int firstArea;
-        int areas = 1;
-        boolean sendsFixes;
-        Emergency emergency = Emergency.NONE;
-        boolean heedsClosedAreas;
-        final long[] offeredByArea = new long[PLACES.length];
-        final long[] savedByArea = new long[PLACES.length];
+        /** That of its first ship, if it gives fixes. */
+        int mmsi;
+
+        boolean numbersScans = true;
+        boolean heedsThinning;
+
         long saved;
-        long refusedUnread;
+        long refusedUnsent;
         long refusedByWorker;
         long longestWaitMs;
         Outcome lastAnswer = new Outcome(List.of());
 
         private final int id = feeds.size();
+        private final int firstArea;
+        private final int areas;
         private int sender = id;
         private long seq;
         private double owedRows;
 
-        Feed covering(int first, int count) {
-            firstArea = first;
-            areas = count;
-            return this;
+        private Feed(int ships, int firstArea, int areas) {
+            this.ships = ships;
+            this.firstArea = firstArea;
+            this.areas = areas;
+            seq = random.nextInt(ships);
         }
 
         Feed sentBy(Feed other) {
@@ -94,43 +107,48 @@ final class LoadRig {
             return this;
         }
 
-        long refused() {
-            return refusedUnread + refusedByWorker;
+        Feed at(double rowsPerSecond) {
+            turnMs = 1_000 * ships / rowsPerSecond;
+            return this;
         }
 
-        void resetCounts() {
-            Arrays.fill(offeredByArea, 0);
-            Arrays.fill(savedByArea, 0);
-            saved = 0;
-            refusedUnread = 0;
-            refusedByWorker = 0;
-            longestWaitMs = 0;
+        long refused() {
+            return refusedUnsent + refusedByWorker;
+        }
+
+        /** The tracks on the screen in its areas, for each of its ships. */
+        double shown() {
+            TrackRows tracks = shard.replica.snapshot().tracks();
+            return (double) IntStream.range(0, tracks.size())
+                            .filter(tracks::isOnScreen)
+                            .map(row -> (tracks.lonE7(row) + SPACING_E7) / AREA_E7 - firstArea)
+                            .filter(area -> area >= 0 && area < areas)
+                            .count()
+                    / ships;
         }
 
         Observations send(int rows) {
-            var batch = new Observations(0);
-            boolean hasCredit = router.hasCredit(sender);
-            ClosedAreas closed =
-                    heedsClosedAreas ? router.closedAreas(sender).getOrDefault(0, ClosedAreas.NONE) : ClosedAreas.NONE;
+            Thinning thinning =
+                    heedsThinning ? lastAnswer.thinningByShard().getOrDefault(0, Thinning.NONE) : Thinning.NONE;
             var made = new Observations(rows);
-            String sensor = Integer.toString(id);
-            for (int row = 0; row < rows; row++) {
-                int area = firstArea + (int) (seq % areas);
-                made.add(sensor, seq++, nowMs - ageMs, 0, PLACES[area]);
-                made.identity[row] = sendsFixes ? Identity.mmsi(240_000_000) : Identity.NONE;
-                made.condition[row] = Condition.of(emergency, NavStatus.UNKNOWN, Double.NaN);
-                offeredByArea[area]++;
-                if (hasCredit && !closed.refuses(made, row, Cells.leafAt(0, PLACES[area]))) {
+            var batch = new Observations(0);
+            for (int row = 0; row < rows; row++, seq++) {
+                int ship = (int) (seq % ships);
+                int place = ship / areas;
+                int lonE7 = (firstArea + ship % areas) * AREA_E7 + place % 10 * SPACING_E7;
+                long timeMs = nowMs - ageMs - (long) Math.min(100, (rows - 1 - row) * turnMs / ships);
+                made.add("sensor-" + id, seq, timeMs, (1 + place / 10) * SPACING_E7, lonE7);
+                made.errM[row] = 10;
+                made.scan[row] = numbersScans && mmsi == 0 ? seq / ships : Observations.NO_SCAN;
+                made.identity[row] = mmsi == 0 ? Identity.NONE : Identity.mmsi(mmsi + ship);
+                if (!thinning.refuses(made, row, Cells.leafAt(made.latE7[row], lonE7)) || Thinning.isProbe(made, row)) {
                     batch.add(made, row);
                 }
             }
-            refusedUnread += rows - batch.size();
-            if (batch.size() == 0) {
-                return batch;
-            }
-            if (longestUploadMs == 0) {
+            refusedUnsent += rows - batch.size();
+            if (batch.size() > 0 && longestUploadMs == 0) {
                 submit(batch);
-            } else {
+            } else if (batch.size() > 0) {
                 events.add(new Event(nowMs + random.nextInt(longestUploadMs), () -> submit(batch)));
             }
             return batch;
@@ -141,18 +159,14 @@ final class LoadRig {
             var _ = router.submit(sender, batch).whenComplete((outcome, failure) -> {
                 int refused = failure == null ? outcome.refusals().size() : batch.size();
                 lastAnswer = failure == null ? outcome : lastAnswer;
-                if (failure == null) {
-                    IntStream.range(0, batch.size()).forEach(row -> savedByArea[areaOf(batch, row)]++);
-                    outcome.refusals().forEach(refusal -> savedByArea[areaOf(batch, refusal.row())]--);
-                }
                 saved += batch.size() - refused;
                 refusedByWorker += refused;
-                longestWaitMs = refused == batch.size() ? longestWaitMs : Math.max(longestWaitMs, nowMs - sentAtMs);
+                longestWaitMs = Math.max(longestWaitMs, nowMs - sentAtMs);
             });
         }
 
         private void onMillisecond() {
-            owedRows += rowsPerSecond / 1000.0;
+            owedRows += ships / turnMs;
             if (owedRows >= 1 && random.nextInt(20) == 0) {
                 send((int) owedRows);
                 owedRows %= 1;
@@ -160,15 +174,40 @@ final class LoadRig {
         }
     }
 
-    private static int areaOf(Observations batch, int row) {
-        return Arrays.binarySearch(PLACES, batch.lonE7[row]);
-    }
-
-    Feed feed(int rowsPerSecond) {
-        var feed = new Feed();
-        feed.rowsPerSecond = rowsPerSecond;
+    Feed feed(int ships, int firstArea, int areas) {
+        var feed = new Feed(ships, firstArea, areas);
         feeds.add(feed);
         return feed;
+    }
+
+    /** Radars of one sender, each over 100 ships in each of its own areas. */
+    List<Feed> coast(int radars, int firstArea, int areasEach) {
+        List<Feed> coast = IntStream.range(0, radars)
+                .mapToObj(radar -> feed(100 * areasEach, firstArea + radar * areasEach, areasEach))
+                .toList();
+        coast.forEach(radar -> radar.sentBy(coast.getFirst()));
+        return coast;
+    }
+
+    void resetCounts() {
+        for (Feed feed : feeds) {
+            feed.saved = 0;
+            feed.refusedUnsent = 0;
+            feed.refusedByWorker = 0;
+            feed.longestWaitMs = 0;
+        }
+    }
+
+    long saved() {
+        return feeds.stream().mapToLong(feed -> feed.saved).sum();
+    }
+
+    long refused() {
+        return feeds.stream().mapToLong(Feed::refused).sum();
+    }
+
+    long longestWaitMs() {
+        return feeds.stream().mapToLong(feed -> feed.longestWaitMs).max().orElseThrow();
     }
 
     /** The worker's clock runs ahead of the rig's while it is busy. */
@@ -214,18 +253,28 @@ final class LoadRig {
         shard.replica.poll();
     }
 
-    private Tracking slow(Tracking real) {
+    private Tracking timed(Tracking real) {
         return (Tracking) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {Tracking.class}, (_, method, arguments) -> {
-                    if (arguments == null || !(arguments[0] instanceof Observations rows)) {
-                        return method.invoke(real, arguments);
+                    Object result = method.invoke(real, arguments);
+                    if (result instanceof Step step) {
+                        charge(step);
                     }
-                    double cost = 0;
-                    for (int row = 0; row < rows.size(); row++) {
-                        cost += feeds.get(Integer.parseInt(rows.sensor[row])).cost;
-                    }
-                    shard.nowMs += upkeepMsPerStep + Math.round(cost * MS_PER_ROW * random.nextDouble(0.7, 1.3));
-                    return null;
+                    return result;
                 });
+    }
+
+    private void charge(Step step) {
+        double rows = step.lineage().size()
+                + ROWS_PER_TRACK_SECOND * tracks.size() * Math.min(shard.nowMs - chargedUntilMs, 1_000) / 1e3;
+        chargedUntilMs = shard.nowMs;
+        for (int row = 0; row < step.changes().size(); row++) {
+            if (step.changes().status(row).isFinal()) {
+                tracks.remove(step.changes().id(row));
+            } else if (tracks.add(step.changes().id(row))) {
+                rows += ROWS_PER_BIRTH;
+            }
+        }
+        shard.nowMs += upkeepMsPerStep + Math.round(rows * MS_PER_ROW * slowness * random.nextDouble(0.7, 1.3));
     }
 }

@@ -1,87 +1,92 @@
 package harborwatch.stream.shard;
 
+import static harborwatch.stream.shard.LoadRig.CAPACITY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.Observations;
 import harborwatch.stream.shard.LoadRig.Feed;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The worker can do 10,000 ordinary rows a second. Each seed draws its own sizes, gaps and costs. */
+/** When a worker refuses, and when it must not. Each seed draws its own sizes, gaps and costs. */
 class OverloadTest {
+    /** The flood meets a worker that has seen nothing before it. */
     @ParameterizedTest
-    @CsvSource({"1, 15000", "2, 30000", "3, 100000"})
-    void aFloodSavesNearlyAllThatTheWorkerCanAndEndsCleanly(long seed, int rate) {
+    @CsvSource({"1, 15000, false", "2, 30000, false", "3, 100000, true"})
+    void aFloodSavesNearlyAllThatTheWorkerCanAndEndsCleanly(long seed, int rate, boolean heeds) {
         var rig = new LoadRig(seed);
-        Feed flood = rig.feed(1_000);
-        rig.run(11_000);
-        flood.rowsPerSecond = rate;
+        List<Feed> coast = rig.coast(5, 0, 1);
+        coast.forEach(radar -> radar.at(rate / 5.0).heedsThinning = heeds);
         rig.run(5_000);
-        flood.resetCounts();
+        assertThat(rig.longestWaitMs()).isLessThan(2_000);
+        rig.resetCounts();
         rig.run(10_000);
-        assertThat(flood.saved).isGreaterThan(85_000);
-        assertThat(flood.longestWaitMs).isLessThan(1_000);
-        assertThat(flood.refusedUnread).isGreaterThan(3 * flood.refusedByWorker);
 
-        flood.rowsPerSecond = 7_000;
+        assertThat(rig.saved()).isGreaterThan(85_000);
+        assertThat(rig.longestWaitMs()).isLessThan(1_000);
+
+        coast.forEach(radar -> radar.at(7_000 / 5.0));
         rig.run(2_000);
-        flood.resetCounts();
+        rig.resetCounts();
         rig.run(5_000);
-        assertThat(flood.refused()).isZero();
+        assertThat(rig.refused()).isZero();
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 100000, 1", "2, 2000, 20", "3, 1000, 30", "4, 20000, 0.2"})
-    void aSenderWithinItsShareLosesNothingBesideAFloodOrCostlyRows(long seed, int rate, double cost) {
+    @CsvSource({"1, 500, 100000, 500", "2, 40000, 16000, 1000"})
+    void aSenderWithinItsShareLosesNothingBesideAFloodOfReportsOrOfShips(
+            long seed, int ships, int rate, long longestWaitMs) {
         var rig = new LoadRig(seed);
-        Feed ordinary = rig.feed(4_000);
-        rig.run(3_000);
-        rig.feed(rate).cost = cost;
+        Feed ordinary = rig.feed(400, 0, 4).at(2_000);
+        rig.run(5_000);
+        rig.feed(ships, 10, ships / 500).at(rate).heedsThinning = true;
         rig.run(5_000);
         assertThat(ordinary.refused()).isZero();
-        ordinary.resetCounts();
+
+        rig.resetCounts();
         rig.run(10_000);
-
         assertThat(ordinary.refused()).isZero();
-        assertThat(ordinary.longestWaitMs).isLessThan(500);
-    }
-
-    @ParameterizedTest
-    @ValueSource(longs = {1, 2})
-    void twoFloodsShareTheTimeAndNotTheRows(long seed) {
-        var rig = new LoadRig(seed);
-        Feed cheap = rig.feed(30_000);
-        Feed dear = rig.feed(5_000);
-        dear.cost = 10;
-        rig.run(15_000);
-
-        assertThat(cheap.saved / (10.0 * dear.saved)).isBetween(0.7, 1.4);
+        assertThat(ordinary.longestWaitMs).isLessThan(longestWaitMs);
     }
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void aFlushThatCanBeWorkedOffInTimeIsAbsorbed(long seed) {
         var rig = new LoadRig(seed);
-        Feed coast = rig.feed(4_000);
+        Feed coast = rig.feed(300, 0, 3).at(4_000);
         rig.run(3_000);
         coast.ageMs = 10_000;
-        coast.rowsPerSecond = 17_000;
+        coast.at(17_000);
         rig.run(2_000);
         coast.ageMs = 0;
-        coast.rowsPerSecond = 4_000;
+        coast.at(4_000);
         rig.run(5_000);
 
         assertThat(coast.refused()).isZero();
         assertThat(coast.longestWaitMs).isBetween(1_000L, 2_500L);
     }
 
+    /** As in a storm: 2.7 times the usual rate for a long time, most of it old. */
+    @Test
+    void aLongFlushWithinCapacityIsNotRefused() {
+        var rig = new LoadRig(1);
+        Feed coast = rig.feed(300, 0, 3).at(3_200);
+        Feed flushing = rig.feed(300, 0, 3).at(100).sentBy(coast);
+        rig.run(5_000);
+        flushing.at(5_400).ageMs = 20_000;
+        rig.run(10_000);
+
+        assertThat(rig.refused()).isZero();
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {1, 2})
     void thePileThatATakeoverLeavesIsAbsorbed(long seed) {
         var rig = new LoadRig(seed);
-        Feed coast = rig.feed(7_000);
+        Feed coast = rig.feed(200, 0, 2).at(7_000);
         rig.run(3_000);
         rig.takeOverAfter(2_000);
         rig.run(8_000);
@@ -93,8 +98,8 @@ class OverloadTest {
     @ValueSource(longs = {1, 2})
     void aLogThatStallsJustAfterABurstIsNoOverload(long seed) {
         var rig = new LoadRig(seed);
-        Feed coast = rig.feed(2_000).covering(0, 10);
-        rig.run(11_000);
+        Feed coast = rig.feed(500, 0, 10).at(2_000);
+        rig.run(5_000);
         coast.send(5_000);
         rig.run(100);
         rig.stallLog(2_000);
@@ -108,11 +113,8 @@ class OverloadTest {
     @ValueSource(longs = {1, 2, 3})
     void aColdWorkerTakesWhatAWarmOneCould(long seed) {
         var rig = new LoadRig(seed);
-        Feed coast = rig.feed(5_000).covering(0, 20);
-        for (int tenth = 0; tenth < 80; tenth++) {
-            coast.cost = Math.max(1, 4 - tenth / 10.0);
-            rig.run(100);
-        }
+        Feed coast = rig.feed(40, 0, 20).at(5_000);
+        warmUp(rig, 8_000);
 
         assertThat(coast.refused()).isZero();
     }
@@ -121,18 +123,14 @@ class OverloadTest {
     @CsvSource({"1, 15000", "2, 30000", "3, 100000"})
     void aColdWorkerUnderAFloodAnswersInTimeAndSavesWhatItCan(long seed, int rate) {
         var rig = new LoadRig(seed);
-        Feed flood = rig.feed(rate).covering(0, 50);
-        flood.heedsClosedAreas = true;
-        for (int tenth = 0; tenth < 50; tenth++) {
-            flood.cost = Math.max(1, 4 - tenth / 10.0);
-            rig.run(100);
-        }
-        assertThat(flood.longestWaitMs).isLessThan(2_500);
-        flood.resetCounts();
-        rig.run(5_000);
+        rig.coast(5, 0, 1).forEach(radar -> radar.at(rate / 5.0).heedsThinning = true);
+        warmUp(rig, 5_000);
+        assertThat(rig.longestWaitMs()).isLessThan(2_500);
 
-        assertThat(flood.saved).isGreaterThan(42_500);
-        assertThat(flood.longestWaitMs).isLessThan(1_000);
+        rig.resetCounts();
+        rig.run(5_000);
+        assertThat(rig.saved()).isGreaterThan(42_500);
+        assertThat(rig.longestWaitMs()).isLessThan(1_000);
     }
 
     /** Steps once shrank to a few rows, as their upkeep was taken for the cost of those rows. */
@@ -140,7 +138,7 @@ class OverloadTest {
     void dearUpkeepDoesNotShrinkWhatIsSaved() {
         var rig = new LoadRig(1);
         rig.upkeepMsPerStep = 60;
-        Feed coast = rig.feed(4_000);
+        Feed coast = rig.feed(200, 0, 2).at(4_000);
         rig.run(20_000);
 
         assertThat(coast.refused()).isZero();
@@ -151,8 +149,8 @@ class OverloadTest {
     @ValueSource(longs = {1, 2, 3})
     void pausesCostABurstySenderNothing(long seed) {
         var rig = new LoadRig(seed);
-        Feed bursty = rig.feed(0);
-        Feed steady = rig.feed(1_000);
+        Feed bursty = rig.feed(100, 0, 1).at(0);
+        Feed steady = rig.feed(100, 1, 1).at(1_000);
         for (int burst = 0; burst < 12; burst++) {
             for (int request = 0; request < 16; request++) {
                 bursty.send(500);
@@ -173,12 +171,11 @@ class OverloadTest {
     @ValueSource(longs = {1, 2})
     void slowUploadsAfterAFloodAreAllSaved(long seed) {
         var rig = new LoadRig(seed);
-        Feed sender = rig.feed(50_000);
+        Feed sender = rig.feed(300, 0, 3).at(50_000);
         rig.run(4_000);
-        sender.rowsPerSecond = 3_000;
-        sender.longestUploadMs = 2_500;
+        sender.at(3_000).longestUploadMs = 2_500;
         rig.run(2_000);
-        sender.resetCounts();
+        rig.resetCounts();
         rig.run(15_000);
 
         assertThat(sender.refused()).isZero();
@@ -186,9 +183,23 @@ class OverloadTest {
     }
 
     @Test
+    void aWorkerThatFellIdleInAFloodTakesTheNextReport() {
+        var rig = new LoadRig(1);
+        Feed flood = rig.feed(40_000, 0, 80).at(50_000);
+        rig.run(4_000);
+        flood.at(0);
+        rig.run(2_000);
+        rig.resetCounts();
+        flood.send(160);
+        rig.run(1_000);
+
+        assertThat(flood.saved).isEqualTo(160);
+    }
+
+    @Test
     void aRepeatIsSavedEvenWhenItsTurnComesTooLate() {
         var rig = new LoadRig(1);
-        Feed sender = rig.feed(0);
+        Feed sender = rig.feed(100, 0, 1).at(0);
         Observations first = sender.send(100);
         rig.run(200);
         for (int request = 0; request < 10; request++) {
@@ -197,8 +208,31 @@ class OverloadTest {
         sender.submit(first);
         rig.run(3_000);
 
-        assertThat(sender.refused()).isGreaterThan(50_000);
-        assertThat(sender.refusedByWorker).isPositive();
+        assertThat(sender.refusedByWorker).isGreaterThan(50_000);
         assertThat(sender.lastAnswer.refusals()).isEmpty();
+    }
+
+    @Test
+    void aNodeThatIsBehindWithPublishingAcceptsLessUntilItHasCaughtUp() {
+        var rig = new LoadRig(1);
+        Feed coast = rig.feed(300, 0, 3).at(0.8 * CAPACITY);
+        rig.run(3_000);
+        rig.resetCounts();
+        rig.shard.publishingLagMs = 800;
+        rig.run(5_000);
+        assertThat(coast.saved).isBetween(1_000L, 20_000L);
+
+        rig.shard.publishingLagMs = 0;
+        rig.run(2_000);
+        rig.resetCounts();
+        rig.run(3_000);
+        assertThat(coast.refused()).isZero();
+    }
+
+    private static void warmUp(LoadRig rig, long forMs) {
+        for (int tenth = 0; tenth < forMs / 100; tenth++) {
+            rig.slowness = Math.max(1, 4 - tenth / 10.0);
+            rig.run(100);
+        }
     }
 }

@@ -37,6 +37,7 @@ final class ShardRig implements ReplicatedLog {
     final ShardReplica replica;
     long nowMs = 1_800_000_000_000L;
     long clockErrorMs;
+    long publishingLagMs;
 
     private long nextIndex;
 
@@ -51,7 +52,8 @@ final class ShardRig implements ReplicatedLog {
                 (_, message) -> sent.add(message),
                 new SoleNodeDirectory(CELLS, 1),
                 trackers,
-                evidence::put);
+                evidence::put,
+                () -> publishingLagMs);
         replica = new ShardReplica(new ShardConfig(0, CELLS, 25), this, context, commits::add);
     }
 
@@ -77,7 +79,7 @@ final class ShardRig implements ReplicatedLog {
         long[] leaves = IntStream.range(0, batch.size())
                 .mapToLong(row -> Cells.leafAt(batch.latE7[row], batch.lonE7[row]))
                 .toArray();
-        replica.receive(new Submit(0, 1, requestId, sender, batch, leaves));
+        replica.receive(new Submit(0, 1, requestId, sender, 0, nowMs, batch, leaves));
     }
 
     void tick() {

@@ -2,94 +2,94 @@ package harborwatch.stream.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harborwatch.model.Emergency;
+import harborwatch.model.StrainedAreas;
 import harborwatch.stream.shard.LoadRig.Feed;
+import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What one sender loses when it wants more than the worker's 10,000 rows a second. */
+/** What one sender loses when it wants more than the worker's 10,000 rows a second, and what stays on the screen. */
 class TriageTest {
-    private static final int AREAS = 50;
-
     @ParameterizedTest
-    @CsvSource({"1, 15000, true", "2, 30000, true", "3, 100000, true", "4, 15000, false", "5, 30000, false"})
-    void aFloodIsServedInWholeAreasAndAllReopenWhenItEnds(long seed, int rate, boolean heeds) {
+    @CsvSource({"1, 15000, false, true", "2, 30000, false, false", "3, 100000, true, true"})
+    void moreReportsOfTheSameShipsAreThinnedAndEveryShipIsShownOnce(
+            long seed, int rate, boolean heeds, boolean numbered) {
         var rig = new LoadRig(seed);
-        Feed coast = rig.feed(1_000).covering(0, AREAS);
-        coast.heedsClosedAreas = heeds;
-        rig.run(11_000);
-        coast.rowsPerSecond = rate;
-        rig.run(5_000);
-        coast.resetCounts();
-        rig.run(10_000);
-
-        long inWholeAreas = IntStream.range(0, AREAS)
-                .filter(area -> coast.savedByArea[area] > 0.9 * (double) coast.offeredByArea[area])
-                .mapToLong(area -> coast.savedByArea[area])
-                .sum();
-        assertThat(coast.saved).isGreaterThan(90_000);
-        assertThat(inWholeAreas).isGreaterThan(coast.saved * 6 / 10);
-        assertThat(coast.longestWaitMs).isLessThan(1_000);
-        if (heeds) {
-            assertThat(coast.refusedUnread).isGreaterThan(3 * coast.refusedByWorker);
+        List<Feed> coast = rig.coast(6, 0, 2);
+        coast.forEach(radar -> radar.numbersScans = numbered);
+        rig.run(20_000);
+        coast.forEach(radar -> radar.at(rate / 6.0).heedsThinning = heeds);
+        for (int second = 0; second < 12; second++) {
+            rig.run(1_000);
+            assertThat(coast).allSatisfy(radar -> assertThat(radar.shown()).isEqualTo(1));
         }
 
-        coast.rowsPerSecond = 7_000;
+        assertThat(rig.longestWaitMs()).isLessThan(1_500);
+        assertThat(strained(rig).thinned()).isNotEmpty();
+        assertThat(strained(rig).closed()).isEmpty();
+        if (heeds) {
+            assertThat(coast)
+                    .allSatisfy(radar -> assertThat(radar.refusedUnsent).isGreaterThan(3 * radar.refusedByWorker));
+        }
+
+        coast.forEach(radar -> radar.turnMs = 2_500);
         rig.run(2_000);
-        coast.resetCounts();
-        rig.run(5_000);
-        assertThat(coast.refused()).isZero();
+        assertThat(strained(rig)).isEqualTo(StrainedAreas.NONE);
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 2})
-    void areasThatWereReportedBeforeAFloodKeepAllTheirReports(long seed) {
+    @CsvSource({"1, 8, false", "2, 40, false", "3, 40, true"})
+    void shipsOnTheScreenStayWhenMoreComeThanFitEvenThroughATakeover(long seed, int radars, boolean takesOver) {
         var rig = new LoadRig(seed);
-        Feed sender = rig.feed(0);
-        Feed[] sensors = IntStream.range(0, 4)
-                .mapToObj(_ -> rig.feed(1_000).covering(0, 10).sentBy(sender))
-                .toArray(Feed[]::new);
-        rig.run(11_000);
-        Feed[] newcomers = IntStream.range(0, 10)
-                .mapToObj(sensor -> rig.feed(1_500).covering(10 + 4 * sensor, 4).sentBy(sender))
-                .toArray(Feed[]::new);
-        rig.run(15_000);
+        List<Feed> known = rig.coast(4, 0, 2);
+        rig.run(35_000);
+        List<Feed> newcomers = IntStream.range(0, radars)
+                .mapToObj(radar -> rig.feed(2_000, 8 + 4 * radar, 4).sentBy(known.getFirst()))
+                .toList();
+        for (int second = 0; second < 20; second++) {
+            if (takesOver && second == 10) {
+                rig.takeOverAfter(500);
+            }
+            rig.run(1_000);
+            assertThat(known).allSatisfy(radar -> assertThat(radar.shown()).isEqualTo(1));
+        }
 
-        assertThat(sensors).allSatisfy(sensor -> assertThat(sensor.refused()).isZero());
-        assertThat(newcomers).anySatisfy(sensor -> assertThat(sensor.refused()).isPositive());
+        assertThat(strained(rig).closed()).isNotEmpty();
+        assertThat(newcomers.stream().mapToDouble(Feed::shown).sum())
+                .as("some of the newcomers are found, rather than all of them begun")
+                .isGreaterThan(0.75);
     }
 
     @ParameterizedTest
     @CsvSource({"1, 8000", "2, 20000"})
     void aStuckSensorCostsItsSendersOthersNothing(long seed, int rate) {
         var rig = new LoadRig(seed);
-        Feed stuck = rig.feed(100);
-        rig.run(1_000);
-        Feed[] others = IntStream.range(0, 5)
-                .mapToObj(_ -> rig.feed(1_000).covering(0, AREAS).sentBy(stuck))
-                .toArray(Feed[]::new);
-        rig.run(11_000);
-        stuck.rowsPerSecond = rate;
+        List<Feed> others = rig.coast(5, 0, 2);
+        Feed stuck = rig.feed(1, 20, 1).sentBy(others.getFirst());
+        stuck.mmsi = 240_000_000;
+        rig.run(5_000);
+        others.forEach(radar -> radar.at(1_000));
+        stuck.at(rate);
         rig.run(15_000);
 
         assertThat(others).allSatisfy(sensor -> assertThat(sensor.refused()).isZero());
-        assertThat(stuck.saved).isGreaterThan(55_000);
+        assertThat(stuck.saved).isGreaterThan(45_000);
     }
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2})
     void aFlushThatIsTooLargeCostsNoLiveReport(long seed) {
         var rig = new LoadRig(seed);
-        Feed live = rig.feed(3_000).covering(0, AREAS);
-        rig.run(11_000);
-        Feed[] flushing = IntStream.range(0, 8)
-                .mapToObj(_ -> rig.feed(2_000).covering(0, AREAS).sentBy(live))
-                .toArray(Feed[]::new);
-        for (Feed sensor : flushing) {
-            sensor.ageMs = 10_000;
-        }
+        Feed live = rig.feed(300, 0, 3).at(3_000);
+        List<Feed> flushing = IntStream.range(0, 8)
+                .mapToObj(_ -> rig.feed(300, 0, 3).sentBy(live))
+                .toList();
+        rig.run(5_000);
+        flushing.forEach(sensor -> sensor.at(2_000).ageMs = 10_000);
         rig.run(10_000);
 
         assertThat(live.refused()).isZero();
@@ -97,40 +97,40 @@ class TriageTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 2})
-    void fixesOutlastPlotsAndDistressOutlastsAll(long seed) {
+    @CsvSource({"1, 12000, 2500", "2, 60000, 0", "3, 60000, 20000"})
+    void fixesOutlastPlotsWhateverTheirSteadyDelay(long seed, int rate, long delayMs) {
         var rig = new LoadRig(seed);
-        Feed radars = rig.feed(1_000).covering(0, AREAS / 2);
-        rig.run(11_000);
-        Feed transponders = rig.feed(500).covering(0, AREAS / 2).sentBy(radars);
-        transponders.sendsFixes = true;
-        Feed beacon = rig.feed(10).covering(AREAS, 1).sentBy(radars);
-        beacon.sendsFixes = true;
-        beacon.emergency = Emergency.SART;
-        beacon.heedsClosedAreas = true;
-        for (int radar = 0; radar < 10; radar++) {
-            rig.feed(2_500).covering(0, AREAS).sentBy(radars).heedsClosedAreas = true;
-        }
-        rig.run(15_000);
+        List<Feed> radars = rig.coast(5, 0, 2);
+        Feed transponders = rig.feed(500, 0, 10).sentBy(radars.getFirst());
+        transponders.mmsi = 240_000_000;
+        transponders.ageMs = delayMs;
+        rig.run(8_000);
+        radars.forEach(radar -> radar.at(rate / 5.0));
+        rig.run(10_000);
 
-        assertThat(radars.refused()).isGreaterThan(2_000);
+        assertThat(radars.stream().mapToLong(Feed::refused).sum()).isGreaterThan(10_000);
         assertThat(transponders.refused()).isZero();
-        assertThat(beacon.refused()).isZero();
     }
 
-    @ParameterizedTest
-    @ValueSource(longs = {1, 2})
-    void areasReopenBesideAnotherSendersFlood(long seed) {
-        var rig = new LoadRig(seed);
-        rig.feed(30_000);
-        Feed coast = rig.feed(20_000).covering(0, AREAS);
-        coast.heedsClosedAreas = true;
-        rig.run(12_000);
-        coast.rowsPerSecond = 2_000;
-        rig.run(2_000);
-        coast.resetCounts();
-        rig.run(5_000);
+    @Test
+    void distressIsTakenInClosedWaterAndBesideFalseDistressWhichIsBounded() {
+        var rig = new LoadRig(1);
+        Feed flood = rig.feed(40_000, 0, 80).at(50_000);
+        Feed liar = rig.feed(100, 90, 1).at(20_000).sentBy(flood);
+        liar.mmsi = 970_000_000;
+        rig.run(3_000);
+        Feed beacon = rig.feed(1, 79, 1).at(10).sentBy(flood);
+        beacon.mmsi = 972_000_000;
+        beacon.ageMs = 5_000;
+        rig.run(7_000);
 
-        assertThat(coast.refused()).isZero();
+        assertThat(beacon.saved).isGreaterThan(30);
+        assertThat(beacon.refused()).isZero();
+        assertThat(liar.refused()).isGreaterThan(100_000);
+        assertThat(rig.longestWaitMs()).isLessThan(2_000);
+    }
+
+    private static StrainedAreas strained(LoadRig rig) {
+        return Objects.requireNonNull(rig.shard.replica.report().load()).strained();
     }
 }

@@ -20,6 +20,7 @@ public final class Rhythm {
      */
     private static final int BEAT_MS = 700;
 
+    private static final long DOUBTED_MS = 5_000;
     private static final int BINS = 48;
     private static final double BINS_PER_E_FOLD = 4.3;
     private static final double REGULAR = 0.55;
@@ -47,6 +48,7 @@ public final class Rhythm {
     private double misfitsMs;
     private long misfitSinceMs;
 
+    private long doubtedForMs;
     private double missWeight = LIGHTEST_MISS;
 
     /** Zero while unknown. */
@@ -69,7 +71,12 @@ public final class Rhythm {
 
     /** For reports with no scan number: how close in time two must be to be of different objects. */
     public int sameScanMs() {
-        return isRegular() && intervals > 8 ? (int) (periodMs / 3) : INSTANT_MS;
+        return isRegular() && intervals > 8 && doubtedForMs <= 0 ? (int) (periodMs / 3) : INSTANT_MS;
+    }
+
+    /** Its plots may come in bursts of several scans, or it may have sped up, so the period says little of what a scan is. */
+    void doubt() {
+        doubtedForMs = DOUBTED_MS;
     }
 
     /** What one scan counts for: 1, or less if there are several to a beat. */
@@ -110,6 +117,7 @@ public final class Rhythm {
 
     /** Nothing is forgotten while the sensor is silent. */
     void upkeep(long elapsedMs, long progressMs) {
+        doubtedForMs -= elapsedMs;
         if (intervals == intervalsAtUpkeep) {
             return;
         }

@@ -59,6 +59,10 @@ public final class Sensors {
         return sensor;
     }
 
+    public void doubtRhythms() {
+        byName.values().forEach(sensor -> sensor.rhythm.doubt());
+    }
+
     /** The tiles of the patches of those scanning sensors that have ended a silence since the last call. */
     public LongSet takeResumedTiles() {
         LongSet taken = resumedTiles;

@@ -1,0 +1,73 @@
+package harborwatch.api.ingest;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+
+/**
+ * The bodies that wait to be read, in a queue for each sender, served in turn. Reading is kept off the event loops, so that they
+ * always have time to publish and to refuse. As in CoDel, a burst may wait, but a queue that stays long is kept short.
+ * Thread-safe.
+ */
+final class ReadingQueue {
+    private static final long BURST_MS = 600;
+    private static final long STANDING_MS = 100;
+    private static final long STANDING_FOR_MS = 1_000;
+
+    /** Exactly one of the two is run. */
+    private record Job(long sinceMs, Runnable read, Runnable refuse) {}
+
+    private final Executor readers;
+    private final LongSupplier monotonicMs;
+    private final LinkedHashMap<Integer, Deque<Job>> bySender = new LinkedHashMap<>();
+    private long standingUntilMs = Long.MIN_VALUE;
+    private long lastAddedAtMs;
+    /** Leaves out the pauses of this process, in which nothing came. */
+    private long awakeMs;
+
+    ReadingQueue(Executor readers, LongSupplier monotonicMs) {
+        this.readers = readers;
+        this.monotonicMs = monotonicMs;
+    }
+
+    /** The caller's thread refuses what this sender has had waiting for too long. */
+    void add(int sender, Runnable read, Runnable refuse) {
+        List<Job> overdue = enqueue(sender, read, refuse);
+        overdue.forEach(job -> job.refuse().run());
+        // One task is queued for each job that waits.
+        if (overdue.isEmpty()) {
+            readers.execute(() -> next().run());
+        }
+    }
+
+    private synchronized List<Job> enqueue(int sender, Runnable read, Runnable refuse) {
+        long nowMs = monotonicMs.getAsLong();
+        awakeMs += Math.clamp(nowMs - lastAddedAtMs, 0, STANDING_MS);
+        lastAddedAtMs = nowMs;
+        Deque<Job> queue = bySender.computeIfAbsent(sender, _ -> new ArrayDeque<>());
+        queue.add(new Job(awakeMs, read, refuse));
+        var overdue = new ArrayList<Job>(0);
+        while (awakeMs - queue.getFirst().sinceMs() > (nowMs < standingUntilMs ? STANDING_MS : BURST_MS)) {
+            overdue.add(queue.removeFirst());
+            standingUntilMs = nowMs + STANDING_FOR_MS;
+        }
+        return overdue;
+    }
+
+    private synchronized Runnable next() {
+        Map.Entry<Integer, Deque<Job>> first = bySender.pollFirstEntry();
+        if (first == null) {
+            return () -> {};
+        }
+        Job job = first.getValue().removeFirst();
+        if (!first.getValue().isEmpty()) {
+            bySender.put(first.getKey(), first.getValue());
+        }
+        return job.read();
+    }
+}

@@ -1,0 +1,68 @@
+package harborwatch.api.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.junit.jupiter.api.Test;
+
+class ReadingQueueTest {
+    private static final int FLOOD = 1;
+    private static final int MODEST = 2;
+
+    private final Queue<Runnable> reader = new ArrayDeque<>();
+    private final List<Long> waitsMs = new ArrayList<>();
+    private final List<Integer> refused = new ArrayList<>();
+    private long nowMs;
+    private final ReadingQueue queue = new ReadingQueue(reader::add, () -> nowMs);
+
+    @Test
+    void aFloodIsAnsweredPromptlyCostsOthersNothingAndIsTakenAgainWhenItEnds() {
+        for (; nowMs < 3_000; nowMs++) {
+            add(FLOOD);
+            if (nowMs % 30 == 0) {
+                add(MODEST);
+            }
+            if (nowMs % 10 == 0) {
+                reader.remove().run();
+            }
+        }
+        assertThat(refused).hasSizeGreaterThan(2_500).containsOnly(FLOOD);
+        assertThat(waitsMs).allMatch(ms -> ms <= 601);
+        assertThat(waitsMs.subList(1_000, waitsMs.size())).allMatch(ms -> ms <= 101);
+
+        readAll();
+        assertThat(waitsMs).hasSize(3_100);
+        refused.clear();
+        add(FLOOD);
+        readAll();
+        assertThat(refused).isEmpty();
+    }
+
+    @Test
+    void aPauseOfTheProcessIsNoOverload() {
+        add(FLOOD);
+        nowMs += 2_000;
+        add(FLOOD);
+        readAll();
+
+        assertThat(waitsMs).hasSize(2);
+        assertThat(refused).isEmpty();
+    }
+
+    private void add(int sender) {
+        long sinceMs = nowMs;
+        queue.add(sender, () -> waitsMs.add(nowMs - sinceMs), () -> {
+            waitsMs.add(nowMs - sinceMs);
+            refused.add(sender);
+        });
+    }
+
+    private void readAll() {
+        while (!reader.isEmpty()) {
+            reader.remove().run();
+        }
+    }
+}

@@ -1,0 +1,24 @@
+package harborwatch.model;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Where one shard's picture suffers from overload, as officers are told. See {@link Thinning#areaOf}. */
+public record StrainedAreas(List<Integer> thinned, List<Integer> closed) {
+    public static final StrainedAreas NONE = new StrainedAreas(List.of(), List.of());
+
+    public void write(ByteWriter out) {
+        for (List<Integer> areas : List.of(thinned, closed)) {
+            out.putVarint(areas.size());
+            areas.forEach(out::putVarint);
+        }
+    }
+
+    public static StrainedAreas read(ByteReader in) {
+        return new StrainedAreas(readAreas(in), readAreas(in));
+    }
+
+    private static List<Integer> readAreas(ByteReader in) {
+        return Stream.generate(in::getVarintAsInt).limit(in.getCount()).toList();
+    }
+}

@@ -1,0 +1,168 @@
+package harborwatch.stream.shard;
+
+import harborwatch.model.Identity;
+import harborwatch.model.Observations;
+import harborwatch.model.Thinning;
+import harborwatch.stream.shard.Triage.Flow;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Measures what a worker is offered: each source's rate in each area, how often it reports an object, and its usual delay. */
+final class Demand {
+    /** A report that overruns its source's usual delay by this much is stale. Half of it is within a scan's disorder. */
+    static final long STALE_AFTER_MS = 2_000;
+
+    /** Over a radar's turn. */
+    private static final double MEMORY_MS = 3_000;
+    /** The sum of all flows is steadier than each, so it is followed this quickly, but for this much noise. */
+    private static final double QUICK_MEMORY_MS = 300;
+
+    private static final double QUICK_NOISE = 1.4;
+    private static final long FORGET_AFTER_MS = 12_000;
+    // What lies beyond these is never thinned, and is refused once it has waited too long.
+    private static final int MOST_SOURCES = 4_096;
+    private static final int MOST_FLOWS = 16_384;
+
+    private final Int2ObjectLinkedOpenHashMap<Source> sources = new Int2ObjectLinkedOpenHashMap<>();
+    private int flowCount;
+    private double quickRows;
+    private long fadedAtMs;
+
+    private static final class Count {
+        double rows;
+        double overMs = MEMORY_MS / 3;
+    }
+
+    /** Its turn is the time between reports at a few places, or of a few ships, that it watches for their next. */
+    private static final class Source {
+        private static final int WATCHED = 32;
+        /** Places are cells of level 16, about 140 m across. */
+        private static final int BITS_BELOW_A_PLACE = 29;
+
+        private static final long ONE_SWEEP_MS = 20;
+
+        final Int2ObjectLinkedOpenHashMap<Count> byArea = new Int2ObjectLinkedOpenHashMap<>(2);
+        /** For each, its key, when it was last heard, and in which scan or else how often since. */
+        final long[] watched = new long[3 * WATCHED];
+
+        int sender;
+        double turnMs = 2_500;
+        long usualDelayMs = Long.MAX_VALUE / 2;
+        long heardAtMs;
+
+        /** The usual delay falls at once and rises slowly, so that a flush does not pass for it. */
+        void hear(long delayMs, long nowMs) {
+            usualDelayMs = Math.clamp(delayMs, 0, usualDelayMs + Math.min(nowMs - heardAtMs, 1_000) / 4);
+            heardAtMs = nowMs;
+        }
+
+        void watch(Observations rows, int row, long leaf, int halvings) {
+            long key = rows.identity[row] == Identity.NONE ? leaf >>> BITS_BELOW_A_PLACE : rows.identity[row];
+            int at = 3 * ((int) HashCommon.mix(key) & (WATCHED - 1));
+            long gapMs = rows.time[row] - watched[at + 1];
+            boolean isLost = Math.abs(gapMs) > 2 * FORGET_AFTER_MS;
+            boolean isNumbered = rows.scan[row] != Observations.NO_SCAN;
+            if (isLost || (watched[at] == key && gapMs > ONE_SWEEP_MS)) {
+                long turns = isNumbered ? rows.scan[row] - watched[at + 2] : (1 + watched[at + 2]) << halvings;
+                turnMs += isLost || turns <= 0 ? 0 : ((double) gapMs / turns - turnMs) / 8;
+                watched[at] = key;
+                watched[at + 1] = rows.time[row];
+                watched[at + 2] = isNumbered ? rows.scan[row] : 0;
+            } else if (watched[at] == key && !isNumbered && rows.identity[row] != Identity.NONE) {
+                watched[at + 2]++;
+            }
+        }
+    }
+
+    Demand(long nowMs) {
+        fadedAtMs = nowMs;
+    }
+
+    /** Counts a batch, and marks its rows that are stale or that {@code thinning} does not want. */
+    void add(Batch batch, Thinning thinning, Familiar familiar, long nowMs) {
+        Observations rows = batch.submit.observations();
+        long[] leaves = batch.submit.leaves();
+        for (int row = 0; row < rows.size(); ) {
+            int key = Thinning.sourceOf(rows, row);
+            int area = familiar.areaOf(rows, row, leaves[row], thinning);
+            int halvings = thinning.halvings().get(key);
+            boolean isClosed = thinning.closed().contains(area);
+            Source source = source(key, batch, batch.logTime - rows.time[row], nowMs);
+            long usualTime = batch.logTime - (source == null ? 0 : source.usualDelayMs);
+            int offered = 0;
+            do {
+                if (rows.time[row] < usualTime - STALE_AFTER_MS) {
+                    batch.stale.set(row);
+                    batch.wantedRows += thinning.isEmpty() ? 1 : 0;
+                } else if (isClosed || (halvings > 0 && Thinning.skips(key, halvings, rows, row))) {
+                    // Counted alike whether or not the sender has kept the others back.
+                    offered += Thinning.isProbe(rows, row) ? Thinning.PROBE_EVERY : 0;
+                } else {
+                    offered++;
+                    batch.wantedRows++;
+                    batch.liveRows += rows.time[row] < usualTime - STALE_AFTER_MS / 2 ? 0 : 1;
+                    if (source != null) {
+                        source.watch(rows, row, leaves[row], halvings);
+                    }
+                }
+                row++;
+            } while (row < rows.size()
+                    && Thinning.sourceOf(rows, row) == key
+                    && familiar.areaOf(rows, row, leaves[row], thinning) == area);
+            count(source, area, offered);
+        }
+    }
+
+    void fade(long nowMs) {
+        double elapsedMs = (double) (nowMs - fadedAtMs);
+        double kept = StrictMath.exp(-elapsedMs / MEMORY_MS);
+        fadedAtMs = nowMs;
+        quickRows *= StrictMath.exp(-elapsedMs / QUICK_MEMORY_MS);
+        flowCount = 0;
+        sources.values().removeIf(source -> nowMs - source.heardAtMs > 5 * FORGET_AFTER_MS);
+        for (Source source : sources.values()) {
+            source.byArea.values().removeIf(count -> count.rows < 0.1 || nowMs - source.heardAtMs > FORGET_AFTER_MS);
+            for (Count count : source.byArea.values()) {
+                count.rows *= kept;
+                count.overMs = count.overMs * kept + MEMORY_MS * (1 - kept);
+            }
+            flowCount += source.byArea.size();
+        }
+    }
+
+    /** Call it before {@link #fade}. */
+    List<Flow> flows(long nowMs) {
+        double elapsedMs = (double) Math.max(1, nowMs - fadedAtMs);
+        double quickRate = quickRows * -StrictMath.expm1(-elapsedMs / QUICK_MEMORY_MS) / elapsedMs;
+        double rate = sources.values().stream()
+                .flatMap(source -> source.byArea.values().stream())
+                .mapToDouble(count -> count.rows / (count.overMs + elapsedMs))
+                .sum();
+        double change = rate > 0 ? quickRate / rate : 0;
+        double scale = 1_000 * change / Math.clamp(change, 1 / QUICK_NOISE, QUICK_NOISE);
+        var flows = new ArrayList<Flow>();
+        sources.forEach((key, source) -> source.byArea.forEach((area, count) -> flows.add(
+                new Flow(source.sender, key, area, scale * count.rows / (count.overMs + elapsedMs), source.turnMs))));
+        return flows;
+    }
+
+    private @Nullable Source source(int key, Batch batch, long delayMs, long nowMs) {
+        Source source =
+                sources.size() < MOST_SOURCES ? sources.computeIfAbsent(key, _ -> new Source()) : sources.get(key);
+        if (source != null) {
+            source.sender = batch.submit.sender();
+            source.hear(delayMs, nowMs);
+        }
+        return source;
+    }
+
+    private void count(@Nullable Source source, int area, int rows) {
+        if (source != null && rows > 0 && (source.byArea.containsKey(area) || flowCount++ < MOST_FLOWS)) {
+            source.byArea.computeIfAbsent(area, _ -> new Count()).rows += rows;
+            quickRows += rows;
+        }
+    }
+}

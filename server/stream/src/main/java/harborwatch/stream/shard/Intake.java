@@ -1,0 +1,301 @@
+package harborwatch.stream.shard;
+
+import harborwatch.model.DistressLane;
+import harborwatch.model.Observations;
+import harborwatch.model.Thinning;
+import harborwatch.model.TrackRows;
+import harborwatch.model.Verdict;
+import harborwatch.stream.message.Message.Submit;
+import harborwatch.stream.shard.Triage.Plan;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * The rows that wait for a worker, in a queue for each sender, served in turn. While more comes than can be published in time,
+ * the worker is <em>strained</em>, and follows {@link Triage}'s plan. A row that is refused keeps its place, since only a
+ * step can tell whether it is a repeat.
+ */
+final class Intake {
+    private static final double STEP_MS = 40;
+    /** Each record has a fixed cost, and a strained worker's rows wait anyway. */
+    private static final double STRAINED_STEP_MS = 100;
+
+    /** A step's upkeep looks like the cost of its rows, so it has fewer than these only if it would take very long. */
+    private static final int USEFUL_STEP_ROWS = 1_000;
+
+    private static final int FEWEST_STEP_ROWS = 64;
+    /** About 3 MB of record, and within the log's limit even if every row has the longest names. */
+    private static final int MOST_STEP_ROWS = 16_000;
+
+    private static final long PLAN_EVERY_MS = 250;
+    private static final long FAMILIAR_FOR_MS = 900;
+    // Strain begins with this much live work in a queue that is not draining. Doing the work cures a cold worker.
+    private static final long BURST_MS = 1_200;
+    private static final long COLD_BURST_MS = 2_000;
+    private static final long STANDING_MS = 500;
+    private static final long COLD_FOR_MS = 10_000;
+    private static final long STANDING_AFTER_MS = 3_000;
+    /** It also begins once the whole path has stayed this slow. */
+    private static final long SLOW_MS = 2_000;
+    /** It ends this long after the last plan that refused anything, or the last delay as long. */
+    private static final long CALM_MS = 1_000;
+    // The longest delays over the whole path. A burst that ends by itself may use most of the 3 s that are promised.
+    private static final long LONGEST_MS = 2_600;
+    private static final long LONGEST_STRAINED_MS = 1_300;
+    /** Stale rows give up this much sooner, so that a flush costs no live report. */
+    private static final long STALE_SOONER_MS = 700;
+    /** A longer step, or gap between steps, was a pause of the process or the log, which says nothing of capacity. */
+    private static final long LONGEST_GAP_MS = 500;
+
+    private static final double CAPACITY_MEMORY_MS = 1_000;
+    private static final long FORGET_SENDER_AFTER_MS = 10_000;
+
+    private static final class Queue {
+        final Deque<Batch> batches = new ArrayDeque<>();
+        final DistressLane distress = new DistressLane();
+        long addedAtMs;
+    }
+
+    /** The one that was served longest ago comes first. */
+    private final LinkedHashMap<Integer, Queue> senders = new LinkedHashMap<>();
+
+    private final Transit transit = new Transit();
+    private final Demand demand;
+    private final Supplier<TrackRows> committedTracks;
+    private Familiar familiar = Familiar.NOTHING;
+    private Plan plan = Plan.OPEN;
+    private long familiarAtMs;
+    private long plannedAtMs;
+    private boolean isStrained;
+    private long strainedAtMs;
+    /** The queue that strain began with is given time to drain. */
+    private long firstLongestMs;
+
+    private long refusedAtMs;
+    private long slowMs;
+
+    private int batches;
+    private int wantedRows;
+    private int liveRows;
+    private int stepRows = FEWEST_STEP_ROWS;
+    /** In this step. A row that is likely to start a track counts as several. */
+    private int stepWork;
+
+    private int takenRows;
+    /** For how long every step has left rows behind. */
+    private long backloggedMs;
+
+    private boolean wasAsked;
+    private long steppedAtMs;
+    private long warmAtMs = Long.MAX_VALUE;
+    // These fade.
+    private double servedRows;
+    private double births;
+    private double workedMs;
+
+    Intake(long nowMs, Supplier<TrackRows> committedTracks) {
+        this.committedTracks = committedTracks;
+        demand = new Demand(nowMs);
+        plannedAtMs = nowMs;
+        steppedAtMs = nowMs;
+    }
+
+    void add(Submit submit, long logTime, long nowMs) {
+        long waitedMs = transit.waitedMs(submit, nowMs);
+        var batch = new Batch(submit, nowMs - waitedMs, logTime - waitedMs);
+        demand.add(batch, plan.forSender(submit.sender()), familiar, nowMs);
+        Queue queue = senders.computeIfAbsent(submit.sender(), _ -> new Queue());
+        queue.batches.add(batch);
+        queue.addedAtMs = nowMs;
+        warmAtMs = batch.rows() > 0 ? Math.min(warmAtMs, nowMs + COLD_FOR_MS) : warmAtMs;
+        count(batch, 1);
+    }
+
+    boolean isEmpty() {
+        return batches == 0;
+    }
+
+    /** True if nothing is gained by waiting for more. */
+    boolean hasFullStep() {
+        return wantedRows >= stepRows || (backloggedMs > 0 && batches > 0);
+    }
+
+    boolean isStrained() {
+        return isStrained;
+    }
+
+    Plan plan() {
+        return plan;
+    }
+
+    Stream<Batch> waiting() {
+        return senders.values().stream().flatMap(queue -> queue.batches.stream());
+    }
+
+    /**
+     * @param hasRoom false if only distress may be admitted
+     * @param aheadMs how long a step now takes to be committed and published
+     */
+    List<Slice> takeStep(boolean hasRoom, long aheadMs, long nowMs) {
+        long pathMs = Math.min(aheadMs, LONGEST_GAP_MS);
+        if (nowMs - plannedAtMs >= PLAN_EVERY_MS) {
+            replan(aheadMs, nowMs);
+        }
+        // What piled up while the worker was away is no overload, unless it stays.
+        long longestMs = isStrained
+                ? Math.max(LONGEST_STRAINED_MS, firstLongestMs - (nowMs - strainedAtMs) / 4)
+                : backloggedMs > SLOW_MS ? LONGEST_MS : Long.MAX_VALUE;
+        var slices = new ArrayList<Slice>();
+        wasAsked = true;
+        stepWork = 0;
+        takenRows = 0;
+        long longestWaitMs = hasRoom ? longestMs - pathMs : -1;
+        senders.forEach((sender, queue) -> {
+            if (plan.spared().contains((int) sender)) {
+                serve(queue, MOST_STEP_ROWS / 2, hasRoom ? LONGEST_MS : -1, slices, nowMs);
+            }
+        });
+        int fullWork = Math.min(stepWork + stepRows, MOST_STEP_ROWS);
+        while (batches > 0 && stepWork < fullWork) {
+            var turns = senders.entrySet().stream()
+                    .filter(sender -> !sender.getValue().batches.isEmpty())
+                    .toList();
+            int share = Math.max(USEFUL_STEP_ROWS / 2, (fullWork - stepWork) / turns.size());
+            for (int i = 0; i < turns.size() && stepWork < fullWork; i++) {
+                senders.putLast(turns.get(i).getKey(), turns.get(i).getValue());
+                serve(turns.get(i).getValue(), Math.min(stepWork + share, fullWork), longestWaitMs, slices, nowMs);
+            }
+        }
+        return slices;
+    }
+
+    void onStepDone(double tookMs, long commitMs, long tracksBorn, long nowMs) {
+        if (!wasAsked) {
+            // The worker may not admit yet, which is a pause and no backlog.
+            backloggedMs = 0;
+            return;
+        }
+        wasAsked = false;
+        long gapMs = Math.min(nowMs - steppedAtMs, LONGEST_GAP_MS);
+        double fading = StrictMath.exp(-gapMs / CAPACITY_MEMORY_MS);
+        servedRows = servedRows * fading + takenRows;
+        births = births * fading + Math.clamp(tracksBorn, 0, takenRows);
+        workedMs = workedMs * fading + (backloggedMs > 0 ? gapMs : Math.min(tookMs, LONGEST_GAP_MS));
+        // A slow log takes fewer records, so a step may be as long as half a commit.
+        double wantedMs =
+                Math.clamp((double) commitMs / 2, isStrained ? STRAINED_STEP_MS : STEP_MS, LONGEST_GAP_MS / 2.0);
+        if (stepWork >= stepRows || (stepWork > FEWEST_STEP_ROWS && tookMs > LONGEST_GAP_MS / 2.0)) {
+            double rowsPerMs = Math.min(stepWork, stepRows) / Math.max(tookMs, 1);
+            double useful = Math.min(USEFUL_STEP_ROWS, rowsPerMs * LONGEST_GAP_MS / 2);
+            double wanted = Math.min(Math.max(useful, rowsPerMs * wantedMs), stepRows * 2.0);
+            stepRows = Math.clamp(Math.round(wanted), FEWEST_STEP_ROWS, MOST_STEP_ROWS);
+        }
+        backloggedMs = batches > 0 ? backloggedMs + Math.max(1, backloggedMs > 0 ? gapMs : 0) : 0;
+        stepWork = 0;
+        takenRows = 0;
+        steppedAtMs = nowMs;
+    }
+
+    private void replan(long aheadMs, long nowMs) {
+        senders.values().removeIf(queue -> queue.batches.isEmpty() && nowMs - queue.addedAtMs > FORGET_SENDER_AFTER_MS);
+        long waitMs =
+                waiting().mapToLong(batch -> nowMs - batch.arrivedAtMs).max().orElse(0);
+        long harmlessMs = nowMs < warmAtMs ? COLD_BURST_MS : backloggedMs > STANDING_AFTER_MS ? STANDING_MS : BURST_MS;
+        // Until the queue has stood for a while, the births so far may be all that there are.
+        double queuedMs = liveRows
+                * (workedMs + 1)
+                / (servedRows + 1 + (2 * backloggedMs > harmlessMs ? 0 : Triage.BIRTH_ROWS * births));
+        // Work that came in less time than it takes is a queue that grows.
+        boolean isGrowing =
+                backloggedMs > PLAN_EVERY_MS && queuedMs > Math.max((double) harmlessMs, 0.9 * (double) waitMs);
+        slowMs = waitMs + aheadMs < SLOW_MS ? 0 : slowMs + Math.min(nowMs - plannedAtMs, 2 * LONGEST_GAP_MS);
+        if (!isStrained && (isGrowing || slowMs > STANDING_AFTER_MS)) {
+            isStrained = true;
+            strainedAtMs = nowMs;
+            firstLongestMs = Math.min(waitMs + aheadMs + LONGEST_GAP_MS, LONGEST_MS);
+            refusedAtMs = nowMs;
+        }
+        if (isStrained) {
+            if (familiar.equals(Familiar.NOTHING) || nowMs - familiarAtMs >= FAMILIAR_FOR_MS) {
+                familiar = new Familiar(committedTracks.get());
+                familiarAtMs = nowMs;
+            }
+            double perSecond = 1_000 / (workedMs + 1);
+            var load = new Triage.Load(
+                    demand.flows(nowMs),
+                    perSecond * (servedRows + 1),
+                    perSecond * (servedRows + Triage.BIRTH_ROWS * births + 1),
+                    waitMs + Math.min(aheadMs, LONGEST_GAP_MS),
+                    backloggedMs > PLAN_EVERY_MS,
+                    nowMs - strainedAtMs,
+                    familiar);
+            plan = Triage.plan(load, plan.thinning());
+            refusedAtMs = plan.thinning().isEmpty() && waitMs + aheadMs < CALM_MS ? refusedAtMs : nowMs;
+            isStrained = nowMs - refusedAtMs <= CALM_MS;
+            familiar = isStrained ? familiar : Familiar.NOTHING;
+        }
+        demand.fade(nowMs);
+        plannedAtMs = nowMs;
+    }
+
+    /** Takes from a queue until the step has so much work. */
+    private void serve(Queue queue, int untilWork, long longestWaitMs, List<Slice> slices, long nowMs) {
+        while (!queue.batches.isEmpty() && stepWork < untilWork) {
+            take(queue, untilWork, longestWaitMs - (nowMs - queue.batches.getFirst().arrivedAtMs), slices, nowMs);
+        }
+    }
+
+    /** Takes from its first batch, which may wait {@code leftMs} longer. */
+    private void take(Queue queue, int untilWork, long leftMs, List<Slice> slices, long nowMs) {
+        Batch batch = queue.batches.getFirst();
+        Observations rows = batch.submit.observations();
+        Thinning thinning = plan.forSender(batch.submit.sender());
+        boolean takesAll = thinning.isEmpty() && leftMs >= STALE_SOONER_MS;
+        int from = batch.next;
+        Verdict run = Verdict.SAVED;
+        for (; batch.next < batch.rows() && stepWork < untilWork; batch.next++) {
+            boolean isTaken = takesAll
+                    || (leftMs >= 0 && isWanted(batch, batch.next, thinning))
+                    || queue.distress.passes(rows, batch.next, nowMs);
+            Verdict verdict = isTaken ? Verdict.SAVED : Verdict.OVERLOAD;
+            if (verdict != run && batch.next > from) {
+                slices.add(new Slice(batch, from, batch.next, run));
+                from = batch.next;
+            }
+            run = verdict;
+            stepWork += isTaken ? weightOf(batch.submit.leaves()[batch.next]) : 0;
+            takenRows += isTaken ? 1 : 0;
+            refusedAtMs = isTaken ? refusedAtMs : nowMs;
+        }
+        slices.add(new Slice(batch, from, batch.next, run));
+        if (batch.next == batch.rows()) {
+            count(queue.batches.removeFirst(), -1);
+        }
+    }
+
+    private int weightOf(long leaf) {
+        int area = Thinning.areaOf(leaf);
+        return isStrained && (plan.finding().contains(area) || familiar.tracksIn(area) == 0)
+                ? Triage.BIRTH_ROWS / 2
+                : 1;
+    }
+
+    private boolean isWanted(Batch batch, int row, Thinning thinning) {
+        Observations rows = batch.submit.observations();
+        long leaf = batch.submit.leaves()[row];
+        return !batch.stale.get(row)
+                && !thinning.refuses(rows, row, leaf)
+                && !thinning.closed().contains(familiar.areaOf(rows, row, leaf, thinning));
+    }
+
+    private void count(Batch batch, int sign) {
+        batches += sign;
+        wantedRows += sign * batch.wantedRows;
+        liveRows += sign * batch.liveRows;
+    }
+}
