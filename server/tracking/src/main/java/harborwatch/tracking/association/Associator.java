@@ -69,6 +69,7 @@ public final class Associator {
     private final FixAssociator fixes;
     private final Recovery recovery;
     private final Columns columns;
+    private final Straddles straddles;
     private final Contest contest = new Contest();
     private final Assignment assignment = new Assignment();
     private final IntArrayList updated = new IntArrayList();
@@ -93,6 +94,7 @@ public final class Associator {
         gate = new Gate(tracks);
         columns = new Columns(tracks.filters);
         recovery = new Recovery(tracks);
+        straddles = new Straddles(tracks, assignment, columns);
         coarsePlots = new CoarsePlots(tracks, edges);
         fixes = new FixAssociator(tracks, changes, edges, updater, births);
     }
@@ -144,6 +146,10 @@ public final class Associator {
         plots.forEach(Report::findClutter);
         weighTracks();
         strays.clear();
+        for (Straddles.Straddle both : straddles.find(plots)) {
+            updater.apply(both.track(), both.middle(), contest.unopposed(Straddles.EVIDENCE));
+            updater.list(both.track(), both.spare());
+        }
         for (int from = 0; from < plots.size(); from += REPORTS_AT_ONCE) {
             applyRows(from, Math.min(from + REPORTS_AT_ONCE, plots.size()));
         }
@@ -195,6 +201,9 @@ public final class Associator {
 
     private void applyRow(int row) {
         Report plot = plots.get(row);
+        if (plot.isFused) {
+            return;
+        }
         Track winner = winner(row);
         countRivals(row);
         tracks.census.note(plot, winner);

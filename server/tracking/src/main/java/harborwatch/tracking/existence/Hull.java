@@ -1,14 +1,15 @@
 package harborwatch.tracking.existence;
 
+import harborwatch.model.Kind;
 import harborwatch.model.Outline;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.identity.Identities;
 import harborwatch.tracking.state.Track;
 
 /** Where, around a ship's track, other echoes of that ship can lie. */
-final class Hull {
+public final class Hull {
     /** How far the middle of the longest ships is from their antennas, and from the echoes of their ends. */
-    static final double HALF_LONGEST_M = 200;
+    public static final double HALF_LONGEST_M = 200;
 
     private static final double HALF_WIDEST_M = 30;
     /** A shorter hull lies within the errors of its plots. */
@@ -19,8 +20,15 @@ final class Hull {
     private static final double HEADING_SLACK = 0.1;
     private static final double COURSE_SLACK = 0.15;
     private static final double STEERAGE_MPS = 1;
+    private static final double FASTEST_SHIP_MPS = 18;
 
     private Hull() {}
+
+    public static boolean mayBeShip(Track track) {
+        return (track.kind == Kind.VESSEL || track.kind == Kind.UNKNOWN)
+                && !track.isCoarse()
+                && track.speedMps() < FASTEST_SHIP_MPS + 2 * track.errMps;
+    }
 
     /** True if its transponder has said that it is long. */
     static boolean isStatedLong(Track ship) {
@@ -28,7 +36,7 @@ final class Hull {
     }
 
     /** How far from the track its echoes can lie. */
-    static double reachM(Track ship) {
+    public static double reachM(Track ship) {
         if (Outline.lengthM(ship.outline) == 0) {
             return HALF_LONGEST_M;
         }
@@ -67,7 +75,7 @@ final class Hull {
     }
 
     /** True if two echoes lie more along the keel than across it, as two of one hull do and two hulls abreast do not. */
-    static boolean liesAlong(Track ship, Measurement gap) {
+    public static boolean liesAlong(Track ship, Measurement gap) {
         double bearing = bearingRad(ship);
         return !hasAxis(ship)
                 || Math.abs(gap.east * Math.sin(bearing) + gap.north * Math.cos(bearing)) > 0.9 * gap.length();

@@ -31,7 +31,6 @@ final class Parts {
     /** The ends of a ship that turns differ in velocity by about this much for each metre between them. */
     private static final double TURN_RATE = 0.02;
 
-    private static final double FASTEST_SHIP_MPS = 18;
     /** A part is let go only on plainer evidence than it was taken on. */
     private static final double SLACK = 1.3;
 
@@ -165,8 +164,8 @@ final class Parts {
         }
         boolean isOutOfDate = clock.downtimeSince(whole.heardAwakeMs) > Lifecycle.OUTAGE_MS;
         if (isOutOfDate
-                || !mayBeShip(track)
-                || !mayBeShip(whole)
+                || !Hull.mayBeShip(track)
+                || !Hull.mayBeShip(whole)
                 || (track.isMoored() && peer.isMoored() && !Hull.isStatedLong(whole))) {
             return Match.NONE;
         }
@@ -192,12 +191,6 @@ final class Parts {
             return Match.NONE;
         }
         return Hull.isStatedLong(whole) || overlap.either() >= SCANS_TO_HIDE ? Match.SURE : Match.POSSIBLE;
-    }
-
-    private static boolean mayBeShip(Track track) {
-        return (track.kind == Kind.VESSEL || track.kind == Kind.UNKNOWN)
-                && !track.isCoarse()
-                && track.speedMps() < FASTEST_SHIP_MPS + 2 * track.errMps;
     }
 
     /** A boat that lies alongside is seen together with the ship's own echo. */

@@ -67,6 +67,8 @@ public final class Report {
     public ClutterMap.@Nullable Cell clutter;
     /** For a coarse plot, the sharp track that it is most likely of. */
     public @Nullable Track explainedBy;
+    /** True for a plot of one end of a hull, which is applied together with the other. */
+    public boolean isFused;
     /** Its variance is zero if none was measured. */
     public final Measurement velocity = new Measurement();
 
@@ -121,7 +123,7 @@ public final class Report {
         boolean bearingsHold = Math.abs(position.latE7) < BEARINGS_HOLD_E7;
         readError(batch, bearingsHold);
         readVelocity(batch.speedMps[row], bearingsHold ? batch.courseDeg[row] : Float.NaN);
-        isUnderRadar = false;
+        isUnderRadar = isFused = false;
         if (!hasIdentity() && bearingsHold) {
             isUnderRadar = sensor.siting.place(this);
             errorModel().correct(this);

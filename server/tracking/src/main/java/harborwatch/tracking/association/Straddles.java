@@ -1,0 +1,135 @@
+package harborwatch.tracking.association;
+
+import harborwatch.tracking.existence.Hull;
+import harborwatch.tracking.gating.Gate;
+import harborwatch.tracking.geometry.Measurement;
+import harborwatch.tracking.geometry.Offset;
+import harborwatch.tracking.geometry.Position;
+import harborwatch.tracking.sensor.Report;
+import harborwatch.tracking.state.Track;
+import harborwatch.tracking.state.Tracks;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the scans in which a long hull gave a plot at each end, and none in the middle. Either plot would throw the track
+ * off its course, and the other would start a second. Together they are one plot, halfway between them.
+ */
+final class Straddles {
+    static final double EVIDENCE = 4;
+
+    /** Plots are in the order of the beam, so the other end is among the next few. */
+    private static final int ROWS_APART = 24;
+
+    private static final double SHORTEST_M = 35;
+    private static final double LONGEST_M = 1.6 * Hull.HALF_LONGEST_M;
+    private static final int LONGEST_LAT_E7 = (int) (LONGEST_M / 0.011);
+    private static final double FITTING_SQUARED = 8;
+    private static final double BETTER_SQUARED = 1.5;
+
+    /** The two plots of one hull. The first has been moved to the middle. */
+    record Straddle(Track track, Report middle, Report spare) {}
+
+    private final Tracks tracks;
+    private final Assignment assignment;
+    private final Columns columns;
+    private final Gate gate;
+    private final Offset apart = new Offset();
+    private final Measurement span = new Measurement();
+    private final Position end = new Position();
+
+    Straddles(Tracks tracks, Assignment assignment, Columns columns) {
+        this.tracks = tracks;
+        this.assignment = assignment;
+        this.columns = columns;
+        gate = new Gate(tracks);
+    }
+
+    /** Call it once the scan is assigned. The plots that it returns are marked as fused, and their winners go without. */
+    List<Straddle> find(List<Report> plots) {
+        List<Straddle> found = List.of();
+        for (int row = 0; row < plots.size(); row++) {
+            Report plot = plots.get(row);
+            if (!isUnclaimed(row) || plot.clutter != null || plot.isCoarse()) {
+                continue;
+            }
+            int last = Math.min(row + ROWS_APART, plots.size() - 1);
+            for (int other = Math.max(row - ROWS_APART, 0); other <= last && !plot.isFused; other++) {
+                Report mate = plots.get(other);
+                Track track = other == row || mate.isFused || Math.abs(mate.position.latE7 - plot.position.latE7) > LONGEST_LAT_E7
+                        ? null
+                        : straddled(plot, mate, row, other, found);
+                if (track != null) {
+                    found = found.isEmpty() ? new ArrayList<>() : found;
+                    found.add(new Straddle(track, plot, mate));
+                    plot.isFused = mate.isFused = true;
+                }
+            }
+        }
+        return found;
+    }
+
+    private boolean isUnclaimed(int row) {
+        int chosen = assignment.chosenEdge(row);
+        return chosen == Assignment.NONE || !columns.isLive(assignment.column(chosen));
+    }
+
+    private @Nullable Track winner(int row) {
+        int chosen = assignment.chosenEdge(row);
+        return chosen == Assignment.NONE ? null : columns.track(assignment.column(chosen));
+    }
+
+    /** If there is a track between two plots, moves the first there. */
+    private @Nullable Track straddled(Report plot, Report mate, int row, int mateRow, List<Straddle> found) {
+        apart.between(plot.position.latE7, plot.position.lonE7, mate.position.latE7, mate.position.lonE7);
+        if (apart.length() < SHORTEST_M || apart.length() > LONGEST_M) {
+            return null;
+        }
+        span.at(apart.east, apart.north);
+        Track own = winner(row);
+        Track mates = winner(mateRow);
+        end.set(plot.position.latE7, plot.position.lonE7);
+        plot.position.move(apart.east / 2, apart.north / 2);
+        if (mates != null && mates.isLive()) {
+            if (liesBetween(mates, plot, own, mates)) {
+                return mates;
+            }
+        } else {
+            IntArrayList slots = gate.candidates(plot);
+            for (int i = 0; i < slots.size(); i++) {
+                Track track = tracks.at(slots.getInt(i));
+                if (track != null && liesBetween(track, plot, own, mates) && found.stream().noneMatch(one -> one.track == track)) {
+                    return track;
+                }
+            }
+        }
+        plot.position.set(end.latE7, end.lonE7);
+        return null;
+    }
+
+    private boolean liesBetween(Track track, Report middle, @Nullable Track own, @Nullable Track mates) {
+        boolean hasAnotherPlot = track != own && track != mates && track.column != Track.NONE && assignment.isTaken(track.column);
+        if (hasAnotherPlot
+                || !Hull.mayBeShip(track)
+                || Hull.reachM(track) == 0
+                || track.isBeacon()
+                || !isBetterKnown(track, own)
+                || !isBetterKnown(track, mates)
+                || !Hull.liesAlong(track, span)
+                || tracks.detections.isTaken(track, middle)) {
+            return false;
+        }
+        gate.compare(track, middle);
+        Measurement residual = gate.residual;
+        double pull = residual.weigh(residual.east, residual.north, span.east, span.north);
+        // How much worse the nearer end fits than the middle does.
+        double gain = residual.weigh(span.east, span.north, span.east, span.north) / 4 - Math.abs(pull);
+        return gate.distanceSquared < FITTING_SQUARED && gain > BETTER_SQUARED;
+    }
+
+    private static boolean isBetterKnown(Track track, @Nullable Track rival) {
+        return rival == null || rival == track || (!rival.wasEverLive && rival.hits <= track.hits);
+    }
+}
