@@ -212,8 +212,8 @@ final class Duplicates {
     /** How far from a track its double can lie. */
     double reachM(Track track) {
         // A ship's own review finds its parts, but cannot hide another shard's.
-        double hullM =
-                Hull.isStatedLong(track) ? Hull.reachM(track) : track.neighbours.length > 0 ? Hull.HALF_LONGEST_M : 0;
+        boolean mayBePart = (track.neighbours.length > 0 || !track.isAtEase) && track.crowding < Hull.MOST_CROWDING;
+        double hullM = Hull.isStatedLong(track) ? Hull.reachM(track) : mayBePart ? Hull.HALF_LONGEST_M : 0;
         return Math.max(sightings.reachM(track), hullM);
     }
 

@@ -11,6 +11,9 @@ public final class Hull {
     /** How far the middle of the longest ships is from their antennas, and from the echoes of their ends. */
     public static final double HALF_LONGEST_M = 200;
 
+    /** A hull of unknown size cannot lie where plots have more rivals than this; see {@code Contest}. */
+    static final double MOST_CROWDING = 0.6;
+
     private static final double HALF_WIDEST_M = 30;
     /** A shorter hull lies within the errors of its plots. */
     private static final int SHORTEST_M = 40;

@@ -39,7 +39,8 @@ final class Parts {
     private static final int WINDOW_SCANS = 8;
     private static final int SCANS_TO_HIDE = 4;
     private static final double TOGETHER_SHARE = 0.15;
-    private static final double BETTER_FED = 1.5;
+    private static final double DOUBTFUL_SHARE = 0.7;
+    private static final int MISSES_TO_GIVE_WAY = 3;
 
     private static final double ALIAS_SQUARED = 16;
     /** Barometric and satellite heights differ by less, and so do those above the sea and above the ellipsoid. */
@@ -61,6 +62,8 @@ final class Parts {
 
     enum Match {
         NONE,
+        /** Scans see now one and now both, as they do a hull that they sometimes split. */
+        DOUBTFUL,
         /** It is enough to keep a track from being shown, but not to hide one. */
         POSSIBLE,
         SURE
@@ -83,7 +86,7 @@ final class Parts {
             track.part = null;
             return false;
         }
-        if (match(track, peer, whole, SLACK) != Match.NONE) {
+        if (match(track, peer, whole, SLACK).compareTo(Match.DOUBTFUL) > 0) {
             part.strayedAwakeMs = 0;
             support(track, part, whole);
         } else if (part.strayedAwakeMs == 0) {
@@ -102,7 +105,9 @@ final class Parts {
             if (peer != null && (match == Match.SURE || (match == Match.POSSIBLE && !track.wasEverShown))) {
                 hide(track, peer);
             }
-            if (match != Match.NONE) {
+            if (match == Match.DOUBTFUL) {
+                track.doubtedAwakeMs = clock.awakeMs();
+            } else if (match != Match.NONE) {
                 return true;
             }
         }
@@ -123,7 +128,7 @@ final class Parts {
             Match match = junior.isGhost() ? Match.NONE : test(junior, peer, around);
             if (match == Match.SURE) {
                 hide(junior, peer);
-            } else if (match == Match.POSSIBLE) {
+            } else if (match != Match.NONE) {
                 junior.doubtedAwakeMs = clock.awakeMs();
                 tracks.alarms.wake(junior);
                 isInQuestion = true;
@@ -184,7 +189,8 @@ final class Parts {
         if (overlap.both() > slack * TOGETHER_SHARE * overlap.either()) {
             boolean isEnd =
                     peer == whole && Hull.isStatedLong(whole) && Hull.hasAxis(whole) && Hull.liesAlong(whole, pair.gap);
-            return isEnd ? Match.SURE : Match.NONE;
+            boolean isSplit = overlap.both() <= DOUBTFUL_SHARE * overlap.either() && track.crowding < Hull.MOST_CROWDING;
+            return isEnd ? Match.SURE : isSplit ? Match.DOUBTFUL : Match.NONE;
         }
         // Close tracks are better merged. Two sensors that each see one track may not cover the other.
         if (pair.of(peer, track).isClose() || (!peer.hasIdentity() && !overlap.telling())) {
@@ -263,9 +269,7 @@ final class Parts {
         }
         if (!whole.hasIdentity()) {
             // The middle of a hull is seen more often than its ends.
-            if (track.hits >= Tuning.SETTLED_HITS
-                    && Pace.recentPlots(track, clock.awakeMs())
-                            > BETTER_FED * Pace.recentPlots(whole, clock.awakeMs()) + 1) {
+            if (track.hits >= Tuning.SETTLED_HITS && whole.missesInARow >= MISSES_TO_GIVE_WAY) {
                 changes.mergeInto(track, whole, true);
             }
             return;
