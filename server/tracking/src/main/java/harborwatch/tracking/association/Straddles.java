@@ -1,6 +1,7 @@
 package harborwatch.tracking.association;
 
 import harborwatch.tracking.existence.Hull;
+import harborwatch.tracking.existence.Room;
 import harborwatch.tracking.gating.Gate;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Offset;
@@ -38,6 +39,7 @@ final class Straddles {
     private final Gate gate;
     private final Offset apart = new Offset();
     private final Measurement span = new Measurement();
+    private final Room room;
     private final Position end = new Position();
 
     Straddles(Tracks tracks, Assignment assignment, Columns columns) {
@@ -45,6 +47,7 @@ final class Straddles {
         this.assignment = assignment;
         this.columns = columns;
         gate = new Gate(tracks);
+        room = new Room(tracks);
     }
 
     /** Call it once the scan is assigned. The plots that it returns are marked as fused, and their winners go without. */
@@ -58,7 +61,9 @@ final class Straddles {
             int last = Math.min(row + ROWS_APART, plots.size() - 1);
             for (int other = Math.max(row - ROWS_APART, 0); other <= last && !plot.isFused; other++) {
                 Report mate = plots.get(other);
-                Track track = other == row || mate.isFused || Math.abs(mate.position.latE7 - plot.position.latE7) > LONGEST_LAT_E7
+                Track track = other == row
+                                || mate.isFused
+                                || Math.abs(mate.position.latE7 - plot.position.latE7) > LONGEST_LAT_E7
                         ? null
                         : straddled(plot, mate, row, other, found);
                 if (track != null) {
@@ -92,28 +97,30 @@ final class Straddles {
         Track mates = winner(mateRow);
         end.set(plot.position.latE7, plot.position.lonE7);
         plot.position.move(apart.east / 2, apart.north / 2);
+        Track between = null;
         if (mates != null && mates.isLive()) {
-            if (liesBetween(mates, plot, own, mates)) {
-                return mates;
-            }
+            between = liesBetween(mates, plot, own, mates) ? mates : null;
         } else {
             IntArrayList slots = gate.candidates(plot);
-            for (int i = 0; i < slots.size(); i++) {
+            for (int i = 0; i < slots.size() && between == null; i++) {
                 Track track = tracks.at(slots.getInt(i));
-                if (track != null && liesBetween(track, plot, own, mates) && found.stream().noneMatch(one -> one.track == track)) {
-                    return track;
-                }
+                boolean isFree = found.stream().noneMatch(one -> one.track == track);
+                between = track != null && isFree && liesBetween(track, plot, own, mates) ? track : null;
             }
+        }
+        if (between != null && room.allowsLong(between)) {
+            return between;
         }
         plot.position.set(end.latE7, end.lonE7);
         return null;
     }
 
     private boolean liesBetween(Track track, Report middle, @Nullable Track own, @Nullable Track mates) {
-        boolean hasAnotherPlot = track != own && track != mates && track.column != Track.NONE && assignment.isTaken(track.column);
+        boolean hasAnotherPlot =
+                track != own && track != mates && track.column != Track.NONE && assignment.isTaken(track.column);
         if (hasAnotherPlot
                 || !Hull.mayBeShip(track)
-                || Hull.reachM(track) == 0
+                || !Room.mayAllowLong(track)
                 || track.isBeacon()
                 || !isBetterKnown(track, own)
                 || !isBetterKnown(track, mates)

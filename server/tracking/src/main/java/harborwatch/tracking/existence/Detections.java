@@ -44,9 +44,10 @@ public final class Detections {
     /**
      * Of two tracks' recent scans, how many saw either and how many saw both.
      *
+     * @param alone those that saw just one, of the sensors that have seen each
      * @param telling false if each track has one sensor of its own, which may not cover the other
      */
-    record Overlap(int either, int both, boolean telling) {}
+    record Overlap(int either, int both, int alone, boolean telling) {}
 
     public void clear(Track track) {
         int start = track.slot * STRIDE;
@@ -238,6 +239,7 @@ public final class Detections {
         int watchedMs = Math.min(first.watchedFor(endMs), second.watchedFor(endMs));
         double hits = 0;
         double both = 0;
+        double alone = 0;
         int seers = 0;
         int shared = 0;
         for (int side = 0; side < 2; side++) {
@@ -256,11 +258,14 @@ public final class Detections {
                 seers++;
                 if (other >= 0) {
                     shared++;
-                    both += weight * Integer.bitCount(seen & alignedTo(at, other, periodMs));
+                    int others = alignedTo(at, other, periodMs) & ((1 << scans) - 1);
+                    both += weight * Integer.bitCount(seen & others);
+                    alone += weight * Integer.bitCount(seen ^ others);
                 }
             }
         }
-        return new Overlap((int) Math.rint(hits - both), (int) Math.rint(both), shared > 0 || seers > 2);
+        return new Overlap(
+                (int) Math.rint(hits - both), (int) Math.rint(both), (int) Math.rint(alone), shared > 0 || seers > 2);
     }
 
     public void write(Track track, ByteWriter out) {

@@ -33,6 +33,7 @@ final class Duplicates {
     /** A track this far behind is being fed from a backlog, if at all. */
     private static final long BACKLOG_MS = 3_000;
 
+    private static final long PART_SEARCH_MS = 3_000;
     private static final double LOST_SEARCH_M = 400;
     private static final double CARRIER_SEARCH_M = 200;
     private static final double CARRIER_ERRORS = 2.5;
@@ -70,7 +71,12 @@ final class Duplicates {
 
     /** Call it when a hidden track has had a report. True while it is a part of a shown object. */
     boolean staysAPart(Track track) {
-        return track.part != null && parts.holds(track, track.part);
+        Part part = track.part;
+        if (part != null && parts.holds(track, part) && clock.awakeMs() - track.searchedAwakeMs > PART_SEARCH_MS) {
+            track.searchedAwakeMs = clock.awakeMs();
+            parts.compare(track, part, neighbours(track, Hull.HALF_LONGEST_M));
+        }
+        return track.part != null;
     }
 
     /** True if a track may be shown. If it carries on a track that lost its object, the two are merged instead. */
@@ -213,7 +219,9 @@ final class Duplicates {
     double reachM(Track track) {
         // A ship's own review finds its parts, but cannot hide another shard's.
         boolean mayBePart = (track.neighbours.length > 0 || !track.isAtEase) && track.crowding < Hull.MOST_CROWDING;
-        double hullM = Hull.isStatedLong(track) ? Hull.reachM(track) : mayBePart ? Hull.HALF_LONGEST_M : 0;
+        double hullM = Hull.isStatedLong(track)
+                ? Hull.reachM(track)
+                : mayBePart && track.mooring == null ? Hull.HALF_LONGEST_M : 0;
         return Math.max(sightings.reachM(track), hullM);
     }
 

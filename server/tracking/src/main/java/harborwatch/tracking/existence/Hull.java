@@ -18,6 +18,7 @@ public final class Hull {
     /** A shorter hull lies within the errors of its plots. */
     private static final int SHORTEST_M = 40;
 
+    private static final double SLENDERNESS = 5;
     private static final double ERRORS = 2;
     // How far, in radians, a hull may point from its last stated heading, and from its course.
     private static final double HEADING_SLACK = 0.1;
@@ -39,7 +40,7 @@ public final class Hull {
     }
 
     /** How far from the track its echoes can lie. */
-    public static double reachM(Track ship) {
+    static double reachM(Track ship) {
         if (Outline.lengthM(ship.outline) == 0) {
             return HALF_LONGEST_M;
         }
@@ -84,7 +85,18 @@ public final class Hull {
                 || Math.abs(gap.east * Math.sin(bearing) + gap.north * Math.cos(bearing)) > 0.9 * gap.length();
     }
 
-    static double bearingRad(Track ship) {
+    /** How unlikely a place is for the hull's main echo. A metre abeam counts for several along the keel. */
+    static double offCentreM(Track ship, Measurement gap) {
+        if (!hasAxis(ship)) {
+            return gap.length();
+        }
+        double bearing = bearingRad(ship);
+        double aheadM = gap.east * Math.sin(bearing) + gap.north * Math.cos(bearing);
+        double abeamM = gap.east * Math.cos(bearing) - gap.north * Math.sin(bearing);
+        return Math.hypot(aheadM - Outline.centreAheadM(ship.outline), SLENDERNESS * abeamM);
+    }
+
+    private static double bearingRad(Track ship) {
         int headingDeg = ship.headingDeg();
         return headingDeg >= 0 ? Math.toRadians(headingDeg) : Math.atan2(ship.eastMps, ship.northMps);
     }

@@ -36,10 +36,15 @@ final class Parts {
 
     private static final long STRAY_MS = 2_000;
     private static final int WINDOW_MS = 12_000;
-    private static final int WINDOW_SCANS = 8;
+    private static final int WINDOW_SCANS = 16;
+    private static final int WATCHED_MS = 4_000;
     private static final int SCANS_TO_HIDE = 4;
     private static final double TOGETHER_SHARE = 0.15;
-    private static final double DOUBTFUL_SHARE = 0.7;
+    // The log odds for one hull, and against two, of a scan that saw one of two tracks, and of one that saw both.
+    private static final double SPLIT_IF_ALONE = 1.2;
+    private static final double SPLIT_IF_TOGETHER = 0.7;
+    private static final double SPLIT_TO_DOUBT = 4;
+
     private static final int MISSES_TO_GIVE_WAY = 3;
 
     private static final double ALIAS_SQUARED = 16;
@@ -58,6 +63,7 @@ final class Parts {
     private final Edges edges;
     private final AwakeClock clock;
     private final Pair pair;
+    private final Room room;
     private final Position place = new Position();
 
     enum Match {
@@ -76,6 +82,7 @@ final class Parts {
         this.edges = edges;
         this.clock = clock;
         pair = new Pair(tracks);
+        room = new Room(tracks);
     }
 
     /** Call it when a part has had a report. Returns false if it is a part no longer. */
@@ -95,6 +102,15 @@ final class Parts {
             track.part = null;
         }
         return track.part != null;
+    }
+
+    /** Call it now and then for a part that holds. Lets it go if a likelier one has turned up. */
+    void compare(Track track, Part part, IntArrayList around) {
+        Track peer = tracks.withId(part.peerId);
+        Track whole = wholeOf(track);
+        if (peer != null && whole != null && isBesideAnEcho(track, peer, whole, around)) {
+            track.part = null;
+        }
     }
 
     /** Hides a track that is a part of a neighbour's object, and returns true. It needs less evidence than a live one. */
@@ -142,8 +158,15 @@ final class Parts {
         if (whole == null || whole == track || !yields(track, whole)) {
             return Match.NONE;
         }
+        if (!track.hasIdentity() && !Room.mayAllowLong(whole)) {
+            return Match.NONE;
+        }
         Match match = match(track, peer, whole, 1);
-        return match == Match.NONE || isAbreastOfAPart(track, whole, around) ? Match.NONE : match;
+        return match == Match.NONE
+                        || !(track.hasIdentity() || room.allowsLong(whole))
+                        || isBesideAnEcho(track, peer, whole, around)
+                ? Match.NONE
+                : match;
     }
 
     /** The shown track of a track's object, if there is one. */
@@ -168,10 +191,7 @@ final class Parts {
             return peer == whole && isAlias(track, whole, slack) ? Match.SURE : Match.NONE;
         }
         boolean isOutOfDate = clock.downtimeSince(whole.heardAwakeMs) > Lifecycle.OUTAGE_MS;
-        if (isOutOfDate
-                || !Hull.mayBeShip(track)
-                || !Hull.mayBeShip(whole)
-                || (track.isMoored() && peer.isMoored() && !Hull.isStatedLong(whole))) {
+        if (isOutOfDate || !Hull.mayBeShip(track) || !Hull.mayBeShip(whole)) {
             return Match.NONE;
         }
         pair.of(whole, track);
@@ -186,28 +206,44 @@ final class Parts {
             return Match.NONE;
         }
         Detections.Overlap overlap = tracks.detections.overlap(track, peer, sensors, WINDOW_MS, WINDOW_SCANS);
+        boolean isAlong = Hull.liesAlong(whole, pair.gap);
         if (overlap.both() > slack * TOGETHER_SHARE * overlap.either()) {
-            boolean isEnd =
-                    peer == whole && Hull.isStatedLong(whole) && Hull.hasAxis(whole) && Hull.liesAlong(whole, pair.gap);
-            boolean isSplit = overlap.both() <= DOUBTFUL_SHARE * overlap.either() && track.crowding < Hull.MOST_CROWDING;
-            return isEnd ? Match.SURE : isSplit ? Match.DOUBTFUL : Match.NONE;
+            if (peer == whole && isAlong && Hull.isStatedLong(whole) && Hull.hasAxis(whole)) {
+                return Match.SURE;
+            }
+            // A ghost's scans come a little late.
+            boolean isSplit = SPLIT_IF_ALONE * overlap.alone() - SPLIT_IF_TOGETHER * overlap.both()
+                    > (peer.isGhost() ? 2 : 1) * SPLIT_TO_DOUBT;
+            return isSplit && isAlong ? Match.DOUBTFUL : Match.NONE;
         }
         // Close tracks are better merged. Two sensors that each see one track may not cover the other.
-        if (pair.of(peer, track).isClose() || (!peer.hasIdentity() && !overlap.telling())) {
+        if (pair.of(peer, track).isClose() || (!peer.hasIdentity() && !(overlap.telling() && isAlong))) {
             return Match.NONE;
         }
-        return Hull.isStatedLong(whole) || overlap.either() >= SCANS_TO_HIDE ? Match.SURE : Match.POSSIBLE;
+        if (overlap.either() >= (Hull.isStatedLong(whole) ? SCANS_TO_HIDE / 2 : SCANS_TO_HIDE)) {
+            return Match.SURE;
+        }
+        // A failover leaves no scans to go by.
+        boolean isWatched = overlap.either() > 0 && peer.watchedFor((int) clock.nowMs()) > WATCHED_MS;
+        return isWatched || !track.wasEverShown ? Match.POSSIBLE : Match.NONE;
     }
 
-    /** A boat that lies alongside is seen together with the ship's own echo. */
-    private boolean isAbreastOfAPart(Track track, Track whole, IntArrayList around) {
+    /**
+     * True if scans see a track together with another that is more likely the whole's echo. Then it is a boat alongside,
+     * unless the two can be the ends of one hull.
+     */
+    private boolean isBesideAnEcho(Track track, Track peer, Track whole, IntArrayList around) {
+        boolean mayHaveEnds = (Hull.isStatedLong(whole) && Hull.hasAxis(whole))
+                || tracks.detections.hasSeenSince(peer, track.timeMs - WINDOW_MS);
+        double offM = Hull.offCentreM(whole, pair.of(whole, track).gap);
         for (int i = 0; i < around.size() && !track.hasIdentity(); i++) {
             Track other = tracks.at(around.getInt(i));
             if (other != null
                     && other != track
-                    && other.part != null
-                    && wholeOf(other) == whole
-                    && !Hull.liesAlong(whole, pair.of(track, other).gap)) {
+                    && other != whole
+                    && (other.isOnScreen() || other.part != null)
+                    && Hull.offCentreM(whole, pair.of(whole, other).gap) < offM
+                    && !(mayHaveEnds && Hull.liesAlong(whole, pair.of(track, other).gap))) {
                 Detections.Overlap overlap = tracks.detections.overlap(track, other, sensors, WINDOW_MS, WINDOW_SCANS);
                 if (2 * overlap.both() > overlap.either()) {
                     return true;
