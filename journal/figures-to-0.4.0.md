@@ -227,7 +227,7 @@ These runs had all nodes and the checker on one busy machine of 32 cores.
 | `faults overload --objects 1500 --flood 300000 --warm-up 30 --hold 10 --no-score`, with all three nodes moved to one core at second 20 | The 3 s promise is broken. Two runs had a p99 of 9.9 and 59 s, with 1.2 and 57% of the ordinary reports unsaved. Three more gave no verdict. |
 | `check --objects 15000 --rate 120000`, on a cluster 20 s old that shares four cores with the checker | The nodes are still compiling, and refuse 38 to 60%. |
 
-At full size, `faults` now and then exits with 1 only because [an object was shown twice](../docs/tracking.md#quality).
+At full size, `faults` now and then exits with 1 only because [an object was shown twice](figures-of-0.5.0.md#quality).
 No run has found an observation lost or applied twice, a version out of order, or a deposed worker
 publishing.
 

@@ -84,7 +84,7 @@ line against `mlat-client`. The Mode S, MAVLink and CoT fields are from memory o
 
 ## Figures from before 0.5.0
 
-These are from a busy 32-core Intel Xeon virtual machine, before the decoders honoured each format's flags. [Benchmarks](../docs/benchmarks.md#decoders) has today's.
+These are from a busy 32-core Intel Xeon virtual machine, before the decoders honoured each format's flags. [Benchmarks](figures-of-0.5.0.md#decoders) has today's.
 
 | Decoder | Messages/s, median of 7 | Worst run |
 | --- | --- | --- |

@@ -46,7 +46,7 @@ where it had been over 105.
 
 The first, with the old weights, was those 84 storms. None had a spell over 10 s; the longest was 9 s. One of the 96 small runs had one of 13 s, in a convoy.
 
-The last was on c95d7b9, with the new weights: 300 storms offline and 20 on clusters. The figures are in [the manual](../docs/tracking.md#quality). The target of no long
+The last was on c95d7b9, with the new weights: 300 storms offline and 20 on clusters. The figures are in [those of 0.5.0](figures-of-0.5.0.md#quality). The target of no long
 spell was **missed**: 4 of 300 offline, against 8 of 154 with 0.4.0, and none of 20 on clusters. None of 84 and 4 of 300 are too few to say whether the new weights helped in the loop.
 Nothing was tuned afterwards.
 

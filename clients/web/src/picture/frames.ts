@@ -1,4 +1,4 @@
-/** Reads the binary view, whose layout is in docs/picture.md. */
+/** Reads the binary view, whose layout is in docs/formats.md. */
 import type { LonLat } from '../geo/mercator';
 import { ByteReader } from './bytes';
 import { KINDS, type Track } from './track';

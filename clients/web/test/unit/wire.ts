@@ -1,4 +1,4 @@
-/** Writes the binary view as docs/picture.md lays it out. */
+/** Writes the binary view as docs/formats.md lays it out. */
 
 export const varint = (value: number): number[] =>
   value < 128 ? [value] : [128 + (value % 128), ...varint(Math.floor(value / 128))];

@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /**
  * One field of a block of up to 64 rows, packed into as few bits as its range there needs. No value depends on the one
- * before, so a processor packs or unpacks one in two or three cycles. The layout is in docs/picture.md.
+ * before, so a processor packs or unpacks one in two or three cycles. The layout is in docs/formats.md.
  */
 final class BitColumn {
     static final int ROWS = Long.SIZE;

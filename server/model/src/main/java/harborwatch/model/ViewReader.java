@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** Follows one binary view, as the map page does. The layout is in docs/picture.md. */
+/** Follows one binary view, as the map page does. The layout is in docs/formats.md. */
 public final class ViewReader {
     private static final int TILE_SIZE_BITS = 19;
     private static final int GONE = 3;

@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** A view in about 14 bytes for each changed track. The layout is in docs/picture.md. */
+/** A view in about 14 bytes for each changed track. The layout is in docs/formats.md. */
 final class BinaryView implements ViewFormat {
     /** A short record has only these low bits of the version. */
     static final int SHORT_VERSION_BITS = 8;
