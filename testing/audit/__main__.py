@@ -11,10 +11,12 @@ from pathlib import Path
 
 from audit import links, record, verdict
 from audit.api import Api
+from audit.clients.flood import flood
 from audit.faults import FAULTS, SUITES, Faults
-from audit.local_cluster import COMMAND, LocalCluster
+from audit.local_cluster import LocalCluster
 from audit.log import Log
 from audit.recording import recording
+from audit.release import COMMAND, Release
 
 
 def parse() -> Namespace:
@@ -25,7 +27,8 @@ def parse() -> Namespace:
     local.add_argument("--nodes", type=int, default=3)
     local.add_argument("--base-port", type=int, default=8400)
     local.add_argument("--faults", nargs="+", choices=[*SUITES, *FAULTS], default=["crashes"])
-    local.add_argument("--upgrade-from", metavar="PROGRAM", help="begin with this older harbor-watch, and upgrade first")
+    local.add_argument("--upgrade-from", metavar="PROGRAM", help="begin with this older harbor-watch")
+    local.add_argument("--node-cores", metavar="LIST", help="hold the nodes to these cores, as in 0-3")
     remote = modes.add_parser("remote", help="watch a running cluster, which you hurt yourself")
     remote.set_defaults(run=audit_remote)
     remote.add_argument("--url", required=True, help="every node, with commas between")
@@ -33,9 +36,12 @@ def parse() -> Namespace:
     remote.add_argument("--ca")
     remote.add_argument("--plain", action="store_true", help="do not ask for compressed update streams")
     remote.add_argument("--seconds", type=int, default=300)
+    remote.add_argument("--flood-at", type=int, metavar="SECONDS", help="begin a flood after so long")
     for mode in (local, remote):
         mode.add_argument("--seed", type=int, default=int(time.time()) % 1_000_000)
         mode.add_argument("--storm", type=int, default=3000, help="objects in the background storm; 0 for none")
+        mode.add_argument("--flood-rate", type=int, default=450_000, help="reports a second in a flood")
+        mode.add_argument("--move-replicas", action="store_true", help="drain each node in turn, while there are four or more")
     again = modes.add_parser("judge", help="judge a record again")
     again.set_defaults(run=None)
     for mode in (local, remote, again):
@@ -48,6 +54,8 @@ def parse() -> Namespace:
     parser.set_defaults(outage=None, slow=None, faults=[], upgrade_from=None)
     options = parser.parse_args()
     options.faults = [name for given in options.faults for name in SUITES.get(given, [given])]
+    if options.upgrade_from and "upgrade" not in options.faults:
+        options.faults.insert(0, "upgrade")
     return options
 
 
@@ -70,13 +78,15 @@ def storm(options: Namespace, *access: str) -> Iterator[None]:
 
 
 def audit_local(options: Namespace) -> None:
-    cluster = LocalCluster(options.folder, options.nodes, options.base_port, options.upgrade_from or COMMAND)
+    release = Release(options.upgrade_from)
+    cluster = LocalCluster(options.folder, options.nodes, options.base_port, release.program, options.node_cores)
+    access = ["--data", str(cluster.data)]
     try:
         cluster.start()
-        faults = Faults(cluster, Log(options.folder, "faults"), options.seed)
-        clients = recording(cluster.api(), options.folder, options.seed, newest_binary=1 if options.upgrade_from else 2)
-        with clients, storm(options, "--data", str(cluster.data)):
-            faults.run(["upgrade"] * bool(options.upgrade_from) + options.faults)
+        faults = Faults(cluster, Log(options.folder, "faults"), options.seed, release, options.flood_rate)
+        clients = recording(cluster.api(), options.folder, options.seed, release, access, options.move_replicas)
+        with clients, storm(options, *access):
+            faults.run(options.faults)
         faults.restore()
     finally:
         cluster.stop()
@@ -85,8 +95,12 @@ def audit_local(options: Namespace) -> None:
 def audit_remote(options: Namespace) -> None:
     api = Api(tuple(options.url.split(",")), options.token_file.read_text().strip(), options.ca, not options.plain)
     access = ["--url", options.url, "--token-file", str(options.token_file), *(["--ca", options.ca] if options.ca else [])]
-    with recording(api, options.folder, options.seed), storm(options, *access):
-        time.sleep(options.seconds)
+    with recording(api, options.folder, options.seed, Release(), access, options.move_replicas), storm(options, *access):
+        end = time.time() + options.seconds
+        if options.flood_at is not None:
+            time.sleep(options.flood_at)
+            flood(api, Log(options.folder, "flood"), options.flood_rate)
+        time.sleep(max(0, end - time.time()))
 
 
 def main() -> int:

@@ -6,6 +6,7 @@ import zlib
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
+from functools import cache
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from urllib.parse import urlsplit
 
@@ -33,7 +34,7 @@ class Api:
         headers = {"Authorization": f"Bearer {self.token}", "Accept-Encoding": "gzip" if gzip else "identity"}
         if body and not body.startswith(b"{"):
             headers["Content-Type"] = OBSERVATIONS_TYPE
-        with closing(self._connect(self.urls[node % len(self.urls)], timeout_s)) as connection:
+        with closing(self.connect(node, timeout_s)) as connection:
             connection.request(method or ("GET" if body is None else "POST"), path, body, headers)
             _keep_alive(connection.sock)
             with connection.getresponse() as response:
@@ -46,11 +47,16 @@ class Api:
         except BROKEN:
             return NO_REPLY, b""
 
-    def _connect(self, url: str, timeout_s: float) -> HTTPConnection:
-        address = urlsplit(url)
+    def connect(self, node: int, timeout_s: float) -> HTTPConnection:
+        address = urlsplit(self.urls[node % len(self.urls)])
         if address.scheme == "http":
             return HTTPConnection(address.netloc, timeout=timeout_s)
-        return HTTPSConnection(address.netloc, timeout=timeout_s, context=ssl.create_default_context(cafile=self.ca_file))
+        return HTTPSConnection(address.netloc, timeout=timeout_s, context=_trusting(self.ca_file))
+
+
+@cache
+def _trusting(ca_file: str | None) -> ssl.SSLContext:
+    return ssl.create_default_context(cafile=ca_file)
 
 
 def _keep_alive(link: socket.socket) -> None:

@@ -11,9 +11,11 @@ from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM, Signals
 
 from audit import links
 from audit.clients.archivist import Archivist
+from audit.clients.flood import flood
 from audit.geo import s2_token
-from audit.local_cluster import COMMAND, LocalCluster
+from audit.local_cluster import LocalCluster
 from audit.log import Log
+from audit.release import COMMAND, Release
 from audit.scenes import SCENES
 
 CALM_S = 6
@@ -31,7 +33,8 @@ FAKETIME = {
 
 
 class Faults:
-    def __init__(self, cluster: LocalCluster, log: Log, seed: int) -> None:
+    def __init__(self, cluster: LocalCluster, log: Log, seed: int, release: Release, flood_rate: int) -> None:
+        self._release, self._flood_rate = release, flood_rate
         self._cluster, self._log, self._random = cluster, log, Random(seed)
         self._archivist, self._began = Archivist(cluster.api(), log), time.time()
         self._backup, self._backed_up = str(cluster.folder / "backup"), 0.0
@@ -175,10 +178,30 @@ class Faults:
         self._note_trails()
         with self._outage():
             self._cluster.stop()
-            self._log.write("upgraded")
+            if self._release.version < (0, 5):
+                self._log.write("upgraded")
+            time.sleep(1)  # So that the feeds' spools hold reports that have no answer.
+            self._release.current.set()
             self._cluster.program = COMMAND
             self._cluster.start()
         self._archivist.trails(self._cluster.api())
+
+    def go_back(self, _: list[int]) -> None:
+        """Starts the older release on the upgraded folders, which it must refuse and leave as they are."""
+        cluster = self._cluster
+        with self._outage():
+            cluster.stop()
+            before = cluster.digests()
+            with ThreadPoolExecutor() as pool:
+                if not all(pool.map(lambda node: cluster.refuses_to_start(self._release.program, node), cluster.nodes)):
+                    self._log.write("failure", what="the older release did not refuse an upgraded folder")
+            if changed := sorted({str(path) for path, _ in before.items() ^ cluster.digests().items()}):
+                self._log.write("failure", what=f"the older release changed {changed}")
+            cluster.start()
+        self._archivist.trails(cluster.api())
+
+    def flood(self, _: list[int]) -> None:
+        flood(self._cluster.api(), self._log, self._flood_rate)
 
     def back_up(self, _: list[int]) -> None:
         self._note_trails()
@@ -280,6 +303,8 @@ FAULTS |= {
     "wrong-clock": Faults.wrong_clock,
     "most-clocks": Faults.most_clocks,
     "upgrade": Faults.upgrade,
+    "go-back": Faults.go_back,
+    "flood": Faults.flood,
 }
 SUITES = {
     "crashes": CRASHES,

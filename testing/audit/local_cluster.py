@@ -6,13 +6,15 @@ import signal
 import subprocess
 import time
 from collections.abc import Callable
+from hashlib import sha256
 from pathlib import Path
 
 from audit.api import Api
 from audit.log import Log
+from audit.release import COMMAND
 
-COMMAND = str(Path(__file__).parents[2] / "harbor-watch")
 WAIT_S = 180
+REFUSAL_S = 30
 
 
 def wait_until(what: str, condition: Callable[[], bool]) -> None:
@@ -24,7 +26,8 @@ def wait_until(what: str, condition: Callable[[], bool]) -> None:
 
 
 class LocalCluster:
-    def __init__(self, folder: Path, size: int, base_port: int, program: str = COMMAND) -> None:
+    def __init__(self, folder: Path, size: int, base_port: int, program: str = COMMAND, cores: str | None = None) -> None:
+        self._pinning = ["taskset", "-c", cores] if cores else []
         self.data = folder / "cluster"
         self.nodes = range(1, size + 1)
         self.folder, self.base_port, self.program = folder, base_port, program
@@ -75,6 +78,18 @@ class LocalCluster:
     def command(self, *arguments: str) -> int:
         return subprocess.run([self.program, *arguments, "--data", self.data], check=False, stdout=subprocess.DEVNULL).returncode
 
+    def refuses_to_start(self, program: str, node: int) -> bool:
+        with (self.folder / "refusals.log").open("ab") as output:
+            try:
+                command = [program, "node", str(self.data / f"node-{node}.yaml")]
+                return subprocess.run(command, check=False, stdout=output, stderr=output, timeout=REFUSAL_S).returncode == 1
+            except subprocess.TimeoutExpired:
+                return False
+
+    def digests(self) -> dict[Path, bytes]:
+        """Of every file and folder in the nodes' data folders."""
+        return {path: sha256(path.read_bytes() if path.is_file() else b"").digest() for path in self.data.glob("node-*/**/*")}
+
     def wait_until_whole(self) -> None:
         api = self.api()
 
@@ -98,7 +113,7 @@ class LocalCluster:
     def _spawn(self, *arguments: object, environment: dict[str, str] | None = None, group: int | None = None) -> Path:
         log = self.folder / f"{arguments[0]}-{time.time_ns()}.log"
         with log.open("wb") as output:
-            command, variables = [self.program, *map(str, arguments)], os.environ | (environment or {})
+            command, variables = [*self._pinning, self.program, *map(str, arguments)], os.environ | (environment or {})
             self._processes.append(subprocess.Popen(command, stdout=output, stderr=output, env=variables, group=group))
         self._log.write("spawn", pid=self._processes[-1].pid, command=[*map(str, arguments)], log=log.name)
         return log

@@ -8,7 +8,7 @@ from threading import Lock
 
 class Log:
     def __init__(self, folder: Path, name: str) -> None:
-        self._file = (folder / f"{name}.jsonl").open("wb", buffering=0)
+        self._file = (folder / f"{name}.jsonl").open("ab", buffering=0)
         self._lock = Lock()
 
     def write(self, event: str, lines: list[bytes] | None = None, **fields: object) -> None:

@@ -91,6 +91,44 @@ class ReadBack(NamedTuple):
         return inside and all(report.get(name) == value for name, value in self.only.items())
 
 
+class Flood(NamedTuple):
+    began: float
+    ended: float
+    shown: list[float | None]
+    """The share of its ships that were on the screen, every few seconds."""
+
+
+class Correction(NamedTuple):
+    order: Json
+    asked: float
+    answered: float
+    status: int
+    receipt: Json
+    after: Json | None
+    """The track, as another node gave it just after the answer."""
+
+    @property
+    def id(self) -> ObservationId:
+        return self.receipt["sensor"], self.receipt["seq"]
+
+
+class Reuse(NamedTuple):
+    """A report, another with its `seq`, and the first again."""
+
+    reports: list[Json]
+    answers: list[str]
+    stored: list[Json]
+
+
+class Fed(NamedTuple):
+    """The times of the reports that a feed was given, its log of refusals, and what the cluster holds."""
+
+    name: str
+    times: list[int]
+    refused: list[Json]
+    stored: list[Json]
+
+
 @dataclass
 class Record:
     posts: list[Post] = field(default_factory=list)
@@ -111,7 +149,16 @@ class Record:
     failures: list[str] = field(default_factory=list)
     barred: list[tuple[float, str, int]] = field(default_factory=list)
     """The time, kind and status of each request that had to be turned away."""
+    floods: list[Flood] = field(default_factory=list)
+    alarms: set[tuple[str, int]] = field(default_factory=set)
+    """Each track and version that the steady reader got with an emergency."""
+    corrections: list[Correction] = field(default_factory=list)
+    reuses: list[Reuse] = field(default_factory=list)
+    feeds: list[Fed] = field(default_factory=list)
+    moves: list[tuple[float, Json]] = field(default_factory=list)
+    """From each time on, the logs whose replicas were moving."""
     upgraded: float = 0
+    """When a release before 0.5.0 stopped."""
     resumes: int = 0
     faults: int = 0
     cell_moves: int = 0
@@ -135,6 +182,8 @@ def load(folder: Path) -> Record:
             case "batch":
                 updates = map(_update, event["lines"])
                 record.streams[-1].updates += [(event["at"], known.setdefault(u, u)) for u in updates]
+                if name == "stream-steady":
+                    record.alarms |= {(line["track"], line["version"]) for line in event["lines"] if "emergency" in line}
             case "finish" if record.streams and record.streams[-1].reader == name:
                 record.streams[-1].read_to_end = True
             case "resume":
@@ -165,6 +214,16 @@ def load(folder: Path) -> Record:
                 record.trails.setdefault(event["path"], []).append(event["lines"][0])
             case "failure":
                 record.failures.append(event["what"])
+            case "flood":
+                record.floods.append(Flood(*map(event.__getitem__, Flood._fields)))
+            case "correction":
+                record.corrections.append(Correction(*map(event.__getitem__, Correction._fields)))
+            case "reuse":
+                record.reuses.append(Reuse(event["reports"], event["answers"], event["lines"]))
+            case "fed":
+                record.feeds.append(Fed(event["name"], event["times"], event["refused"], event["lines"]))
+            case "replicas":
+                record.moves.append((event["at"], event["moves"]))
             case "upgraded":
                 record.upgraded = event["at"]
             case "fault":

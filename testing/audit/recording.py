@@ -8,21 +8,25 @@ from pathlib import Path
 
 from audit.api import Api
 from audit.clients.archivist import Archivist
+from audit.clients.feeder import Feeder
+from audit.clients.mover import Mover
 from audit.clients.officer import Officer
 from audit.clients.reader import Reader
+from audit.clients.reuser import Reuser
 from audit.clients.sampler import Sampler
 from audit.clients.sender import Sender
+from audit.clients.supervisor import Supervisor
 from audit.clients.warden import Warden
 from audit.log import Log
+from audit.release import FORK, Release
 
 HEAD_START_S = 4
 DRAIN_S = 10
-FORK = multiprocessing.get_context("fork")
 
 
 @contextmanager
-def recording(api: Api, folder: Path, seed: int, newest_binary: int = 2) -> Iterator[None]:
-    """Releases before 0.5.0 read only version 1 of binary observations."""
+def recording(api: Api, folder: Path, seed: int, release: Release, access: list[str], move_replicas: bool) -> Iterator[None]:
+    """`access` holds the options with which a command reaches the cluster."""
     stop_sending, stop_reading = FORK.Event(), FORK.Event()
 
     def start(name: str, work: Callable[..., None], *arguments: object) -> multiprocessing.process.BaseProcess:
@@ -42,13 +46,23 @@ def recording(api: Api, folder: Path, seed: int, newest_binary: int = 2) -> Iter
     archivist, began = Archivist(api, Log(folder, "archivist")), time.time()
     readers.append(start("archivist", archivist.run, stop_reading))
     time.sleep(HEAD_START_S)
+    newest_binary = 1 if release.version < (0, 5) else 2
     sender = start("sender", Sender(api, Log(folder, "sender"), seed, newest_binary).run, stop_sending)
+    others = [
+        start("supervisor", Supervisor(api, Log(folder, "supervisor")).run, stop_sending, release),
+        start("reuser", Reuser(api, Log(folder, "reuser")).run, stop_sending, release),
+    ]
+    if release.version >= (0, 5):
+        for name, restarts in (("steady-feed", False), ("restarted-feed", True)):
+            others.append(start(name, Feeder(api, folder, access, name).run, stop_sending, release, restarts))
+    if move_replicas:
+        others.append(start("mover", Mover(api, Log(folder, "mover")).run, stop_sending))
     yield
     stop_sending.set()
     sender.join()
     time.sleep(DRAIN_S)
     stop_reading.set()
-    for client in (sender, *readers):
+    for client in (sender, *others, *readers):
         client.join()
         if client.exitcode:
             raise RuntimeError(f"the {client.name} client failed, so the record is incomplete")

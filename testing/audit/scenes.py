@@ -65,6 +65,9 @@ SHIPS = Fleet("vessel", 16, 500, 9, 3000)
 PLANES = Fleet("aircraft", 9, 6000, 230, 15_000, 9000)
 DRONES = Fleet("drone", 9, 200, 18, 400, 120)
 
+CORRECTED = Scene("corrected", Place(-30, -135), SHIPS, (RADAR, OTHER_RADAR, replace(AIS, hears_every=2)))
+"""The scene in which a supervisor ends, merges and names tracks."""
+
 SCENES = (
     Scene("fused", Place(0, 0), SHIPS, (RADAR, OTHER_RADAR, AIS, AIS)),
     Scene("bare", Place(10, 45), SHIPS, (BARE, BARE, replace(BARE, period_s=2))),
@@ -91,6 +94,7 @@ SCENES = (
     Scene("delayed-planes", Place(-12, -135), PLANES, (AIR_RADAR, replace(ADSB, late_share=0.5))),
     Scene("every-field", Place(-40, 135), SHIPS, (Sensor(2, 10, "scan err ellipse alt"), Sensor(3, 6, "identity motion state"))),
     Scene("rafts", Place(-45, 135), Fleet("vessel", 9, 500, 1, 3000), (RADAR, Sensor(5, 6, "err kind motion beacon"))),
+    CORRECTED,
     Scene(
         "harbor",
         Place(0, -90),

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from audit.clients.reader import is_kept
 from audit.geo import Box
 from audit.judges.evidence import Evidence
-from audit.record import Json, Lookup, Picture, Post, ReadBack, Record, Row, Stream, Update
+from audit.record import Correction, Fed, Flood, Json, Lookup, Picture, Post, ReadBack, Record, Reuse, Row, Stream, Update
 from audit.verdict import PROMISES
 
 SECONDS = 30
@@ -85,6 +85,51 @@ def wake_old_worker(record: Record) -> None:
     record.streams.append(Stream("woken", 34, [(35.2, Update("c", 1, "live", 0, 1, applied=(("radar", 35),)))]))
 
 
+def flood(record: Record, *posts: Post) -> None:
+    record.floods.append(Flood(25, 30, []))
+    record.posts += posts
+
+
+def slow_flood(record: Record) -> None:
+    flood(record)
+    delay(record)
+
+
+def distress(record: Record, second: int, *posts: Post) -> None:
+    record.reports["radar", second]["emergency"] = "sart"
+    record.posts += posts
+
+
+def end_and_undo(record: Record, back_at: float = 33, undo_status: int = 200) -> None:
+    """The ship's track is ended at 30 s, and that is undone at 32 s. It is then shown under a new id."""
+    receipts = [{"sensor": "correction:1:a", "seq": seq, "time": 100_000} for seq in (1, 2)]
+    record.corrections += [
+        Correction({"action": "end", "track": "a"}, 30, 30.1, 200, receipts[0], {"status": "ended"}),
+        Correction({"action": "undo", "track": "a"}, 32, 32.1, undo_status, receipts[1], {"status": "ended"}),
+    ]
+    record.posts.append(post(31, sent=back_at - 0.2))
+    for stream in record.streams:
+        stream.updates += [
+            (30.1, Update("a", 31, "ended", 0, 2, applied=(("correction:1:a", 1),))),
+            (back_at, Update("b", 1, "live", 0, 2, applied=(("correction:1:a", 2), ("radar", 31)))),
+            (60, Update("b", 2, "live", 0, 2)),
+        ]
+
+
+def correct(record: Record, status: int, time: int = 100_000) -> None:
+    receipt = {"sensor": "correction:1:a", "seq": 1, "time": time}
+    record.corrections.append(Correction({"action": "end", "track": "a"}, 6, 6.1, status, receipt, {"status": "live"}))
+
+
+def reuse(record: Record, *answers: str) -> None:
+    record.reuses.append(Reuse([report(1), report(1) | {"lat": 0.6}, report(1)], list(answers), [report(1) | {"track": "a"}]))
+
+
+def feed(record: Record, stored: int, refused_at: int | None = None) -> None:
+    refused = [{"at": refused_at, "reason": "late", "observation": report(1)}] if refused_at else []
+    record.feeds.append(Fed("feed", [1000], refused, [report(1)] * stored))
+
+
 PLANTS: dict[str, Callable[[Record], object]] = {
     "lost": lambda r: r.posts.append(post(35)),
     "applied twice": lambda r: rewrite(r, 5, update(5)._replace(applied=(("radar", 4), ("radar", 5)))),
@@ -126,6 +171,22 @@ PLANTS: dict[str, Callable[[Record], object]] = {
     "read back without its track": lambda r: r.read_backs[0].lines[0].pop("track"),
     "served what it should bar": lambda r: r.barred.append((5, "a token just revoked", 200)),
     "trail changed": lambda r: r.trails["a"].append({"trail": []}),
+    "slow in a flood": slow_flood,
+    "unanswered in a flood": lambda r: flood(r, post(26)._replace(status=0)),
+    "distress refused": lambda r: distress(r, 40, post(40)._replace(status=429)),
+    "distress not shown": lambda r: distress(r, 5),
+    "correction not shown": lambda r: correct(r, 200),
+    "correction lost": lambda r: correct(r, 200),
+    "correction not read back": lambda r: correct(r, 200, time=6000),
+    "correction refused for no reason": lambda r: correct(r, 404),
+    "ended object came back": lambda r: end_and_undo(r, back_at=31.5),
+    "undo showed nothing": lambda r: end_and_undo(r, back_at=50),
+    "undo refused": lambda r: end_and_undo(r, undo_status=404),
+    "untrue answer to a reused seq": lambda r: reuse(r, "saved", "saved", "saved"),
+    "repeat refused after a reused seq": lambda r: reuse(r, "saved", "invalid", "invalid"),
+    "lost by a feed": lambda r: feed(r, 0),
+    "fed twice": lambda r: feed(r, 2),
+    "untrue refusal by a feed": lambda r: feed(r, 0, refused_at=9000),
     "step failed": lambda r: r.failures.append("restore"),
 }
 
@@ -138,6 +199,17 @@ def breaches(record: Record) -> set[str]:
 class PlantedBreachTest(unittest.TestCase):
     def test_a_sound_record_passes(self) -> None:
         self.assertEqual(set(), breaches(sound_record()))
+
+    def test_sound_floods_corrections_reused_seqs_and_feeds_pass(self) -> None:
+        record = sound_record()
+        flood(record)
+        distress(record, 29)
+        record.alarms.add(("a", 30))
+        end_and_undo(record)
+        reuse(record, "saved", "invalid", "saved")
+        feed(record, 1)
+        feed(record, 0, refused_at=32_000)
+        self.assertEqual(set(), breaches(record))
 
     def test_a_short_duplicate_passes(self) -> None:
         record = sound_record()

@@ -3,10 +3,12 @@
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
+from itertools import pairwise
 
-from audit.judges import access, duplicates, exactly_once, fencing, lookups, reads, stored, timeliness, versions
+from audit.judges import access, corrections, duplicates, exactly_once, fencing, lookups
+from audit.judges import overload, reads, sensors, stored, timeliness, versions
 from audit.judges.evidence import Breach, Evidence, verdicts
-from audit.record import Record
+from audit.record import Flood, Record
 from audit.scenes import SCENES
 
 EXAMPLES = 8
@@ -16,12 +18,15 @@ STRETCH_S = 10
 PROMISES: dict[str, Callable[[Evidence], Iterator[Breach]]] = {
     "1. applied exactly once": exactly_once.judge,
     "1. what is stored comes back": stored.judge,
+    "1. through a feed, or with a reused seq": sensors.judge,
     "2. versions rise": versions.judge,
     "2. reads are never older": reads.judge,
     "2. reads by id never go back": lookups.judge,
     "3. timely, or truly refused": timeliness.judge,
+    "3. in a flood, and for distress": overload.judge,
     "4. one track an object": duplicates.judge,
     "5. a replaced worker is silent": fencing.judge,
+    "corrections hold": corrections.judge,
     "tokens bar what they should": access.judge,
 }
 
@@ -61,10 +66,31 @@ def _print_counts(evidence: Evidence) -> None:
         "over 3 s": _slow_stretches(evidence),
         "binary": f"{sum(len(s.updates) for s in record.streams if s.reader == 'stream-binary')} updates",
         "barred": dict(Counter(status for _, _, status in record.barred)),
+        "moves": _moving(record),
+        "corrections": dict(Counter(f"{one.order['action']} {one.status}" for one in record.corrections)),
+        "reused seq": dict(Counter(reuse.answers[1] for reuse in record.reuses)),
+        "fed": {fed.name: f"{len(fed.stored)} of {len(fed.times)}, {len(fed.refused)} refused" for fed in record.feeds},
+        "floods": "\n              ".join(_flood(flood, evidence) for flood in record.floods),
         "shown": _share_shown(evidence),
     }
     for name, count in counts.items():
         print(f"{name:14}{count}")
+
+
+def _moving(record: Record) -> str:
+    changes = list(pairwise(record.moves))
+    seconds = sum(ended - began for (began, moves), (ended, _) in changes if moves)
+    return f"{sum(len(old.keys() - new.keys()) for (_, old), (_, new) in changes)} of replicas, under way for {seconds:.0f} s"
+
+
+def _flood(flood: Flood, evidence: Evidence) -> str:
+    record, waits = evidence.record, overload.waits_in(flood, evidence) or [0.0]
+    posts = overload.posts_in(flood, record)
+    answers = Counter(verdict for post in posts for row, verdict in verdicts(post) if row.source.startswith("flood/"))
+    refusals = (post.sent for post in record.posts if any(verdict in overload.REFUSALS for _, verdict in verdicts(post)))
+    over_s = max((sent - flood.ended for sent in refusals if 0 < sent - flood.ended < SETTLE_S), default=0)
+    shown = " ".join("none" if share is None else f"{share:.1%}" for share in flood.shown)
+    return f"{dict(answers)}, p99 {waits[len(waits) * 99 // 100]:.2f} s, refusals for {over_s:.1f} s after, shown {shown}"
 
 
 def _slow_stretches(evidence: Evidence) -> str:

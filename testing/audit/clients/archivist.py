@@ -57,6 +57,10 @@ class Archivist:
                 if only and not self._observations(node, side, start_ms, end_ms, 5, 100, saved_by, only):
                     self._log.write("failure", what=f"the observations of {only} could not be read back")
 
+    def of_identity(self, identity: str, began: float) -> list[bytes]:
+        query = {"from": round(began * 1000), "to": round(time.time() * 1000), "identity": identity}
+        return self._pages(0, f"/v1/observations?{urlencode(query)}", 5) or []
+
     def choose_trails(self, began: float) -> None:
         """Picks tracks of each scene, and the minutes that are final by now."""
         span = f"from={round(began * 1000)}&to={int((time.time() - FINAL_AFTER_S) // 60) * 60_000 - 1}"
@@ -83,18 +87,23 @@ class Archivist:
         saved_by: float | None = None,
         only: dict[str, str] | None = None,
     ) -> bool:
-        asked, after = time.time(), ""
-        lines: list[bytes] = []
+        asked = time.time()
         path = f"/v1/observations?from={start_ms}&to={end_ms}&{box.query()}&" + urlencode({"limit": limit, **(only or {})})
+        lines = self._pages(node, path, tries)
+        if lines is not None:
+            self._log.write("observations", lines, saved_by=saved_by or asked, box=box, span=(start_ms, end_ms), only=only or {})
+        return lines is not None
+
+    def _pages(self, node: int, path: str, tries: int) -> list[bytes] | None:
+        lines: list[bytes] = []
+        after = ""
         while reply := self._insist(node, path + after, tries):
             *page, last = reply.splitlines()
             lines += page
             if "next" not in json.loads(last):
-                span = start_ms, end_ms
-                self._log.write("observations", lines, saved_by=saved_by or asked, box=box, span=span, only=only or {})
-                return True
+                return lines
             after = "&after=" + quote(json.loads(last)["next"], safe="")
-        return False
+        return None
 
     def _insist(self, node: int, path: str, tries: int) -> bytes | None:
         for attempt in range(tries):

@@ -47,6 +47,8 @@ def judge(evidence: Evidence) -> Iterator[Breach]:
 
 def _fault_in(line: Json, read: ReadBack, evidence: Evidence, tracks: dict[ObservationId, str]) -> str | None:
     id = line["sensor"], line["seq"]
+    if line["sensor"].startswith("correction:"):
+        return None if id in tracks else "read back but not saved"
     if id not in evidence.record.reports:
         return "read back but never sent"
     if id not in tracks and not evidence.fates[id].saved:
