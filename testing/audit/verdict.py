@@ -9,11 +9,13 @@ from audit.judges import access, corrections, duplicates, exactly_once, fencing,
 from audit.judges import overload, reads, sensors, stored, timeliness, versions
 from audit.judges.evidence import Breach, Evidence, verdicts
 from audit.record import Flood, Record
+from audit.release import FORK
 from audit.scenes import SCENES
 
 EXAMPLES = 8
 SETTLE_S = 30
 STRETCH_S = 10
+JUDGES_AT_ONCE = 5
 
 PROMISES: dict[str, Callable[[Evidence], Iterator[Breach]]] = {
     "1. applied exactly once": exactly_once.judge,
@@ -29,16 +31,28 @@ PROMISES: dict[str, Callable[[Evidence], Iterator[Breach]]] = {
     "corrections hold": corrections.judge,
     "tokens bar what they should": access.judge,
 }
+_inherited: list[Evidence] = []
+"""How the judges' processes get the evidence without a copy."""
 
 
 def report(record: Record) -> bool:
     """Returns whether every promise was kept."""
     evidence = Evidence(record)
-    _print_counts(evidence)
+    with FORK.Pool(JUDGES_AT_ONCE, _inherited.append, (evidence,)) as pool:
+        findings = pool.map_async(_judge, PROMISES, chunksize=1)
+        _print_counts(evidence)
+        return _print_findings(findings.get())
+
+
+def _judge(promise: str) -> list[Breach]:
+    return list(PROMISES[promise](_inherited[0]))
+
+
+def _print_findings(findings: list[list[Breach]]) -> bool:
     kept = True
-    for promise, judge in PROMISES.items():
+    for promise, breaches in zip(PROMISES, findings):
         found = defaultdict(list)
-        for breach in judge(evidence):
+        for breach in breaches:
             found[breach.kind].append(breach.detail)
         print(f"{'BROKEN' if found else 'kept':7}{promise}")
         for kind, details in found.items():

@@ -16,6 +16,7 @@ from random import Random
 from audit.api import BROKEN, NO_REPLY, Api
 from audit.geo import Box, Place
 from audit.log import Log
+from audit.record import ObservationId
 from audit.release import FORK
 from audit.traffic import SENSOR_PREFIX, Fields, Report
 
@@ -24,6 +25,8 @@ FIELD = Box(-40.1, 30, -39.5, 30.4)
 SECTORS, SHIPS, COLUMNS, SPACING_M = 6, 1000, 12, 400
 """Each sector has a radar, a receiver and so many ships."""
 WATCHED = 2
+FIRST_SEQ, SEQS_A_SCAN = 1000, 10_000
+"""A seq is written as the scan and four more digits."""
 USUAL_HZ = 2.5
 BEFORE_S, SURGE_S, AFTER_S = 12, 30, 10
 BEACON_S = 0.2
@@ -31,6 +34,11 @@ PLOTS_A_FIX = 9
 NOISES, SIGMA_M = 23, 10
 TIMEOUT_S = 3
 THREADS = 1000
+
+
+def is_unrecorded(id: ObservationId) -> bool:
+    """Whether this is the id of a report of one of the ships that are not watched."""
+    return "-flood-" in id[0] and FIRST_SEQ <= id[1] % SEQS_A_SCAN < FIRST_SEQ + SHIPS
 
 
 def flood(api: Api, log: Log, rate: int) -> None:
@@ -90,14 +98,14 @@ class Sector:
 
     def _report(self, ship: int, named: bool, scan: int, at: float) -> Report:
         place = self._place(ship)
-        fields: Fields = {"sensor": self._name + "-ais" * named, "seq": scan * 10_000 + 1000 + ship, "time": round(at * 1000)}
-        fields |= {"lat": round(place.lat, 6), "lon": round(place.lon, 6), "err_m": SIGMA_M}
+        fields: Fields = {"sensor": self._name + "-ais" * named, "seq": scan * SEQS_A_SCAN + FIRST_SEQ + ship}
+        fields |= {"time": round(at * 1000), "lat": round(place.lat, 6), "lon": round(place.lon, 6), "err_m": SIGMA_M}
         fields["identity" if named else "scan"] = f"mmsi:{250_001_000 + self._number * 10_000 + ship}" if named else scan
         return Report(fields, f"flood/{self._number}{ship}")
 
     def _beacon(self, scan: int, at: float) -> Report:
         place = self._place(-4).moved(0, -SPACING_M)
-        fields: Fields = {"sensor": self._name + "-ais", "seq": scan * 10_000, "time": round(at * 1000)}
+        fields: Fields = {"sensor": self._name + "-ais", "seq": scan * SEQS_A_SCAN, "time": round(at * 1000)}
         fields |= {"lat": place.lat, "lon": place.lon, "identity": f"mmsi:{970_900_000 + self._number}", "emergency": "sart"}
         return Report(fields, f"flood/{self._number}-beacon")
 
@@ -110,7 +118,7 @@ class Sector:
             if not named:
                 fields["scan"] = "#"
             line = json.dumps(fields, separators=(",", ":"))
-            for mark in (f"#{1000 + ship}", "@", "#"):
+            for mark in (f"#{FIRST_SEQ + ship}", "@", "#"):
                 line = line.replace(f'"{mark}"', mark)
             lines.append(line + "\n")
         return ["".join(half).encode() for half in (lines[: SHIPS // 2], lines[SHIPS // 2:])]

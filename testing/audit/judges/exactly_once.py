@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Iterator
 
+from audit.clients.flood import is_unrecorded
 from audit.judges.evidence import Breach, Evidence
 
 
@@ -19,7 +20,7 @@ def judge(evidence: Evidence) -> Iterator[Breach]:
 
     sensors = {sensor for sensor, _ in evidence.fates}
     for id in listings:
-        if id[0] in sensors and id not in evidence.fates:
+        if id[0] in sensors and id not in evidence.fates and not is_unrecorded(id):
             yield Breach("invented", f"{id} was never sent")
 
     for stream in evidence.record.streams:
