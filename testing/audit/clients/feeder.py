@@ -3,6 +3,7 @@
 import json
 import subprocess
 import time
+from contextlib import suppress
 from itertools import count
 from multiprocessing.synchronize import Event
 from pathlib import Path
@@ -17,7 +18,7 @@ PERIOD_S = 0.2
 LIFE_S = 50
 SPOOLING_S = 2
 """What a feed was given so long before it is killed must be in its spool."""
-DRAIN_S = 5
+DRAIN_S = 70
 
 
 class Feeder:
@@ -41,7 +42,10 @@ class Feeder:
                 feed.stdin.write(b"\n")
                 if restarts and (time.time() > started + LIFE_S if current else release.current.is_set()):
                     break
-            time.sleep(DRAIN_S if stop.is_set() else SPOOLING_S)
+            if stop.is_set():
+                feed.stdin.close()
+            with suppress(subprocess.TimeoutExpired):
+                feed.wait(DRAIN_S if stop.is_set() else SPOOLING_S)
             feed.kill()
             feed.wait()
         refusals = self._spool / "refused.jsonl"

@@ -2,7 +2,7 @@
 
 import math
 from bisect import bisect_left
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from audit.judges.evidence import Breach, Evidence
@@ -23,13 +23,18 @@ def judge(evidence: Evidence) -> Iterator[Breach]:
         for id, fate in evidence.fates.items()
         if fate.saved and fate.first_sent > record.upgraded and id in record.reports
     )
+    indexed = defaultdict(list)
+    for entry in kept:
+        indexed["track", tracks.get(entry[1])].append(entry)
+        indexed["identity", record.reports[entry[1]].get("identity")].append(entry)
     for read in record.read_backs:
         given = Counter((line["sensor"], line["seq"]) for line in read.lines)
         yield from (Breach("read back twice", str(id)) for id, times in given.items() if times > 1)
         if read.lines != sorted(read.lines, key=lambda line: (line["time"], line["sensor"], line["seq"])):
             yield Breach("read back out of order", f"span {read.span}")
-        first, last = bisect_left(kept, (read.span[0],)), bisect_left(kept, (read.span[1] + 1,))
-        for _, id in kept[first:last]:
+        due = next((indexed[field] for field in read.only.items()), kept)
+        first, last = bisect_left(due, (read.span[0],)), bisect_left(due, (read.span[1] + 1,))
+        for _, id in due[first:last]:
             saved_at = evidence.fates[id].saved_at
             if id not in given and saved_at < read.saved_by and read.covers(record.reports[id] | {"track": tracks.get(id)}):
                 yield Breach("not read back", f"{id}, saved at {saved_at:.3f}, is not in a read as of {read.saved_by:.3f}")
