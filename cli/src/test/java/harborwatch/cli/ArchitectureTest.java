@@ -25,7 +25,8 @@ class ArchitectureTest {
             entry("model", List.of()),
             entry("tracking", List.of()),
             entry("stream", List.of("tracking")),
-            entry("storage", List.of("stream")),
+            entry("raft", List.of()),
+            entry("storage", List.of("raft", "stream")),
             entry("picture", List.of("tracking", "stream")),
             entry("history", List.of("stream")),
             entry("control", List.of("stream")),
@@ -37,7 +38,11 @@ class ArchitectureTest {
             entry("checker", List.of("client", "simulator", "tracking")));
 
     private static final String[] LOGIC = {
-        "harborwatch.tracking..", "harborwatch.stream..", "harborwatch.picture..", "harborwatch.control.."
+        "harborwatch.raft..",
+        "harborwatch.tracking..",
+        "harborwatch.stream..",
+        "harborwatch.picture..",
+        "harborwatch.control.."
     };
     private static final Set<String> AMBIENT = Set.of(
             "java.lang.System.currentTimeMillis",
@@ -88,12 +93,7 @@ class ArchitectureTest {
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage(
-                        "java.nio.file..",
-                        "java.nio.channels..",
-                        "io.vertx..",
-                        "io.netty..",
-                        "org.apache.ratis..",
-                        "org.rocksdb..")
+                        "java.nio.file..", "java.nio.channels..", "io.vertx..", "io.netty..", "org.rocksdb..")
                 .check(CLASSES);
     }
 

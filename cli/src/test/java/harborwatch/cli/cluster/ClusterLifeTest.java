@@ -11,23 +11,21 @@ import harborwatch.client.HarborClient;
 import harborwatch.node.Release;
 import harborwatch.node.config.ClusterFolder;
 import harborwatch.node.config.ClusterFolder.Host;
+import harborwatch.node.link.Address;
+import harborwatch.node.link.PeerLinks;
 import harborwatch.node.tls.Credentials;
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.lang.ProcessBuilder.Redirect;
-import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
-import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -86,7 +84,7 @@ final class ClusterLifeTest {
         report(2);
 
         Credentials first = folder.config(1).credentials();
-        assertThat(logPortHangsUpOn(first)).isFalse();
+        assertThat(isShutOutByNodeTwo(first)).isFalse();
         kill(1);
         assertThat(folder.add(Host.LOCAL, 1)).isEqualTo(4);
         start("node", folder.nodeFile(4).toString());
@@ -95,7 +93,7 @@ final class ClusterLifeTest {
         command("remove", "1");
         assertThat(cluster.isAlive()).isTrue();
         assertThat(command("status")).doesNotContain("DOWN").contains("2,3,4", Release.VERSION);
-        eventually(() -> logPortHangsUpOn(first));
+        eventually(() -> isShutOutByNodeTwo(first));
         assertThat(pagePolicy(2)).contains(":" + (basePort + 4)).doesNotContain(":" + (basePort + 1));
         report(4);
 
@@ -135,19 +133,13 @@ final class ClusterLifeTest {
         return out.toString();
     }
 
-    /** Node 2's log port waits for a member's first request. */
-    private boolean logPortHangsUpOn(Credentials caller) throws IOException {
-        var tls = (JdkSslContext) SslContextBuilder.forClient()
-                .sslProvider(SslProvider.JDK)
-                .keyManager(caller.key(), caller.certificate())
-                .trustManager(caller.authority())
-                .build();
-        try (var socket = (SSLSocket) tls.context().getSocketFactory().createSocket("127.0.0.1", basePort + 602)) {
-            socket.startHandshake();
-            socket.setSoTimeout(1000);
-            return socket.getInputStream().read() < 0;
-        } catch (SocketTimeoutException stillOpen) {
-            return false;
+    private boolean isShutOutByNodeTwo(Credentials caller) throws IOException {
+        try (var links = new PeerLinks(caller, Address.parse("127.0.0.1:" + (basePort + 301)))) {
+            links.connect(2, Address.parse("127.0.0.1:" + (basePort + 302)));
+            while (!links.isConnected(2) && !links.isShutOut()) {
+                LockSupport.parkNanos(1_000_000);
+            }
+            return links.isShutOut();
         }
     }
 

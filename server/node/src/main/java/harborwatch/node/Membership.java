@@ -7,18 +7,13 @@ import harborwatch.control.state.StateCopy;
 import harborwatch.control.topology.Member;
 import harborwatch.control.topology.Standing;
 import harborwatch.control.topology.Topology;
-import harborwatch.model.FormatException;
 import harborwatch.node.config.NodeConfig;
 import harborwatch.node.gossip.Gossip;
 import harborwatch.node.link.Address;
 import harborwatch.node.link.PeerLinks;
-import harborwatch.node.tls.Credentials;
-import java.net.InetSocketAddress;
-import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -75,14 +70,6 @@ final class Membership {
         return links.isShutOut() || copy.get().topology().is(config.id(), Standing.REMOVED);
     }
 
-    boolean welcomes(X509Certificate peer) {
-        try {
-            return !copy.get().topology().is(Credentials.nodeOf(peer), Standing.REMOVED);
-        } catch (FormatException notANode) {
-            return false;
-        }
-    }
-
     /** Whether this node hears at least half of the members, and none of them knows a newer state. */
     boolean isInformed() {
         var members = copy.get().topology().members().keySet();
@@ -94,11 +81,6 @@ final class Membership {
     boolean mayHost(ClusterState state) {
         boolean heardAny = config.nodes().size() == 1 || links.nodes().stream().anyMatch(gossip::isUp);
         return state.version() > 0 || (heardAny && isInformed() && copy.get().version() == 0);
-    }
-
-    @Nullable
-    InetSocketAddress logAddress(int node) {
-        return member(node).map(member -> Address.parse(member.log()).resolve()).orElse(null);
     }
 
     /** The settings come first, so that an operator can always say where a node now is. */

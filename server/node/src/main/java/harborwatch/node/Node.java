@@ -193,12 +193,8 @@ public final class Node implements Closeable {
         var settings = new LogServer.Settings(
                 config.data().resolve("logs"),
                 LogServer.markFolder(config.clusterId(), config.id()),
-                config.listen().log().resolve(),
-                membership::logAddress,
-                links.tls(),
-                membership::welcomes,
                 Retention.DEFAULT);
-        return LogServer.start(config.id(), settings, new LogServer.Listener() {
+        return LogServer.start(links, settings, new LogServer.Listener() {
             @Override
             public void onLeader(int group, int node, long term) {
                 gossip.onElected(group, node, term);
@@ -210,8 +206,8 @@ public final class Node implements Closeable {
             }
 
             @Override
-            public void onAppended(int follower, long tookNanos) {
-                gossip.pace().onAppended(follower, tookNanos / 1e6);
+            public void onAppended(int follower, long tookMs) {
+                gossip.pace().onAppended(follower, (double) tookMs);
             }
 
             @Override

@@ -1,23 +1,20 @@
 package harborwatch.storage;
 
+import harborwatch.raft.Entry;
+import harborwatch.raft.Room;
+import harborwatch.raft.Status;
 import harborwatch.storage.copy.Exports;
 import harborwatch.storage.disk.Checkpoint;
-import harborwatch.storage.disk.DiskRoom;
 import harborwatch.storage.disk.DurableFiles;
 import harborwatch.storage.disk.LogFiles;
 import harborwatch.storage.disk.ReplicaFolder;
-import harborwatch.storage.gate.LocalVoteGate;
+import harborwatch.storage.driver.RunningLog;
 import harborwatch.storage.machine.Delivery;
-import harborwatch.storage.raft.Ids;
-import harborwatch.storage.raft.Leadership;
-import harborwatch.storage.raft.RaftMember;
-import harborwatch.stream.log.VoteGate.Progress;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -29,11 +26,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The thread that keeps one replica running. It repairs the disk, passes the gate, starts Ratis, and then writes
- * checkpoints and cuts the log. Whatever goes wrong, it stops Ratis and begins again, after copying a peer's checkpoint
- * if its own state will not do. So there is one way to recover, and every start takes it.
+ * The thread that keeps one replica running. It repairs the disk, starts Raft, and then writes checkpoints and cuts the
+ * log. Whatever goes wrong, it stops Raft and begins again, after copying a peer's checkpoint if its own state will not
+ * do. So there is one way to recover, and every start takes it.
  */
-final class Keeper implements RaftMember.Owner {
+final class Keeper implements RunningLog.Owner {
     private static final Logger log = LoggerFactory.getLogger(Keeper.class);
     private static final Duration TICK = Duration.ofSeconds(1);
     private static final Duration SLOW_RETRY = Duration.ofSeconds(3);
@@ -41,40 +38,34 @@ final class Keeper implements RaftMember.Owner {
     private static final Duration CLOSE_WITHIN = Duration.ofMinutes(2);
     private static final Duration GATED_TICK = Duration.ofMillis(100);
     private static final Duration GATE_NOTICE_EVERY = Duration.ofSeconds(10);
+    private static final String CHECKING = "checking its disk";
 
     private final int group;
-    private final List<Integer> membersHint;
     private final Services services;
     private final ReplicaFolder folder;
-    private final LocalVoteGate gate;
+    private final RunningLog.Parts parts;
     private final Delivery delivery;
     private final Exports exports;
     private final int fileBytes;
 
     private final Thread thread;
     private volatile boolean running = true;
-    private volatile @Nullable RaftMember member;
-    private volatile @Nullable Leadership leadership;
+    private volatile @Nullable RunningLog current;
+    private volatile String whyStopped = CHECKING;
+    private volatile boolean hasSetAside;
     private volatile @Nullable Throwable failure;
     private volatile long neededIndex = -1;
     private long nextCutNs = System.nanoTime();
     private final CheckpointSchedule checkpoints;
-    private volatile DiskRoom.Level room = DiskRoom.Level.AMPLE;
+    private volatile Room room = Room.AMPLE;
     private long nextNoticeNs = System.nanoTime() + GATE_NOTICE_EVERY.toNanos();
 
-    Keeper(
-            int group,
-            List<Integer> membersHint,
-            Services services,
-            ReplicaFolder folder,
-            LocalVoteGate gate,
-            Delivery delivery) {
-        this.group = group;
-        this.membersHint = membersHint;
+    Keeper(RunningLog.Parts parts, Services services) {
+        this.parts = parts;
         this.services = services;
-        this.folder = folder;
-        this.gate = gate;
-        this.delivery = delivery;
+        group = parts.group();
+        folder = parts.folder();
+        delivery = parts.delivery();
         exports = new Exports(folder, delivery);
         fileBytes = services.retention().fileBytes(services.room().totalBytes());
         checkpoints = new CheckpointSchedule(
@@ -86,20 +77,34 @@ final class Keeper implements RaftMember.Owner {
         thread.start();
     }
 
-    /** Null while Ratis is not running. */
+    /** Null while Raft is not running. */
     @Nullable
-    RaftMember member() {
-        return member;
+    RunningLog current() {
+        return current;
     }
 
-    /** The latest run's. It is there before that run can lead, which {@link #member} may not be. */
-    Leadership leadership() {
-        return Objects.requireNonNull(leadership, "the log has never run");
-    }
-
-    /** As last seen while Ratis ran. */
-    DiskRoom.Level room() {
-        return room;
+    ReplicaStatus status() {
+        RunningLog run = current;
+        if (run == null) {
+            return new ReplicaStatus(
+                    false, 0, 0, folder.checkpointEnd().index(), parts.members(), List.of(), whyStopped);
+        }
+        Status raft = run.status();
+        String waitingFor = raft.waitingFor();
+        if (room == Room.FULL) {
+            waitingFor = "its disk is full";
+        } else if (hasSetAside && waitingFor.contains("vouch")) {
+            waitingFor = "the files in damaged/ may hold what is missing, and the next start uses them if they have"
+                    + " been mended; " + waitingFor;
+        }
+        return new ReplicaStatus(
+                raft.leads(),
+                raft.leader(),
+                raft.term(),
+                raft.commitIndex(),
+                raft.voters(),
+                raft.caughtUp(),
+                waitingFor);
     }
 
     Exports exports() {
@@ -115,8 +120,8 @@ final class Keeper implements RaftMember.Owner {
                 if (running) {
                     log.warn("replica stopped, and will try again group={} cause=\"{}\"", group, e.toString());
                     log.debug("the failure in full", e);
-                    services.disk().onTrouble();
-                    gate.shut("it stopped after a failure, and is trying again: " + e.getMessage());
+                    services.driver().onDiskTrouble();
+                    whyStopped = "it stopped after a failure, and is trying again: " + e.getMessage();
                     sleep(System.nanoTime() - failedNs < FAILURES_COUNT_FOR.toNanos() ? SLOW_RETRY : TICK);
                     failedNs = System.nanoTime();
                 }
@@ -126,74 +131,48 @@ final class Keeper implements RaftMember.Owner {
 
     private void runOnce() throws IOException {
         ReplicaFolder.Contents disk = folder.inspect(!services.room().level().takesLoad(), fileBytes);
-        List<Set<Integer>> voters = disk.members().isEmpty()
-                ? List.of(Set.copyOf(membersHint))
-                : Ids.voters(disk.members().getLast());
-        gate.inspected(new LocalVoteGate.Holdings(disk.progress(), voters));
+        hasSetAside = folder.hasSetAside();
         String damage = folder.store().damage();
         if (damage != null) {
             log.warn("replacing the store group={} why=\"{}\"", group, damage);
-            install(fetch(voters.getFirst(), 0).orElseThrow(() -> new IOException(damage + "; no peer has a copy")));
-            return;
-        }
-        while (running) {
-            Optional<Progress> target = gate.seekTarget();
-            List<Set<Integer>> startsWith = disk.members().isEmpty() ? List.of(gate.voters()) : voters;
-            if (target.isPresent()
-                    && gate.mayRunWith(startsWith, disk.progress().end())) {
-                runRaft(disk, Math.max(disk.progress().term(), target.get().term()));
-                return;
-            }
-            Optional<Checkpoint> copy = target.isPresent() ? fetch(gate.voters(), 0) : Optional.empty();
+            List<Entry.Members> members = disk.saved().members();
+            install(fetch(
+                            members.isEmpty()
+                                    ? parts.members()
+                                    : members.getLast().voters(),
+                            0)
+                    .orElseThrow(() -> new IOException(damage + "; no peer has a copy")));
+        } else if (disk.end().index() < delivery.lastIndex()) {
+            // Damage has taken entries from the log that the machine still has.
+            folder.save(delivery.capture());
+        } else {
+            Optional<Checkpoint> copy = runRaft(disk);
             if (copy.isPresent()) {
                 install(copy.get());
-                return;
             }
-            pause(GATED_TICK);
-            noticeGate();
         }
     }
 
-    private void runRaft(ReplicaFolder.Contents disk, long term) throws IOException {
+    private Optional<Checkpoint> runRaft(ReplicaFolder.Contents disk) throws IOException {
         failure = null;
         neededIndex = -1;
         LogCutter cutter =
                 new LogCutter(services.retention(), fileBytes, disk.files().times());
         checkpoints.onLogOpened();
-        boolean yields = membersHint.getFirst() != services.self();
-        RaftMember.Parts parts = new RaftMember.Parts(
-                group,
-                services.self(),
-                yields,
-                folder,
-                services.disk(),
-                services.room(),
-                services.patience(),
-                services.succession(),
-                gate,
-                delivery);
-        Optional<Checkpoint> copy;
         CompletableFuture<Void> closed = new CompletableFuture<>();
-        try (RaftMember raft =
-                new RaftMember(parts, disk, term, gate.voters(), services.links(), services.workers(), this)) {
+        try (RunningLog run = new RunningLog(parts, disk, services.driver(), this)) {
             try {
-                leadership = raft.leadership();
-                raft.start();
-                gate.watch(raft::holdings);
-                member = raft;
-                copy = serve(raft, disk.files(), cutter);
+                current = run;
+                run.start();
+                return serve(run, disk.files(), cutter);
             } finally {
-                member = null;
-                gate.shut("checking its disk");
+                whyStopped = CHECKING;
+                current = null;
                 var _ = closed.orTimeout(CLOSE_WITHIN.toSeconds(), TimeUnit.SECONDS)
                         .exceptionally(this::onStuck);
             }
         } finally {
             closed.complete(null);
-            delivery.follower();
-        }
-        if (copy.isPresent()) {
-            install(copy.get());
         }
     }
 
@@ -203,39 +182,35 @@ final class Keeper implements RaftMember.Owner {
         return null;
     }
 
-    /** Returns when Ratis should stop, with a copy if there is one to install. */
-    private Optional<Checkpoint> serve(RaftMember raft, LogFiles files, LogCutter cutter) throws IOException {
-        long deliveredBefore = delivery.lastIndex();
+    /** Returns when Raft should stop, with a copy if there is one to install. */
+    private Optional<Checkpoint> serve(RunningLog run, LogFiles files, LogCutter cutter) throws IOException {
         while (running) {
             Throwable failed = failure;
             if (failed != null) {
                 throw new IOException(rootMessage(failed), failed);
             }
-            if (!raft.isAlive()) {
-                log.info("log closed itself, as it does on a removed member group={}", group);
-                pause(TICK);
-                break;
-            }
             if (folder.store().damage() != null) {
-                raft.retire().exceptionally(_ -> null).join();
+                run.retire().join();
                 break;
             }
-            gate.review();
-            noticeGate();
-            if (neededIndex > raft.entries().commitIndex()) {
-                Optional<Checkpoint> copy = fetch(raft.voters().getFirst(), raft.leader());
+            Status raft = run.status();
+            boolean gateIsOpen = raft.waitingFor().isEmpty();
+            noticeGate(raft);
+            if (neededIndex > raft.commitIndex()) {
+                Optional<Checkpoint> copy = fetch(raft.voters(), raft.leader());
                 if (copy.isPresent()) {
                     return copy;
                 }
                 neededIndex = -1;
                 sleep(TICK);
             }
-            // The machine may be ahead of a reopened log, and its checkpoint would let entries be cut unreplayed.
-            if (raft.entries().appliedIndex() >= deliveredBefore) {
+            // The machine may be ahead of a reopened log, and its checkpoint would let entries be cut before Raft knew
+            // them committed.
+            if (delivery.lastIndex() <= run.status().commitIndex()) {
                 checkpointIfDue(files);
             }
-            cutIfDue(raft, files, cutter);
-            pause(gate.isOpen() ? TICK : GATED_TICK);
+            cutIfDue(run, files, cutter);
+            pause(gateIsOpen ? TICK : GATED_TICK);
         }
         return Optional.empty();
     }
@@ -250,28 +225,31 @@ final class Keeper implements RaftMember.Owner {
             folder.save(checkpoint);
             checkpoints.onWritten(checkpoint.state().length);
         } catch (IOException e) {
-            services.disk().onTrouble();
+            services.driver().onDiskTrouble();
             log.warn("checkpoint failed, so the log is kept group={} cause=\"{}\"", group, e.toString());
         }
     }
 
-    private void cutIfDue(RaftMember raft, LogFiles files, LogCutter cutter) throws IOException {
+    private void cutIfDue(RunningLog run, LogFiles files, LogCutter cutter) throws IOException {
         if (System.nanoTime() - nextCutNs >= 0) {
             nextCutNs = System.nanoTime() + TICK.toNanos();
-            DiskRoom.Level before = room;
+            Room before = room;
+            services.driver().measureRoom();
             room = services.room().level();
             if (room.compareTo(before) < 0) {
                 log.warn("the disk is filling, so the log is cut early group={} room={}", group, room);
             }
-            long expired = cutter.lastExpired(raft.entries().commitIndex(), files.starts(), room);
+            long expired = cutter.lastExpired(run.status().commitIndex(), files.starts(), room);
             // The checkpoint's own entry stays, so the log is never empty.
-            files.cut(Math.min(
-                    Math.min(expired, exports.expire()), folder.checkpointEnd().index() - 1));
+            run.entries()
+                    .cut(Math.min(
+                            Math.min(expired, exports.expire()),
+                            folder.checkpointEnd().index() - 1));
         }
     }
 
     /** Tries the leader first, since its log is the one that must be pinned. */
-    private Optional<Checkpoint> fetch(Set<Integer> voters, int leader) throws IOException {
+    private Optional<Checkpoint> fetch(List<Integer> voters, int leader) throws IOException {
         Set<Integer> sources = new LinkedHashSet<>(List.of(leader));
         sources.addAll(voters);
         sources.removeAll(Set.of(0, services.self()));
@@ -305,7 +283,7 @@ final class Keeper implements RaftMember.Owner {
             DurableFiles.delete(folder.incoming());
             return;
         }
-        gate.shut("installing a peer's checkpoint");
+        whyStopped = "installing a peer's checkpoint";
         delivery.await(delivery.restore(copy, () -> {
             try {
                 folder.install(copy);
@@ -315,12 +293,21 @@ final class Keeper implements RaftMember.Owner {
         }));
     }
 
-    private void noticeGate() {
-        if (gate.isOpen() || System.nanoTime() - nextNoticeNs >= 0) {
+    private void noticeGate(Status raft) throws IOException {
+        boolean open = raft.waitingFor().isEmpty();
+        if (open || System.nanoTime() - nextNoticeNs >= 0) {
             nextNoticeNs = System.nanoTime() + GATE_NOTICE_EVERY.toNanos();
-            if (!gate.isOpen()) {
-                log.warn("replica is waiting group={} why=\"{}\"", group, gate.waitingFor());
+            if (!open) {
+                log.warn("replica is waiting group={} why=\"{}\"", group, status().gate());
             }
+        }
+        if (open && hasSetAside) {
+            if (raft.voters().size() == 1) {
+                // No peer has a copy, and damage can look like a torn tail.
+                folder.keepWhatWasSetAside();
+            }
+            folder.deleteWhatWasSetAside();
+            hasSetAside = false;
         }
     }
 
@@ -347,13 +334,8 @@ final class Keeper implements RaftMember.Owner {
     }
 
     @Override
-    public boolean canServe() {
-        return services.listener().canServe();
-    }
-
-    @Override
-    public void onAppended(int follower, long tookNanos) {
-        services.listener().onAppended(follower, tookNanos);
+    public void onAppended(int follower, long tookMs) {
+        services.listener().onAppended(follower, tookMs);
     }
 
     @Override
@@ -373,7 +355,7 @@ final class Keeper implements RaftMember.Owner {
         }
     }
 
-    /** Stops Ratis, without waiting. */
+    /** Stops Raft, without waiting. */
     void requestStop() {
         running = false;
         LockSupport.unpark(thread);

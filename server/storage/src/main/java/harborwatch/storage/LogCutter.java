@@ -1,6 +1,6 @@
 package harborwatch.storage;
 
-import harborwatch.storage.disk.DiskRoom;
+import harborwatch.raft.Room;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -44,7 +44,7 @@ final class LogCutter {
      * @param room when it is short the oldest eighth goes, however young, and then all: cursors matter less than a
      *     running log
      */
-    long lastExpired(long commitIndex, List<Long> segmentStarts, DiskRoom.Level room) {
+    long lastExpired(long commitIndex, List<Long> segmentStarts, Room room) {
         if (indexEachSecond.isEmpty() || commitIndex > indexEachSecond.getLast()) {
             indexEachSecond.addLast(commitIndex);
         }

@@ -1,31 +1,23 @@
 package harborwatch.storage;
 
 import harborwatch.storage.copy.Copies;
-import harborwatch.storage.disk.DiskHealth;
 import harborwatch.storage.disk.DiskRoom;
 import harborwatch.storage.disk.DurableFiles;
 import harborwatch.storage.disk.ProgressMark;
 import harborwatch.storage.disk.ReplicaFolder;
-import harborwatch.storage.gate.Reports;
-import harborwatch.storage.link.Links;
-import harborwatch.storage.link.MutualTls;
-import harborwatch.storage.raft.Ids;
-import harborwatch.storage.raft.Patience;
-import harborwatch.storage.raft.Succession;
+import harborwatch.storage.driver.Driver;
+import harborwatch.storage.driver.LogLinks;
 import harborwatch.stream.log.KeyValueStore;
 import harborwatch.stream.log.LogMachine;
 import harborwatch.stream.log.ReplicatedLog;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.security.cert.X509Certificate;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -35,41 +27,21 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
-import java.util.function.IntFunction;
-import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A node's replicas of the cluster's logs. Each log is known by a number, its group. Thread-safe. */
 public final class LogServer implements Closeable {
-    private static final Logger log = LoggerFactory.getLogger(LogServer.class);
     private static final Pattern GROUP_FOLDER = Pattern.compile("group_(-?\\d{1,9})");
-    private static final long HANDOVER_TIMEOUT_MS = 2000;
-    private static final Duration WATCH_EVERY = Duration.ofMillis(40);
-    private static final Duration PAUSE = Duration.ofMillis(300);
 
     /**
      * Where and how a node keeps its logs.
      *
      * @param dataFolder for the logs alone
      * @param markFolder outside the data folder, and cleared by a reboot: see {@link #markFolder}
-     * @param addresses where each node's log server listens, or null if that is not known yet
-     * @param welcome which of the authority's certificates are still accepted
      */
-    public record Settings(
-            Path dataFolder,
-            Path markFolder,
-            InetSocketAddress listen,
-            IntFunction<@Nullable InetSocketAddress> addresses,
-            MutualTls tls,
-            Predicate<X509Certificate> welcome,
-            Retention retention) {}
+    public record Settings(Path dataFolder, Path markFolder, Retention retention) {}
 
     /** Calls come on the logs' own threads, and must not block. */
     public interface Listener {
@@ -82,7 +54,7 @@ public final class LogServer implements Closeable {
         }
 
         /** A follower has stored entries of a log that is led from here. */
-        default void onAppended(int follower, long tookNanos) {}
+        default void onAppended(int follower, long tookMs) {}
 
         /** A machine threw, or its store cannot be written. That replica has stopped, and the node should. */
         void onFatal(int group, Throwable failure);
@@ -95,49 +67,21 @@ public final class LogServer implements Closeable {
     private final ExecutorService workers = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("log-worker-", 1).daemon().factory());
 
-    private final Thread watchdog =
-            Thread.ofPlatform().name("log-watchdog").daemon().unstarted(this::watch);
-
-    private LogServer(int self, Settings settings, FileChannel lock, Listener listener) throws IOException {
+    private LogServer(LogLinks links, Settings settings, FileChannel lock, Listener listener) throws IOException {
         this.settings = settings;
         this.lock = lock;
         DiskRoom room = new DiskRoom(Files.getFileStore(settings.dataFolder));
-        Links links = new Links(self, settings.listen, settings.addresses, settings.tls, settings.welcome);
         services = new Services(
-                self,
-                links,
-                workers,
-                new DiskHealth(),
+                links.self(),
+                new Driver(links, workers, room, listener::canServe),
                 room,
-                new Patience(System::nanoTime),
-                new Succession(System::nanoTime),
-                new Reports(links, workers),
-                new Copies(links, workers, room),
+                new Copies(links, workers, room, group -> hosted(group).exports()),
                 settings.retention,
                 listener);
-        links.serve(
-                request -> hosted(request.group()).answer(request),
-                Thread.ofPlatform().name("log-accept").daemon().factory());
-        watchdog.start();
     }
 
-    private void watch() {
-        for (long lastNs = System.nanoTime(); !workers.isShutdown(); ) {
-            LockSupport.parkNanos(WATCH_EVERY.toNanos());
-            boolean afterPause = System.nanoTime() - lastNs > PAUSE.toNanos();
-            lastNs = System.nanoTime();
-            services.links().watch();
-            for (Replica<?> replica : replicas.values()) {
-                try {
-                    replica.watch(afterPause);
-                } catch (RuntimeException e) {
-                    log.warn("a log could not be watched", e);
-                }
-            }
-        }
-    }
-
-    public static LogServer start(int self, Settings settings, Listener listener) throws IOException {
+    /** The links must stay open until the server has closed. */
+    public static LogServer start(LogLinks links, Settings settings, Listener listener) throws IOException {
         DurableFiles.createFolder(settings.dataFolder);
         Files.createDirectories(
                 settings.markFolder,
@@ -148,7 +92,7 @@ public final class LogServer implements Closeable {
             if (lock.tryLock() == null) {
                 throw new IOException("another process is using " + settings.dataFolder);
             }
-            return new LogServer(self, settings, lock, listener);
+            return new LogServer(links, settings, lock, listener);
         } catch (IOException | RuntimeException e) {
             lock.close();
             throw e;
@@ -176,15 +120,14 @@ public final class LogServer implements Closeable {
         if (members.isEmpty() || replicas.containsKey(group)) {
             throw new IllegalArgumentException("log " + group + " is already hosted, or has no members");
         }
-        ReplicaFolder folder = new ReplicaFolder(folder(group), Ids.uuid(group));
+        ReplicaFolder folder = new ReplicaFolder(folder(group), group);
         ProgressMark mark = new ProgressMark(mark(group));
         try {
             Replica<M> replica = new Replica<>(group, members, factory, folder, mark, services);
             replicas.put(group, replica);
             return replica;
         } catch (IOException | RuntimeException e) {
-            try (folder;
-                    mark) {
+            try (folder) {
                 throw e;
             }
         }
@@ -218,7 +161,7 @@ public final class LogServer implements Closeable {
      */
     public List<Integer> vouch() {
         return replicas.entrySet().stream()
-                .filter(replica -> replica.getValue().gate().vouch())
+                .filter(replica -> replica.getValue().vouch())
                 .map(Map.Entry::getKey)
                 .toList();
     }
@@ -232,7 +175,7 @@ public final class LogServer implements Closeable {
     @Override
     public void close() throws IOException {
         try (lock;
-                Links _ = services.links()) {
+                Driver _ = services.driver()) {
             stop(List.copyOf(replicas.values()));
             replicas.clear();
         } finally {
@@ -242,7 +185,6 @@ public final class LogServer implements Closeable {
 
     private static void handOver(Collection<Replica<?>> stopping) {
         CompletableFuture.allOf(stopping.stream().map(Replica::retire).toArray(CompletableFuture[]::new))
-                .completeOnTimeout(null, HANDOVER_TIMEOUT_MS, TimeUnit.MILLISECONDS)
                 .join();
     }
 

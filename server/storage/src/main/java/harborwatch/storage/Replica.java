@@ -1,17 +1,12 @@
 package harborwatch.storage;
 
-import harborwatch.storage.copy.Copies;
+import harborwatch.storage.copy.Exports;
 import harborwatch.storage.disk.Checkpoint;
-import harborwatch.storage.disk.DiskRoom;
 import harborwatch.storage.disk.ProgressMark;
 import harborwatch.storage.disk.ReplicaFolder;
-import harborwatch.storage.gate.LocalVoteGate;
-import harborwatch.storage.gate.Reports;
-import harborwatch.storage.link.Request;
+import harborwatch.storage.driver.RunningLog;
 import harborwatch.storage.machine.Delivery;
 import harborwatch.storage.machine.MachineThread;
-import harborwatch.storage.raft.Leadership;
-import harborwatch.storage.raft.RaftMember;
 import harborwatch.stream.log.KeyValueStore;
 import harborwatch.stream.log.LogMachine;
 import harborwatch.stream.log.LogReader;
@@ -21,8 +16,6 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -30,11 +23,7 @@ import java.util.function.Function;
 /** This node's copy of one log, and the machine that it drives. Thread-safe; only {@link #read} blocks. */
 public final class Replica<M extends LogMachine> implements LogReader {
     private final int group;
-    private final List<Integer> membersHint;
     private final ReplicaFolder folder;
-    private final ProgressMark mark;
-    private final LocalVoteGate gate;
-    private final ExecutorService appender;
     private final MachineThread<M> thread;
     private final Keeper keeper;
 
@@ -48,12 +37,6 @@ public final class Replica<M extends LogMachine> implements LogReader {
             throws IOException {
         this.group = group;
         this.folder = folder;
-        this.mark = mark;
-        membersHint = List.copyOf(members);
-        gate = new LocalVoteGate(
-                group, services.self(), membersHint, folder, mark, services.reports(), System::nanoTime);
-        appender = Executors.newSingleThreadExecutor(
-                Thread.ofPlatform().name("log-" + group + "-append").daemon().factory());
         Optional<Checkpoint> checkpoint = folder.open();
         thread = new MachineThread<>("log-" + group + "-machine", factory.apply(new Log(), folder.store()), failure -> {
             requestStop();
@@ -63,7 +46,7 @@ public final class Replica<M extends LogMachine> implements LogReader {
         checkpoint.ifPresent(saved -> {
             var _ = delivery.restore(saved, () -> {});
         });
-        keeper = new Keeper(group, membersHint, services, folder, gate, delivery);
+        keeper = new Keeper(new RunningLog.Parts(group, List.copyOf(members), folder, mark, delivery), services);
         thread.start();
         keeper.start();
     }
@@ -93,84 +76,56 @@ public final class Replica<M extends LogMachine> implements LogReader {
     }
 
     public ReplicaStatus status() {
-        RaftMember raft = keeper.member();
-        if (raft == null) {
-            return new ReplicaStatus(
-                    false, 0, 0, folder.checkpointEnd().index(), membersHint, List.of(), gate.waitingFor());
-        }
-        long term = raft.term();
-        return new ReplicaStatus(
-                raft.leadership().leads(term),
-                raft.leader(),
-                term,
-                raft.entries().commitIndex(),
-                List.copyOf(raft.voters().getFirst()),
-                raft.leadership().caughtUp(),
-                keeper.room() == DiskRoom.Level.FULL ? "its disk is full" : gate.waitingFor());
+        return keeper.status();
     }
 
     /** On the leader. Newcomers must be hosting the log; they vote only once they have caught up. */
     public CompletableFuture<Void> setMembers(List<Integer> nodes) {
-        return asLeader(leadership -> leadership.setMembers(nodes));
+        return asLeader(run -> run.setMembers(nodes));
     }
 
     /** On the leader. Fails at once, and changes nothing, unless that node is caught up and the members are settled. */
     public CompletableFuture<Void> transferLeader(int node) {
-        return asLeader(leadership -> leadership.transferTo(node));
+        return asLeader(run -> run.transferTo(node));
     }
 
-    private CompletableFuture<Void> asLeader(Function<Leadership, CompletableFuture<Void>> action) {
-        RaftMember raft = keeper.member();
-        return raft == null ? CompletableFuture.failedFuture(notRunning()) : action.apply(raft.leadership());
+    private CompletableFuture<Void> asLeader(Function<RunningLog, CompletableFuture<Void>> action) {
+        RunningLog run = keeper.current();
+        return run == null ? CompletableFuture.failedFuture(notRunning()) : action.apply(run);
     }
 
     @Override
     public List<Entry> read(long fromIndex, int maxBytes) throws IOException {
-        return running().entries().read(fromIndex, maxBytes);
-    }
-
-    private RaftMember running() throws IOException {
-        RaftMember raft = keeper.member();
-        if (raft == null) {
+        RunningLog run = keeper.current();
+        if (run == null) {
             throw notRunning();
         }
-        return raft;
+        List<Entry> entries = run.entries().read(fromIndex, maxBytes);
+        // A replica that has lost entries must not say that the log ends here.
+        if (entries.isEmpty() && !run.status().waitingFor().isEmpty()) {
+            throw notRunning();
+        }
+        return entries;
     }
 
     private IOException notRunning() {
-        return new IOException("log " + group + " is not running here: " + gate.waitingFor());
+        return new IOException("log " + group + " is not running here: " + status().gate());
     }
 
-    LocalVoteGate gate() {
-        return gate;
+    /** False if it was not waiting at its vote gate. */
+    boolean vouch() {
+        RunningLog run = keeper.current();
+        return run != null && run.vouch();
     }
 
-    /** Answers another replica of this log. May block. */
-    ByteBuffer answer(Request.Incoming request) throws IOException {
-        gate.onCallFrom(request.from());
-        return switch (request.kind()) {
-            case REPORT -> Reports.answer(gate);
-            case COPY_BEGIN -> Copies.answerBegin(keeper.exports(), request.argument());
-            case COPY_READ ->
-                Copies.answerRead(
-                        keeper.exports(), request.argument(), request.body().bytes());
-            case EXTEND, APPEND, VOTE, LEAD, TAKEOVER, FITNESS -> running().answer(request);
-        };
-    }
-
-    void watch(boolean afterPause) {
-        RaftMember raft = keeper.member();
-        if (raft != null) {
-            raft.watch(afterPause);
-        }
+    Exports exports() {
+        return keeper.exports();
     }
 
     /** Completes once another leads, or the attempt has failed. */
     CompletableFuture<Void> retire() {
-        RaftMember raft = keeper.member();
-        return raft == null
-                ? CompletableFuture.completedFuture(null)
-                : raft.retire().exceptionally(_ -> null);
+        RunningLog run = keeper.current();
+        return run == null ? CompletableFuture.completedFuture(null) : run.retire();
     }
 
     void requestStop() {
@@ -181,9 +136,7 @@ public final class Replica<M extends LogMachine> implements LogReader {
     void awaitStop() throws IOException, InterruptedException {
         keeper.awaitStop();
         thread.stop();
-        appender.close();
         folder.close();
-        mark.close();
     }
 
     private final class Log implements ReplicatedLog {
@@ -192,19 +145,24 @@ public final class Replica<M extends LogMachine> implements LogReader {
             if (entry.remaining() > MAX_ENTRY_BYTES) {
                 throw new IllegalArgumentException("an entry of " + entry.remaining() + " bytes is over the limit");
             }
-            Leadership leadership = keeper.leadership();
-            ByteBuffer bytes = entry.slice();
-            appender.execute(() -> leadership.append(term, bytes));
+            RunningLog run = keeper.current();
+            if (run != null) {
+                run.append(term, entry);
+            }
         }
 
         @Override
         public boolean hasRoom() {
-            return keeper.leadership().hasRoom();
+            RunningLog run = keeper.current();
+            return run == null || run.hasRoom();
         }
 
         @Override
         public void resign(long term) {
-            keeper.leadership().resign(term, "its machine asked to");
+            RunningLog run = keeper.current();
+            if (run != null) {
+                run.resign(term, "its machine asked to");
+            }
         }
     }
 }

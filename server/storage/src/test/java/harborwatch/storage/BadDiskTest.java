@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harborwatch.storage.disk.DurableFiles;
 import harborwatch.storage.disk.ReplicaFolder;
-import harborwatch.storage.raft.Ids;
 import harborwatch.stream.log.LogReader;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -280,7 +279,7 @@ class BadDiskTest extends LogFixture {
 
     @Test
     void aCheckpointFromALaterVersionIsRefusedAndLeftAlone() throws Exception {
-        byte[] later = ByteBuffer.allocate(1 + Integer.BYTES).put((byte) 2).array();
+        byte[] later = ByteBuffer.allocate(1 + Integer.BYTES).put((byte) 3).array();
         CRC32C checksum = new CRC32C();
         checksum.update(later, 0, 1);
         ByteBuffer.wrap(later).putInt(1, (int) checksum.getValue());
@@ -329,7 +328,7 @@ class BadDiskTest extends LogFixture {
         await("the reason", () -> replica(1).status().gate().contains("its log is damaged after entry"));
         assertThat(currentLeader()).isEmpty();
         nodes.server(1).vouch();
-        await("an open gate", () -> replica(1).status().gate().isEmpty());
+        awaitAbandoned();
         assertThat(files(1, "log_").filter(file -> file.toString().contains("abandoned")))
                 .singleElement()
                 .satisfies(file -> assertThat(file).hasBinaryContent(damaged));
@@ -338,15 +337,36 @@ class BadDiskTest extends LogFixture {
     @Test
     void theOnlyReplicaGoesOnAfterATornWriteAndKeepsTheFile() throws Exception {
         writeAloneWithoutACheckpointAndReboot();
-        try (RandomAccessFile file = new RandomAccessFile(lastLogFile(1).toFile(), "rw")) {
-            file.seek((writtenSize(lastLogFile(1)) - 1000) & -512);
-            file.write(new byte[512]);
-        }
+        blankSector(1000);
         written.removeLast();
         start(1, List.of(1));
 
         awaitComplete(1);
-        assertThat(files(1, "log_")).anyMatch(file -> file.toString().contains("abandoned"));
+        awaitAbandoned();
+    }
+
+    private void awaitAbandoned() throws Exception {
+        await(
+                "a file that is kept",
+                () -> files(1, "log_").anyMatch(file -> file.toString().contains("abandoned")));
+    }
+
+    /** A lost sector looks like one that was never written, but the entries behind it were written later. */
+    @Test
+    void aBlankSectorAmidTheOpenFileIsNoTornTail() throws Exception {
+        writeAloneWithoutACheckpointAndReboot();
+        blankSector(10_000);
+        start(1, List.of(1));
+
+        await("the reason", () -> replica(1).status().gate().contains("its log is damaged after entry"));
+        assertThat(replica(1).status().gate()).startsWith("the files in damaged/ may hold what is missing");
+    }
+
+    private void blankSector(int bytesBeforeTheEnd) throws IOException {
+        try (RandomAccessFile file = new RandomAccessFile(lastLogFile(1).toFile(), "rw")) {
+            file.seek((writtenSize(lastLogFile(1)) - bytesBeforeTheEnd) & -512);
+            file.write(new byte[512]);
+        }
     }
 
     private void writeAloneWithoutACheckpointAndReboot() throws Exception {
@@ -362,7 +382,7 @@ class BadDiskTest extends LogFixture {
         start(1, List.of(1));
         writeUntilCut();
         stop(1);
-        try (var otherUser = new ReplicaFolder(nodes.data(1).resolve("group_" + GROUP), Ids.uuid(GROUP))) {
+        try (var otherUser = new ReplicaFolder(nodes.data(1).resolve("group_" + GROUP), GROUP)) {
             otherUser.open();
             assertThatThrownBy(() -> start(1, List.of(1))).hasMessageContaining("lock");
             nodes.stop(1);

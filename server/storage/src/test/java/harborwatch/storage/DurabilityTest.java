@@ -2,6 +2,7 @@ package harborwatch.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.raft.Entry;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +14,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -25,7 +25,7 @@ class DurabilityTest extends LogFixture {
     private static final int MARK_BYTES = 24;
 
     static LongStream seeds() {
-        return LongStream.range(0, Long.getLong("seeds", 2)).map(seed -> seed + Long.getLong("seed", 1));
+        return LongStream.range(0, Long.getLong("seeds", 3)).map(seed -> seed + Long.getLong("seed", 1));
     }
 
     @BeforeEach
@@ -37,41 +37,30 @@ class DurabilityTest extends LogFixture {
     @ParameterizedTest
     @MethodSource("seeds")
     void aFollowerConfirmsOnlyWhatAPowerCutWouldLeave(long seed) throws Exception {
-        replaceAndResend(seed, false);
-    }
-
-    @ParameterizedTest
-    @MethodSource("seeds")
-    void theSameHoldsForExtensions(long seed) throws Exception {
-        replaceAndResend(seed, true);
-    }
-
-    private void replaceAndResend(long seed, boolean extending) throws Exception {
         SplittableRandom random = new SplittableRandom(seed);
         FaultyDisk disk = nodes.disk(1);
-        List<LogEntryProto> log = new ArrayList<>(List.of(startNodeOneAsALoneFollower()));
-        long term = log.getFirst().getTerm();
+        List<Entry> log = new ArrayList<>(List.of(startNodeOneAsALoneFollower()));
+        long term = log.getFirst().term();
         long number = 1000;
         try (StandInLeader leader = new StandInLeader(nodes);
                 ExecutorService calls = Executors.newCachedThreadPool()) {
             for (int round = 1; round <= 40; round++) {
-                List<LogEntryProto> replaced = new ArrayList<>();
+                List<Entry> replaced = new ArrayList<>();
                 if (random.nextInt(3) == 0) {
                     term++;
                     for (int left = random.nextInt(6); left > 0 && log.size() > 1; left--) {
                         replaced.add(log.removeLast());
                     }
                 }
-                LogEntryProto previous = log.getLast();
-                List<LogEntryProto> entries = new ArrayList<>();
+                Entry previous = log.getLast();
+                List<Entry> entries = new ArrayList<>();
                 for (int left = 1 + random.nextInt(3); left > 0; left--) {
                     int size = random.nextInt(12) == 0 ? 2_000_000 : MARK_BYTES + random.nextInt(9000);
-                    log.add(StandInLeader.piece(
-                            term, log.getLast().getIndex() + 1, 0, 1, Ledger.entry(++number, size)));
+                    log.add(StandInLeader.piece(term, log.getLast().index() + 1, 0, 1, Ledger.entry(++number, size)));
                     entries.add(log.getLast());
                 }
-                Call append = new Call(leader, disk, extending, term, previous, entries, entries, replaced);
-                Call heartbeat = new Call(leader, disk, extending, term, log.getLast(), List.of(), entries, replaced);
+                Call append = new Call(leader, disk, term, previous, entries, entries, replaced);
+                Call heartbeat = new Call(leader, disk, term, log.getLast(), List.of(), entries, replaced);
                 if (round % 16 == 0) {
                     disk.failOnceAfter(random.nextInt(4));
                 } else {
@@ -94,16 +83,13 @@ class DurabilityTest extends LogFixture {
     private record Call(
             StandInLeader leader,
             FaultyDisk disk,
-            boolean extending,
             long term,
-            LogEntryProto previous,
-            List<LogEntryProto> sent,
-            List<LogEntryProto> promised,
-            List<LogEntryProto> replaced) {
+            Entry previous,
+            List<Entry> sent,
+            List<Entry> promised,
+            List<Entry> replaced) {
         boolean isConfirmed() {
-            boolean confirmed =
-                    (extending && previous.getTerm() == term && leader.extend(term, previous.getIndex(), sent, 0))
-                            || leader.send(term, previous, sent, 0);
+            boolean confirmed = leader.send(term, previous, sent, 0);
             if (confirmed) {
                 assertThat(onDisk(promised)).as("confirmed entries on disk").hasSameSizeAs(promised);
                 assertThat(onDisk(replaced))
@@ -113,11 +99,10 @@ class DurabilityTest extends LogFixture {
             return confirmed;
         }
 
-        private List<Long> onDisk(List<LogEntryProto> entries) {
+        private List<Long> onDisk(List<Entry> entries) {
             return entries.stream()
-                    .filter(entry -> disk.holds(
-                            mark(entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer())))
-                    .map(LogEntryProto::getIndex)
+                    .filter(entry -> disk.holds(mark(((Entry.Data) entry).payload())))
+                    .map(Entry::index)
                     .toList();
         }
     }

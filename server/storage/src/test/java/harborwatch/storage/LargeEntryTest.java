@@ -2,21 +2,21 @@ package harborwatch.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.raft.Entry;
 import java.nio.ByteBuffer;
 import java.util.List;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.junit.jupiter.api.Test;
 
 class LargeEntryTest extends LogFixture {
     @Test
     void aMembershipEntryBetweenItsPiecesLosesItNeitherAtARestartNorForAReader() throws Exception {
-        LogEntryProto start = startNodeOneAsALoneFollower();
-        long term = start.getTerm();
-        long first = start.getIndex() + 1;
+        Entry start = startNodeOneAsALoneFollower();
+        long term = start.term();
+        long first = start.index() + 1;
         ByteBuffer whole = Ledger.entry(2, 200);
-        LogEntryProto members = StandInLeader.members(term, first + 1, List.of(1, 2, 3, 4));
-        List<LogEntryProto> head = List.of(StandInLeader.piece(term, first, 0, 2, whole.slice(0, 100)), members);
-        List<LogEntryProto> tail = List.of(StandInLeader.piece(term, first + 2, 1, 2, whole.slice(100, 100)));
+        Entry members = new Entry.Members(term, first + 1, List.of(1, 2, 3, 4));
+        List<Entry> head = List.of(StandInLeader.piece(term, first, 0, 2, whole.slice(0, 100)), members);
+        List<Entry> tail = List.of(StandInLeader.piece(term, first + 2, 1, 2, whole.slice(100, 100)));
 
         try (StandInLeader leader = new StandInLeader(nodes)) {
             await("the first piece", () -> leader.send(term, start, head, first + 1));

@@ -1,8 +1,8 @@
 package harborwatch.storage;
 
-import static harborwatch.storage.disk.DiskRoom.Level.AMPLE;
-import static harborwatch.storage.disk.DiskRoom.Level.NEARLY_FULL;
-import static harborwatch.storage.disk.DiskRoom.Level.SHORT;
+import static harborwatch.raft.Room.AMPLE;
+import static harborwatch.raft.Room.NEARLY_FULL;
+import static harborwatch.raft.Room.SHORT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;

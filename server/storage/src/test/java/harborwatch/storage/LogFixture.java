@@ -2,6 +2,7 @@ package harborwatch.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.raft.Entry;
 import harborwatch.storage.disk.Checkpoint;
 import harborwatch.stream.log.LogReader;
 import java.io.IOException;
@@ -22,7 +23,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,7 +59,7 @@ abstract class LogFixture {
     }
 
     void start(int node, List<Integer> members) throws IOException {
-        replicas.put(node, nodes.start(node, TestCredentials.CLUSTER).host(GROUP, members, Ledger::new));
+        replicas.put(node, nodes.start(node).host(GROUP, members, Ledger::new));
     }
 
     void stop(int... which) throws IOException {
@@ -129,17 +129,17 @@ abstract class LogFixture {
     }
 
     /** Leaves node 1 running with a committed entry of a {@link StandInLeader}'s at its end, which it returns. */
-    LogEntryProto startNodeOneAsALoneFollower() throws Exception {
+    Entry startNodeOneAsALoneFollower() throws Exception {
         start(1, 2, 3);
         write(1, 100);
         awaitComplete(1, 2, 3);
         LogReader.Entry last = replica(1).read(0, Integer.MAX_VALUE).getLast();
         stop(1, 2, 3);
         start(1);
-        LogEntryProto previous = StandInLeader.members(last.term(), last.index(), THREE);
-        LogEntryProto first = StandInLeader.members(100, last.index() + 1, THREE);
+        Entry previous = new Entry.Members(last.term(), last.index(), THREE);
+        Entry first = new Entry.Members(100, last.index() + 1, THREE);
         try (StandInLeader leader = new StandInLeader(nodes)) {
-            await("a follower", () -> leader.send(first.getTerm(), previous, List.of(first), first.getIndex()));
+            await("a follower", () -> leader.send(first.term(), previous, List.of(first), first.index()));
         }
         return first;
     }

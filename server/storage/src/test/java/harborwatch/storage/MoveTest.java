@@ -1,7 +1,12 @@
 package harborwatch.storage;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.raft.Entry;
+import harborwatch.raft.Message;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class MoveTest extends LogFixture {
@@ -42,5 +47,64 @@ class MoveTest extends LogFixture {
 
         write(1, 100);
         awaitComplete(absent, 4);
+    }
+
+    @Test
+    void aNewcomerThatHasNotHeardOfItsPromotionStillHelpsToElectALeader() throws Exception {
+        start(1, 2, 3);
+        write(1, 100);
+        awaitComplete(1, 2, 3);
+        int leader = leader();
+        int staying = leader % 3 + 1;
+        int leaving = staying % 3 + 1;
+        nodes.network.filter = (_, to, message) -> to == 4
+                && message instanceof Message.Append append
+                && append.entries().stream()
+                        .anyMatch(entry -> entry instanceof Entry.Members members
+                                && members.voters().contains(4));
+        start(4, THREE);
+        var _ = replica(leader).setMembers(List.of(leader, staying, 4));
+        await(
+                "the promotion",
+                () -> Stream.of(staying, leaving)
+                        .allMatch(node -> replica(node).status().members().contains(4)));
+
+        nodes.network.filter = (from, to, _) -> from == leader || to == leader;
+        stop(leader);
+
+        write(1, 100);
+        awaitComplete(staying, 4);
+    }
+
+    /** The move's first entry reaches no old member, and the new side wins another term before it is cut off. */
+    @Test
+    void theTwoSidesOfAMoveDoNotBothCommit() throws Exception {
+        start(1, 2, 3);
+        write(1, 100);
+        awaitComplete(1, 2, 3);
+        int leader = leader();
+        int staying = leader % 3 + 1;
+        long term = replica(leader).status().term();
+        Set<Integer> newSide = Set.of(leader, 4);
+        nodes.network.filter = (from, to, message) -> (!newSide.contains(to) && message instanceof Message.Append)
+                || (from != leader && message instanceof Message.PreVoteRequest);
+        start(4, THREE);
+        var _ = replica(leader).setMembers(List.of(leader, staying, 4));
+        await("the promotion", () -> replica(leader).status().members().contains(4));
+        replica(leader).post(Ledger::resign);
+        await(
+                "another term",
+                () -> newSide.stream()
+                        .map(node -> replica(node).status())
+                        .anyMatch(status -> status.leads() && status.term() > term));
+
+        nodes.network.filter = (from, to, _) -> newSide.contains(from) != newSide.contains(to);
+        newSide.forEach(node -> ask(node, ledger -> ledger.append(111, 100)));
+        write(2, 100);
+
+        newSide.forEach(node -> assertThat(this.<List<Long>>ask(node, ledger -> List.copyOf(ledger.numbers)))
+                .containsExactly(1L));
+        nodes.network.filter = (_, _, _) -> false;
+        awaitComplete(1, 2, 3);
     }
 }

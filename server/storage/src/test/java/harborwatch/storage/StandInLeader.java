@@ -1,110 +1,57 @@
 package harborwatch.storage;
 
-import harborwatch.model.ByteWriter;
-import harborwatch.storage.link.Links;
-import harborwatch.storage.link.Request;
-import harborwatch.storage.raft.Ids;
-import java.io.Closeable;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
+import harborwatch.raft.Entry;
+import harborwatch.raft.Message;
+import harborwatch.storage.driver.Driver;
+import harborwatch.storage.driver.MessageCodec;
+import harborwatch.storage.driver.Pieces;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.List;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
-import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
-import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
-import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
-import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
-import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
-import org.apache.ratis.proto.RaftProtos.TermIndexProto;
-import org.apache.ratis.protocol.RaftGroupId;
-import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** Speaks to node 1 as its leader, node 2, so that a test decides what the follower is sent and when. */
-final class StandInLeader implements Closeable {
-    private final Links links;
+final class StandInLeader implements AutoCloseable {
+    private final TestNetwork.Links links;
+    private final List<Consumer<Message>> callers = new CopyOnWriteArrayList<>();
 
-    StandInLeader(TestNodes nodes) throws IOException {
-        var any = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-        links = new Links(2, any, nodes::address, TestCredentials.CLUSTER.tls(), _ -> true);
+    StandInLeader(TestNodes nodes) {
+        links = nodes.network.attach(2);
+        links.listen(
+                Driver.SIGNALS,
+                (_, bytes) -> callers.forEach(
+                        caller -> caller.accept(MessageCodec.decode(bytes).message())));
     }
 
-    static LogEntryProto piece(long term, long index, int piece, int pieces, ByteBuffer bytes) {
-        return LogEntryProto.newBuilder()
-                .setTerm(term)
-                .setIndex(index)
-                .setStateMachineLogEntry(StateMachineLogEntryProto.newBuilder()
-                        .setClientId(ByteString.copyFrom(new byte[16]))
-                        .setCallId((pieces - 1L) << 8 | piece)
-                        .setLogData(ByteString.copyFrom(bytes.duplicate())))
-                .build();
+    static Entry.Data piece(long term, long index, int piece, int pieces, ByteBuffer bytes) {
+        return new Entry.Data(term, index, Pieces.tag(0, piece, pieces), bytes);
     }
 
-    static LogEntryProto members(long term, long index, List<Integer> nodes) {
-        var members = RaftConfigurationProto.newBuilder();
-        nodes.forEach(node -> members.addPeers(RaftPeerProto.newBuilder()
-                .setId(ByteString.copyFromUtf8(node.toString()))
-                .setStartupRole(RaftPeerRole.FOLLOWER)));
-        return LogEntryProto.newBuilder()
-                .setTerm(term)
-                .setIndex(index)
-                .setConfigurationEntry(members)
-                .build();
-    }
-
-    /** Whether the follower confirmed that its log matches up to the last of these entries, or the previous one. */
-    boolean send(long term, LogEntryProto previous, List<LogEntryProto> entries, long commit) {
-        var group = RaftGroupId.valueOf(Ids.uuid(LogFixture.GROUP));
-        var request = AppendEntriesRequestProto.newBuilder()
-                .setServerRequest(RaftRpcRequestProto.newBuilder()
-                        .setRequestorId(ByteString.copyFromUtf8("2"))
-                        .setReplyId(ByteString.copyFromUtf8("1"))
-                        .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(group.toByteString())))
-                .setLeaderTerm(term)
-                .setLeaderCommit(commit)
-                .setPreviousLog(
-                        TermIndexProto.newBuilder().setTerm(previous.getTerm()).setIndex(previous.getIndex()))
-                .addAllEntries(entries)
-                .build();
-        try {
-            return links.call(
-                                    1,
-                                    new Request(Request.Kind.APPEND, LogFixture.GROUP, -1, request),
-                                    Duration.ofSeconds(30))
-                            .as(AppendEntriesReplyProto.parser())
-                            .getResult()
-                    == AppendEntriesReplyProto.AppendResult.SUCCESS;
-        } catch (IOException e) {
-            return false;
-        }
-    }
-
-    /** The same in the short form, which names no term but the leader's, and which a follower may decline. */
-    boolean extend(long term, long previousIndex, List<LogEntryProto> entries, long commit) {
-        var body = new ByteWriter()
-                .putLong(term)
-                .putLong(previousIndex)
-                .putLong(commit)
-                .putVarint(entries.size());
-        var pieces =
-                entries.stream().map(LogEntryProto::getStateMachineLogEntry).toList();
-        pieces.forEach(piece ->
-                body.putLong(piece.getCallId()).putInt(piece.getLogData().size()));
-        pieces.forEach(piece -> body.putBytes(piece.getLogData().asReadOnlyByteBuffer()));
-        try {
-            var request = new Request(Request.Kind.EXTEND, LogFixture.GROUP, 0, List.of(body.view()));
-            return links.call(1, request, Duration.ofSeconds(30)).encoded()[0] >= 0;
-        } catch (IOException e) {
-            return false;
-        }
+    /** Whether the follower confirmed that it has stored the last of these entries, or else the previous one. */
+    boolean send(long term, Entry previous, List<? extends Entry> entries, long commit) {
+        var confirmed = new CompletableFuture<Boolean>();
+        Consumer<Message> caller = answer -> {
+            if (answer instanceof Message.Ack ack
+                    && ack.term() == term
+                    && ack.stored() >= previous.index() + entries.size()) {
+                confirmed.complete(true);
+            } else if (answer instanceof Message.Reject reject && reject.previousIndex() == previous.index()) {
+                confirmed.complete(false);
+            }
+        };
+        callers.add(caller);
+        var append = new Message.Append(term, previous.end(), List.copyOf(entries), commit, -1);
+        links.send(1, Driver.APPENDS, MessageCodec.encode(LogFixture.GROUP, append));
+        boolean answer =
+                confirmed.completeOnTimeout(false, 500, TimeUnit.MILLISECONDS).join();
+        callers.remove(caller);
+        return answer;
     }
 
     @Override
-    public void close() throws IOException {
+    public void close() {
         links.close();
     }
 }

@@ -7,7 +7,7 @@ import harborwatch.node.Release;
 import harborwatch.node.gossip.Digest.Entry;
 import harborwatch.node.gossip.Heartbeat.Claim;
 import harborwatch.node.gossip.Heartbeat.Condition;
-import harborwatch.node.link.Lane;
+import harborwatch.stream.cluster.Lane;
 import harborwatch.stream.cluster.Peers;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -2,7 +2,7 @@ package harborwatch.node.hosting;
 
 import harborwatch.node.gossip.ClusterClock;
 import harborwatch.node.gossip.Gossip;
-import harborwatch.node.link.Lane;
+import harborwatch.stream.cluster.Lane;
 import harborwatch.stream.cluster.Peers;
 import harborwatch.stream.gateway.Router;
 import harborwatch.stream.message.Message;

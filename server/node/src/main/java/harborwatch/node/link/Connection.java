@@ -125,7 +125,7 @@ final class Connection implements Loop.Handler {
     }
 
     private void flushSoon() {
-        if (!Burst.takeOn(this) && !flushIsDue.getAndSet(true)) {
+        if (!ThreadsBurst.takeOn(this) && !flushIsDue.getAndSet(true)) {
             loop.execute(() -> {
                 flushIsDue.set(false);
                 flush();

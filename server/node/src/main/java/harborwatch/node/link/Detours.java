@@ -3,6 +3,7 @@ package harborwatch.node.link;
 import harborwatch.control.topology.Lists;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.stream.cluster.Lane;
 import harborwatch.stream.cluster.Peers;
 import java.io.IOException;
 import java.nio.ByteBuffer;

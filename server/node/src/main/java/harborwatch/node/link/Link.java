@@ -1,5 +1,6 @@
 package harborwatch.node.link;
 
+import harborwatch.stream.cluster.Lane;
 import java.io.IOException;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
@@ -23,6 +24,8 @@ final class Link implements Connection.Owner {
 
         /** Whether a peer's greeting shows that it can be talked to. */
         boolean understands(Connection connection, Frame hello);
+
+        void onGreeted(Connection connection, Lane lane);
     }
 
     private final int node;
@@ -80,6 +83,7 @@ final class Link implements Connection.Owner {
             Connection old = connection;
             connection = from;
             worn = new CompletableFuture<>();
+            dialler.onGreeted(from, lane());
             greeted.complete(null);
             if (old != null && old.isOpen()) {
                 CompletableFuture.delayedExecutor(OVERLAP.toSeconds(), TimeUnit.SECONDS)
@@ -88,6 +92,10 @@ final class Link implements Connection.Owner {
         } else {
             from.close();
         }
+    }
+
+    private Lane lane() {
+        return Lane.values()[(int) hello.request()];
     }
 
     private void keepOpen() {
@@ -130,7 +138,7 @@ final class Link implements Connection.Owner {
             SocketChannel socket = SocketChannel.open();
             try {
                 socket.socket().connect(address.resolve(), CONNECT_TIMEOUT_MS);
-                return dialler.begin(socket, Lane.values()[(int) hello.request()], this);
+                return dialler.begin(socket, lane(), this);
             } catch (IOException e) {
                 socket.close();
                 throw e;

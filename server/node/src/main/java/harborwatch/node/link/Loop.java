@@ -51,7 +51,7 @@ final class Loop implements Executor {
     private void run() {
         try (selector) {
             while (running) {
-                try (var _ = Burst.begin()) {
+                try (var _ = ThreadsBurst.begin()) {
                     selector.select(key -> guard(() -> ((Handler) key.attachment()).onReady(key)));
                     for (int left = tasks.size(); left > 0; left--) {
                         guard(tasks.remove());

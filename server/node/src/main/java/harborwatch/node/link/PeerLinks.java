@@ -1,7 +1,9 @@
 package harborwatch.node.link;
 
 import harborwatch.node.tls.Credentials;
-import harborwatch.storage.link.MutualTls;
+import harborwatch.node.tls.MutualTls;
+import harborwatch.storage.driver.LogLinks;
+import harborwatch.stream.cluster.Lane;
 import harborwatch.stream.cluster.Peers;
 import io.netty.handler.ssl.SslContext;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
@@ -27,6 +29,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * ones that the peer did. It dials back any node of the cluster that it has not heard of, which lets newcomers in.
  * A peer is the node that its certificate names, whoever dialled. Each {@link Lane} has one thread.
  */
-public final class PeerLinks implements Peers, AutoCloseable {
+public final class PeerLinks implements LogLinks, AutoCloseable {
     private static final Logger log = LoggerFactory.getLogger(PeerLinks.class);
     private static final Duration WATCH_EVERY = Duration.ofMillis(250);
     private static final int MAX_CONNECTIONS = 8000;
@@ -60,6 +63,7 @@ public final class PeerLinks implements Peers, AutoCloseable {
     private final Map<String, Listener> listeners = new ConcurrentHashMap<>();
     private final Map<String, Responder> responders = new ConcurrentHashMap<>();
     private final LongAdder dropped = new LongAdder();
+    private volatile IntConsumer onLost = _ -> {};
     private volatile boolean unwelcome;
     private volatile boolean closed;
 
@@ -76,11 +80,6 @@ public final class PeerLinks implements Peers, AutoCloseable {
             loops.put(lane, new Loop("peers-" + lane.name().toLowerCase(Locale.ROOT)));
         }
         Thread.ofPlatform().name("peers-watch").daemon().start(this::watch);
-    }
-
-    /** For the logs, whose threads wait on connections of their own. */
-    public MutualTls tls() {
-        return tls;
     }
 
     public void bind(Address address) throws IOException {
@@ -131,7 +130,7 @@ public final class PeerLinks implements Peers, AutoCloseable {
     private void watch() {
         while (!closed) {
             LockSupport.parkNanos(WATCH_EVERY.toNanos());
-            try (var _ = Burst.begin()) {
+            try (var _ = burst()) {
                 long nowNs = System.nanoTime();
                 open.forEach(connection -> connection.watch(nowNs));
             }
@@ -205,9 +204,31 @@ public final class PeerLinks implements Peers, AutoCloseable {
             loop(Lane.of(channel)).execute(() -> deliver(self, channel, message.slice()));
             return;
         }
+        send(node, channel, List.of(message));
+    }
+
+    @Override
+    public void send(int node, String channel, List<ByteBuffer> parts) {
         Connection connection = connection(node, Lane.of(channel));
-        if (connection == null || !connection.send(new Frame(Frame.Kind.MESSAGE, 0, channel, message))) {
+        if (connection == null || !connection.send(new Frame(Frame.VERSION, Frame.Kind.MESSAGE, 0, channel, parts))) {
             dropped.increment();
+        }
+    }
+
+    @Override
+    public Burst burst() {
+        return ThreadsBurst.begin();
+    }
+
+    @Override
+    public void onLost(IntConsumer listener) {
+        onLost = listener;
+    }
+
+    private void noticeLoss(int node) {
+        Connection left = connection(node, Lane.HEARTBEAT);
+        if (!closed && (left == null || !left.isOpen())) {
+            onLost.accept(node);
         }
     }
 
@@ -330,6 +351,13 @@ public final class PeerLinks implements Peers, AutoCloseable {
             }
         }
 
+        @Override
+        public void onGreeted(Connection connection, Lane lane) {
+            if (lane == Lane.HEARTBEAT) {
+                var _ = connection.closed().thenRunAsync(() -> noticeLoss(connection.peer()), loop(lane));
+            }
+        }
+
         private void greet(Connection connection, Frame hello) {
             int from = connection.peer();
             if (!understands(connection, hello)) {
@@ -340,6 +368,7 @@ public final class PeerLinks implements Peers, AutoCloseable {
             }
             Lane lane = Lane.values()[(int) hello.request()];
             connection.runOn(loop(lane));
+            onGreeted(connection, lane);
             connection.send(hello(lane));
             accepted.put(new Way(from, lane), connection);
             if (!links.containsKey(from)) {

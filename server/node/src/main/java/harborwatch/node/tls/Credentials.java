@@ -11,7 +11,7 @@ public record Credentials(PrivateKey key, X509Certificate certificate, X509Certi
 
     private static final String SUBJECT = "CN=node-";
 
-    /** The id of the node that a certificate was issued to. It is asked for each message between logs. */
+    /** The id of the node that a certificate was issued to. */
     public static int nodeOf(X509Certificate certificate) {
         String subject = certificate.getSubjectX500Principal().getName();
         try {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harborwatch.node.tls.Authority;
 import harborwatch.node.tls.Credentials;
+import harborwatch.stream.cluster.Lane;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -226,7 +227,7 @@ final class PeerLinksTest {
             var random = new Random(thread);
             for (int number = 0; number < 500; number++) {
                 int size = 5 + random.nextInt(random.nextInt(50) == 0 ? 600_000 : 3000);
-                try (var _ = thread % 2 == 0 ? Burst.begin() : null) {
+                try (var _ = thread % 2 == 0 ? sender.burst() : null) {
                     sender.send(
                             2,
                             CHANNEL,

@@ -4,8 +4,7 @@ import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.storage.disk.DiskRoom;
 import harborwatch.storage.disk.DurableFiles;
-import harborwatch.storage.link.Links;
-import harborwatch.storage.link.Request;
+import harborwatch.stream.cluster.Peers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -14,20 +13,23 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Copies checkpoints between nodes. The receiver pulls, a few files at a time, so a slow one holds up nothing. */
 public final class Copies {
-    private static final int VERSION = 1;
-    private static final int CHUNK_BYTES = 2 << 20;
+    private static final String BEGIN = "copy-begin";
+    private static final String READ = "copy-read";
+    private static final int CHUNK_BYTES = 1 << 20;
     // One file alone leaves the network idle while the disks work, and the other way round.
     private static final int LANES = 3;
     private static final Duration PATIENCE = Duration.ofSeconds(10);
@@ -35,41 +37,70 @@ public final class Copies {
 
     private record Wanted(int number, Path path, long size) {}
 
-    private final Links links;
+    private interface Answerer {
+        ByteBuffer answer(Exports exports, ByteReader request) throws IOException;
+    }
+
+    private final Peers peers;
     private final Executor executor;
     private final DiskRoom room;
+    // For all logs together, so that other messages in the lane wait for a few megabytes at most.
+    private final Semaphore chunksUnderWay = new Semaphore(2 * LANES, true);
 
-    public Copies(Links links, Executor executor, DiskRoom room) {
+    /** {@code exports} gives a log's, and throws if it is not here. */
+    public Copies(Peers peers, Executor executor, DiskRoom room, IntFunction<Exports> exports) {
         this.room = room;
-        this.links = links;
+        this.peers = peers;
         this.executor = executor;
+        serve(BEGIN, exports, (source, in) -> answerBegin(source, in.getLong()));
+        serve(
+                READ,
+                exports,
+                (source, in) -> ByteBuffer.wrap(source.read(in.getLong(), in.getInt(), in.getLong(), CHUNK_BYTES)));
+    }
+
+    private void serve(String channel, IntFunction<Exports> exports, Answerer answerer) {
+        peers.respond(
+                channel,
+                (_, request) -> CompletableFuture.supplyAsync(
+                        () -> {
+                            try {
+                                var in = new ByteReader(request);
+                                return answerer.answer(exports.apply(in.getInt()), in);
+                            } catch (IOException e) {
+                                throw new CompletionException(e);
+                            }
+                        },
+                        executor));
+    }
+
+    private ByteBuffer ask(int node, String channel, ByteWriter request) throws IOException {
+        try {
+            return peers.request(node, channel, request.view(), PATIENCE.toMillis())
+                    .join();
+        } catch (CompletionException e) {
+            boolean late = e.getCause() instanceof TimeoutException;
+            throw new IOException(late ? "node " + node + " did not answer in time" : e.getMessage(), e);
+        }
     }
 
     /** Makes a checkpoint as of at least this index, and lists its files. */
-    public static ByteBuffer answerBegin(Exports exports, long leastIndex) throws IOException {
+    private static ByteBuffer answerBegin(Exports exports, long leastIndex) throws IOException {
         Exports.Export export = exports.begin(leastIndex);
-        ByteWriter out = new ByteWriter()
-                .putByte(VERSION)
-                .putLong(export.id())
-                .putVarint(export.files().size());
+        ByteWriter out =
+                new ByteWriter().putLong(export.id()).putVarint(export.files().size());
         for (Path file : export.files()) {
             out.putString(file.getFileName().toString()).putLong(Files.size(file));
         }
         return out.view();
     }
 
-    public static ByteBuffer answerRead(Exports exports, long id, ByteBuffer request) throws IOException {
-        ByteReader in = new ByteReader(request).expectVersion("checkpoint copy", VERSION);
-        return ByteBuffer.wrap(exports.read(id, in.getInt(), in.getLong(), CHUNK_BYTES));
-    }
-
     /** Fills a folder, durably, with a node's checkpoint as of at least this index. Returns the bytes copied. */
     public long fetch(int node, int group, long leastIndex, Path into, BooleanSupplier wanted) throws IOException {
         DurableFiles.delete(into);
         Files.createDirectories(into);
-        Request begin = new Request(Request.Kind.COPY_BEGIN, group, leastIndex, List.of());
-        ByteReader files =
-                new ByteReader(links.call(node, begin, PATIENCE).bytes()).expectVersion("checkpoint copy", VERSION);
+        var files =
+                new ByteReader(ask(node, BEGIN, new ByteWriter().putInt(group).putLong(leastIndex)));
         long id = files.getLong();
         Queue<Wanted> queue = new ConcurrentLinkedQueue<>();
         for (int number = 0, count = files.getCount(); number < count; number++) {
@@ -111,10 +142,18 @@ public final class Copies {
                 if (!wanted.getAsBoolean()) {
                     throw new IOException("the copy is no longer wanted");
                 }
-                ByteWriter where =
-                        new ByteWriter(16).putByte(VERSION).putInt(file.number).putLong(offset);
-                Request read = new Request(Request.Kind.COPY_READ, group, id, List.of(where.view()));
-                ByteBuffer chunk = links.call(node, read, PATIENCE).bytes();
+                ByteWriter where = new ByteWriter()
+                        .putInt(group)
+                        .putLong(id)
+                        .putInt(file.number)
+                        .putLong(offset);
+                ByteBuffer chunk;
+                chunksUnderWay.acquireUninterruptibly();
+                try {
+                    chunk = ask(node, READ, where);
+                } finally {
+                    chunksUnderWay.release();
+                }
                 while (chunk.hasRemaining()) {
                     out.write(chunk);
                 }

@@ -2,35 +2,50 @@ package harborwatch.storage.disk;
 
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
-import harborwatch.stream.log.VoteGate.LogEnd;
+import harborwatch.raft.Entry;
+import harborwatch.raft.LogEnd;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's state as of one entry.
  *
- * @param members the log's last membership entry up to there, in Ratis's encoding
+ * @param members the log's last membership entry up to there; null only before the first entry
  * @param storeWrites how many writes the store had taken; a store with fewer is not this checkpoint's
  */
-public record Checkpoint(LogEnd end, byte[] members, long storeWrites, byte[] state) {
-    private static final int VERSION = 1;
+public record Checkpoint(LogEnd end, Entry.@Nullable Members members, long storeWrites, byte[] state) {
+    private static final int VERSION = 2;
 
     /** A file's bytes, in parts, so that the state is not copied. */
     List<byte[]> encode() {
-        byte[] head = new ByteWriter()
-                .putByte(VERSION)
-                .putLong(end.term())
-                .putLong(end.index())
-                .putBlob(members)
-                .putLong(storeWrites)
-                .putVarint(state.length)
-                .toBytes();
+        var out = new ByteWriter().putByte(VERSION).putLong(end.term()).putLong(end.index());
+        out.putVarint(members == null ? 0 : members.voters().size());
+        if (members != null) {
+            members.voters().forEach(out::putVarint);
+            out.putLong(members.term()).putLong(members.index());
+        }
+        byte[] head = out.putLong(storeWrites).putVarint(state.length).toBytes();
         return List.of(head, state, DurableFiles.seal(head, state));
     }
 
-    /** Throws {@link harborwatch.model.FormatException} for a checkpoint of another version. */
+    /** Throws {@link harborwatch.model.FormatException} for a checkpoint of a later version. */
     public static Checkpoint decode(byte[] bytes) throws DamageException {
-        ByteReader in =
-                new ByteReader(DurableFiles.unseal(bytes, "the checkpoint")).expectVersion("checkpoint", VERSION);
-        return new Checkpoint(new LogEnd(in.getLong(), in.getLong()), in.getBlob(), in.getLong(), in.getBlob());
+        var in = new ByteReader(DurableFiles.unseal(bytes, "the checkpoint"));
+        int version = in.getVersion("checkpoint", VERSION);
+        var end = new LogEnd(in.getLong(), in.getLong());
+        return new Checkpoint(end, version == 1 ? membersOfRatis(in) : members(in), in.getLong(), in.getBlob());
+    }
+
+    private static Entry.@Nullable Members members(ByteReader in) {
+        List<Integer> voters =
+                Stream.generate(in::getVarintAsInt).limit(in.getCount()).toList();
+        return voters.isEmpty() ? null : new Entry.Members(in.getLong(), in.getLong(), voters);
+    }
+
+    private static Entry.@Nullable Members membersOfRatis(ByteReader in) {
+        byte[] entry = in.getBlob();
+        return entry.length == 0 ? null : (Entry.Members) RatisFormat.parse(ByteBuffer.wrap(entry));
     }
 }

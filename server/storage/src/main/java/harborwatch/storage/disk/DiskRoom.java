@@ -1,5 +1,6 @@
 package harborwatch.storage.disk;
 
+import harborwatch.raft.Room;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.time.Duration;
@@ -11,21 +12,6 @@ import java.time.Duration;
 public final class DiskRoom {
     private static final long LARGEST_RESERVE = 512 << 20;
     private static final Duration MEASURE_EVERY = Duration.ofMillis(50);
-
-    /** From worst to best. The ordinals are sent. */
-    public enum Level {
-        /** Only the reserve is left. A follower takes no entries. */
-        FULL,
-        /** Under twice the reserve. If that is so for a majority, new observations are refused. */
-        NEARLY_FULL,
-        /** Under four times the reserve. Logs are cut before their time. */
-        SHORT,
-        AMPLE;
-
-        public boolean takesLoad() {
-            return compareTo(NEARLY_FULL) > 0;
-        }
-    }
 
     private final FileStore disk;
     private final long totalBytes;
@@ -43,12 +29,13 @@ public final class DiskRoom {
         return totalBytes;
     }
 
-    public Level level() {
+    /** Full at the reserve, nearly full under twice the reserve, and short under four times. */
+    public Room level() {
         long free = spareBytes();
         if (free < reserve) {
-            return free < 0 ? Level.FULL : Level.NEARLY_FULL;
+            return free < 0 ? Room.FULL : Room.NEARLY_FULL;
         }
-        return free < 3 * reserve ? Level.SHORT : Level.AMPLE;
+        return free < 3 * reserve ? Room.SHORT : Room.AMPLE;
     }
 
     /** What is free beyond the reserve. A disk that cannot say counts as empty, so that its writes decide. */

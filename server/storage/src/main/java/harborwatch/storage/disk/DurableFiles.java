@@ -4,13 +4,13 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
-import org.apache.ratis.util.FileUtils;
 
 /** File operations that survive a power cut, and the checksum that ends each of our own files. */
 public final class DurableFiles {
@@ -74,7 +74,12 @@ public final class DurableFiles {
 
     /** Deletes a file, or a folder with all in it, if it is there. */
     public static void delete(Path path) throws IOException {
-        FileUtils.deleteFully(path);
+        if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+            for (Path inside : list(path)) {
+                delete(inside);
+            }
+        }
+        Files.deleteIfExists(path);
     }
 
     public static List<Path> list(Path folder) throws IOException {

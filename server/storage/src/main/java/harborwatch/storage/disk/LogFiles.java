@@ -1,10 +1,12 @@
 package harborwatch.storage.disk;
 
+import harborwatch.raft.Entry;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
@@ -14,7 +16,6 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,14 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LogFiles implements Closeable {
     /** The largest entry that fits the write buffer. */
-    public static final int MAX_ENTRY_BYTES = (2 << 20) + 1024;
-
-    /** What is known of an entry without reading it. Ratis's own form is interned, through weak references. */
-    public record Header(long term, LogEntryProto.LogEntryBodyCase kind) {
-        public static Header of(LogEntryProto entry) {
-            return new Header(entry.getTerm(), entry.getLogEntryBodyCase());
-        }
-    }
+    private static final int MAX_ENTRY_BYTES = (2 << 20) + 1024;
 
     private final Path folder;
     private final int fileBytes;
@@ -56,20 +50,31 @@ public final class LogFiles implements Closeable {
         return DirectFile.newBuffer(MAX_ENTRY_BYTES + 1024);
     }
 
-    public void append(List<LogEntryProto> entries) throws IOException {
+    /** The entries are consecutive. They replace whatever the log holds from the first one's index on. */
+    public void write(List<Entry> entries) throws IOException {
+        if (entries.isEmpty()) {
+            return;
+        }
+        long first = entries.getFirst().index();
+        if (!segments.isEmpty() && last().nextIndex() > first) {
+            truncate(first);
+        }
+        if (!segments.isEmpty() && last().nextIndex() != first) {
+            throw new IllegalStateException("the files do not end before entry " + first);
+        }
         boolean namesChanged = false;
-        for (LogEntryProto entry : entries) {
-            int size = Segment.encodedSize(entry);
-            if (!fitsLastFile(entry, size)) {
-                beginFile(entry.getIndex());
+        for (Entry entry : entries) {
+            int size = OwnFormat.size(entry);
+            if (segments.isEmpty() || !last().takesEntries() || last().soundBytes() + size > fileBytes) {
+                beginFile(entry.index());
                 namesChanged = true;
             }
             openLastFile();
             if (size > buffer.remaining()) {
                 position = DirectFile.write(openLastFile(), buffer, position);
             }
-            Segment.encode(entry, buffer);
-            last().add(entry);
+            OwnFormat.encode(entry, first, buffer);
+            last().add(entry, size);
             unwritten = true;
             bytesWritten.addAndGet(size);
         }
@@ -77,11 +82,6 @@ public final class LogFiles implements Closeable {
         if (namesChanged) {
             DurableFiles.sync(folder);
         }
-    }
-
-    private boolean fitsLastFile(LogEntryProto entry, int size) {
-        Segment.Slot previous = segments.isEmpty() || last().isClosed() ? null : last().slot(entry.getIndex() - 1);
-        return previous != null && previous.header().term() == entry.getTerm() && previous.to() + size <= fileBytes;
     }
 
     private void beginFile(long start) throws IOException {
@@ -95,12 +95,11 @@ public final class LogFiles implements Closeable {
         channel = DirectFile.open(Files.createFile(segment.file()), StandardOpenOption.WRITE);
         if (busy) {
             // A file that grows by appends is scattered, and each fsync then writes its extent tree too. Mapping
-            // nothing
-            // at its end is Java's way to give it a length and no blocks.
+            // nothing at its end is Java's way to give it a length and no blocks.
             channel.map(FileChannel.MapMode.READ_WRITE, fileBytes, 0);
         }
         position = 0;
-        buffer.clear().put(Segment.HEADER);
+        buffer.clear().put(OwnFormat.NAME);
         segments.put(start, segment);
     }
 
@@ -122,7 +121,7 @@ public final class LogFiles implements Closeable {
     }
 
     /** Removes the entries from this index on. A power cut on the way leaves a run that only ends later. */
-    public void truncate(long index) throws IOException {
+    private void truncate(long index) throws IOException {
         close();
         while (!segments.isEmpty() && last().start >= index) {
             Files.delete(segments.pollLastEntry().getValue().file());
@@ -140,40 +139,25 @@ public final class LogFiles implements Closeable {
         return segments.lastEntry().getValue();
     }
 
-    /** Deletes the files that end at or before this index, except the last. */
-    public synchronized void cut(long index) throws IOException {
+    /** Deletes the files that end at or before this index, except the last. True if there were any. */
+    public synchronized boolean cut(long index) throws IOException {
+        long before = startIndex();
         while (endOfFileWith(startIndex()) <= index) {
             Files.deleteIfExists(segments.pollFirstEntry().getValue().file());
         }
+        return startIndex() != before;
     }
 
-    /** Null if the files do not hold that index. Reads the disk only for a file that is older than this run. */
-    public @Nullable Header header(long index) throws IOException {
-        Segment segment = holding(index);
-        Segment.Slot slot = segment == null ? null : slot(segment, index);
-        return slot == null ? null : slot.header();
-    }
-
-    public @Nullable LogEntryProto read(long index) throws IOException {
-        Segment segment = holding(index);
-        Segment.Slot slot = segment == null ? null : slot(segment, index);
-        return segment == null || slot == null ? null : segment.read(slot);
-    }
-
-    private @Nullable Segment holding(long index) {
-        Map.Entry<Long, Segment> floor = segments.floorEntry(index);
-        return floor == null ? null : floor.getValue();
-    }
-
-    private static Segment.@Nullable Slot slot(Segment segment, long index) throws IOException {
-        if (!segment.isScanned()) {
-            segment.scan();
+    /** At least one entry, and more from the same file up to {@code last} or about {@code maxBytes}. */
+    public List<Entry> read(long first, long last, long maxBytes) throws IOException {
+        Map.Entry<Long, Segment> holder = segments.floorEntry(first);
+        if (holder == null) {
+            throw new NoSuchFileException("the file of entry " + first);
         }
-        Segment.Slot slot = segment.slot(index);
-        if (slot == null && segment.isCutShort()) {
-            throw new DamageException("entry " + segment.nextIndex() + " does not match its checksum");
+        if (!holder.getValue().isScanned()) {
+            holder.getValue().scan();
         }
-        return slot;
+        return holder.getValue().read(first, last, maxBytes);
     }
 
     /** The last index of the file that holds this one. The last file has none. */

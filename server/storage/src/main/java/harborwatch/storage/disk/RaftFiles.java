@@ -2,7 +2,8 @@ package harborwatch.storage.disk;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import harborwatch.stream.log.VoteGate.LogEnd;
+import harborwatch.raft.Entry;
+import harborwatch.raft.LogEnd;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -13,17 +14,17 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.server.storage.RaftStorageMetadata;
 
-/** One log's folder in Ratis's layout: its term and vote, and the repair of its entries at each start. */
-public final class RaftFiles {
+/** One log's folder: its term, and the repair of its entries at each start. */
+final class RaftFiles {
     private static final Pattern TERM = Pattern.compile("^term=(\\d{1,15})$", Pattern.MULTILINE);
 
     /** What the replica does about entries that a repair takes out of the log. */
@@ -35,21 +36,16 @@ public final class RaftFiles {
         Path aside(Path file) throws IOException;
     }
 
-    /** The log after a repair, with the membership entries that follow the checkpoint. */
-    record Repaired(LogFiles files, LogEnd end, List<LogEntryProto> members) {}
+    /** The log after a repair. The lists are of what follows the checkpoint. */
+    record Repaired(LogFiles files, List<LogEnd> termEnds, List<Entry.Members> members) {}
 
-    private final Path root;
     private final Path folder;
     private final ByteBuffer writeBuffer = LogFiles.newBuffer();
 
-    RaftFiles(Path root, UUID group) {
-        this.root = root;
-        folder = root.resolve(group.toString()).resolve("current");
-    }
-
-    /** What Ratis calls its storage directory. */
-    public Path root() {
-        return root;
+    /** The names of the folders are those that Ratis gave them, up to 0.5.0. */
+    RaftFiles(Path root, int group) {
+        folder = root.resolve(new UUID(1, Integer.toUnsignedLong(group)).toString())
+                .resolve("current");
     }
 
     /**
@@ -103,8 +99,7 @@ public final class RaftFiles {
             }
         }
         DurableFiles.sync(folder);
-        LogFiles files = new LogFiles(folder, run, fileBytes, writeBuffer);
-        return new Repaired(files, end, membersIn(files, checkpoint.index() + 1, end.index()));
+        return describe(run, checkpoint, new LogFiles(folder, run, fileBytes, writeBuffer));
     }
 
     /** Takes back the entries that were set aside for want of their checkpoint, unless the log has gone on since. */
@@ -145,7 +140,7 @@ public final class RaftFiles {
     }
 
     private static LogEnd end(Segment segment, long index) {
-        return new LogEnd(Objects.requireNonNull(segment.slot(index)).header().term(), index);
+        return Objects.requireNonNull(segment.slot(index)).end();
     }
 
     /** After a failed fsync, Linux goes on serving bytes that it will never write. So they are written again. */
@@ -159,15 +154,19 @@ public final class RaftFiles {
         }
     }
 
-    private static List<LogEntryProto> membersIn(LogFiles files, long first, long last) throws IOException {
-        List<LogEntryProto> members = new ArrayList<>();
-        for (long index = first; index <= last; index++) {
-            LogFiles.Header header = Objects.requireNonNull(files.header(index));
-            if (header.kind() == LogEntryProto.LogEntryBodyCase.CONFIGURATIONENTRY) {
-                members.add(Objects.requireNonNull(files.read(index)));
+    private static Repaired describe(List<Segment> run, LogEnd checkpoint, LogFiles files) throws IOException {
+        NavigableMap<Long, LogEnd> termEnds = new TreeMap<>();
+        List<Entry.Members> members = new ArrayList<>();
+        for (Segment segment : run) {
+            for (long index = Math.max(segment.start, checkpoint.index() + 1); index < segment.nextIndex(); index++) {
+                Segment.Slot slot = Objects.requireNonNull(segment.slot(index));
+                termEnds.put(slot.end().term(), slot.end());
+                if (slot.namesMembers()) {
+                    members.add((Entry.Members) segment.read(index, index, 1).getFirst());
+                }
             }
         }
-        return members;
+        return new Repaired(files, List.copyOf(termEnds.values()), members);
     }
 
     /** Empty if the replica never ran here, or the file is garbled. */
@@ -180,14 +179,7 @@ public final class RaftFiles {
         }
     }
 
-    public void saveVote(RaftStorageMetadata vote) throws IOException {
-        String content = "term=" + vote.getTerm() + "\nvotedFor=" + vote.getVotedFor() + "\n";
-        DurableFiles.write(folder.resolve("raft-meta"), content.getBytes(ISO_8859_1));
-    }
-
-    /** Readies the folder for Ratis. Its own note of the members has no checksum, and the log says the same. */
-    public void prepare(RaftStorageMetadata vote) throws IOException {
-        saveVote(vote);
-        Files.deleteIfExists(folder.resolve("raft-meta.conf"));
+    void saveTerm(long term) throws IOException {
+        DurableFiles.write(folder.resolve("raft-meta"), ("term=" + term + "\n").getBytes(ISO_8859_1));
     }
 }

@@ -2,8 +2,10 @@ package harborwatch.storage.disk;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import harborwatch.stream.log.VoteGate.LogEnd;
-import harborwatch.stream.log.VoteGate.Progress;
+import harborwatch.raft.Entry;
+import harborwatch.raft.LogEnd;
+import harborwatch.raft.Saved;
+import harborwatch.raft.Write;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -14,8 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.UUID;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,8 +29,14 @@ public final class ReplicaFolder implements Closeable {
     private static final Logger log = LoggerFactory.getLogger(ReplicaFolder.class);
     private static final int CHECKPOINT_CHUNK_BYTES = 512 << 10;
 
-    /** The repaired disk. The membership entries are the checkpoint's and all later ones. */
-    public record Contents(Progress progress, List<LogEntryProto> members, LogFiles files) {}
+    /** The repaired disk. */
+    public record Contents(Saved saved, LogFiles files) {
+        public LogEnd end() {
+            return saved.termEnds().isEmpty()
+                    ? saved.checkpoint()
+                    : saved.termEnds().getLast();
+        }
+    }
 
     private final Path folder;
     private final Path checkpointFile;
@@ -40,9 +47,10 @@ public final class ReplicaFolder implements Closeable {
     private final RocksStore store;
     private final ByteBuffer checkpointBuffer = DirectFile.newBuffer(CHECKPOINT_CHUNK_BYTES);
     private volatile LogEnd checkpointEnd = LogEnd.EMPTY;
-    private byte[] checkpointMembers = {};
+    private Entry.@Nullable Members checkpointMembers;
+    private OptionalLong savedTerm = OptionalLong.empty();
 
-    public ReplicaFolder(Path folder, UUID group) {
+    public ReplicaFolder(Path folder, int group) {
         this.folder = folder;
         raft = new RaftFiles(folder.resolve("log"), group);
         checkpointFile = folder.resolve("checkpoint");
@@ -111,7 +119,7 @@ public final class ReplicaFolder implements Closeable {
         return name;
     }
 
-    /** Repairs the log, and says what is left. Ratis must not be running on it. */
+    /** Repairs the log, and says what is left. Raft must not be running on it. */
     public Contents inspect(boolean shortOfRoom, int fileBytes) throws IOException {
         RaftFiles.Repaired entries = raft.repair(checkpointEnd, shortOfRoom, fileBytes, new RaftFiles.Losses() {
             @Override
@@ -124,24 +132,46 @@ public final class ReplicaFolder implements Closeable {
                 return ReplicaFolder.this.aside(file);
             }
         });
-        OptionalLong term = raft.term();
-        if (term.isEmpty()) {
+        savedTerm = raft.term();
+        if (savedTerm.isEmpty()) {
             markIncomplete("its disk is new");
         }
-        List<LogEntryProto> members = new ArrayList<>(entries.members());
-        if (checkpointMembers.length > 0) {
-            members.addFirst(LogEntryProto.parseFrom(checkpointMembers));
+        List<Entry.Members> members = new ArrayList<>(entries.members());
+        if (checkpointMembers != null) {
+            members.addFirst(checkpointMembers);
         }
-        Progress progress = new Progress(Math.max(term.orElse(0), entries.end().term()), entries.end());
-        return new Contents(progress, members, entries.files());
+        long start = entries.files().startIndex();
+        long firstIndex = start < 0 ? checkpointEnd.index() + 1 : start;
+        String incomplete = Files.exists(note) ? reason() : "";
+        return new Contents(
+                new Saved(savedTerm.orElse(0), incomplete, checkpointEnd, firstIndex, entries.termEnds(), members),
+                entries.files());
     }
 
-    /** Why the replica may lack something that it once acknowledged, if it knows of a reason. */
-    public Optional<String> incomplete() throws IOException {
-        return Files.exists(note) ? Optional.of(Files.readString(note, ISO_8859_1)) : Optional.empty();
+    private String reason() throws IOException {
+        String why = Files.readString(note, ISO_8859_1);
+        return why.isEmpty() ? "it may have lost something" : why;
     }
 
-    public void markIncomplete(String why) throws IOException {
+    /** The note comes before the term, and goes after it, so that a power cut between them leaves a note. */
+    public void save(Write.State state) throws IOException {
+        if (!state.incomplete().isEmpty()) {
+            markIncomplete(state.incomplete());
+        }
+        if (state.abandon()) {
+            keepWhatWasSetAside();
+        }
+        if (!savedTerm.equals(OptionalLong.of(state.term()))) {
+            raft.saveTerm(state.term());
+            savedTerm = OptionalLong.of(state.term());
+        }
+        if (state.incomplete().isEmpty()) {
+            markComplete();
+        }
+    }
+
+    /** Notes why the replica may lack something that it once acknowledged. The first reason stays. */
+    private void markIncomplete(String why) throws IOException {
         if (!Files.exists(note)) {
             log.info("replica incomplete folder={} why=\"{}\"", folder, why);
             DurableFiles.createFolder(folder);
@@ -158,9 +188,16 @@ public final class ReplicaFolder implements Closeable {
         }
     }
 
-    /** The replica has all that it ever acknowledged, so what was set aside can go. */
-    public void markComplete() throws IOException {
+    public boolean hasSetAside() {
+        return Files.exists(damaged);
+    }
+
+    /** For a replica that has caught up with its peers. */
+    public void deleteWhatWasSetAside() throws IOException {
         DurableFiles.delete(damaged);
+    }
+
+    private void markComplete() throws IOException {
         if (Files.deleteIfExists(note)) {
             DurableFiles.sync(folder);
         }
@@ -190,7 +227,8 @@ public final class ReplicaFolder implements Closeable {
 
     /** Replaces the checkpoint and the store with the verified copy. The next repair fits the log to it. */
     public void install(Checkpoint checkpoint) throws IOException {
-        markIncomplete("it was rebuilt from a peer's checkpoint");
+        boolean wasComplete = !Files.exists(note);
+        markIncomplete("it was being rebuilt from a peer's checkpoint");
         Files.deleteIfExists(checkpointFile);
         DurableFiles.sync(folder);
         store.close();
@@ -199,6 +237,9 @@ public final class ReplicaFolder implements Closeable {
         store.open(checkpoint.storeWrites());
         DurableFiles.move(storeFolder.resolve("checkpoint"), checkpointFile);
         remember(checkpoint);
+        if (wasComplete) {
+            markComplete();
+        }
     }
 
     private void remember(Checkpoint checkpoint) {
@@ -221,10 +262,6 @@ public final class ReplicaFolder implements Closeable {
 
     public RocksStore store() {
         return store;
-    }
-
-    public RaftFiles raft() {
-        return raft;
     }
 
     @Override

@@ -1,42 +1,33 @@
 package harborwatch.storage.disk;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
-import harborwatch.storage.disk.LogFiles.Header;
+import harborwatch.raft.Entry;
+import harborwatch.raft.LogEnd;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
-import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
-import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
-import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One log file, in Ratis's format: a header, then for each entry its length, its bytes and a CRC-32C of both, then
- * perhaps zeros. The
- * name gives the first index, and once the file is closed, the last. One thread changes it, and any may read.
+ * One log file: the name of an {@link EntryFormat}, entries, and then perhaps zeros. The file's name gives the first
+ * index, and once it is closed, the last. One thread changes it, and any may read.
  */
 final class Segment {
-    static final byte[] HEADER = "RaftLog1".getBytes(US_ASCII);
-
     private static final Pattern NAME = Pattern.compile("log_(?:inprogress_(\\d{1,18})|(\\d{1,18})-(\\d{1,18}))");
     private static final long OPEN = -1;
     private static final int LARGEST_FILE = 64 << 20;
     private static final int SECTOR = 512;
 
     /** Where an entry lies in the file. */
-    record Slot(long index, Header header, int from, int to) {}
+    record Slot(LogEnd end, boolean namesMembers, int from, int to) {}
 
     final long start;
 
@@ -45,6 +36,7 @@ final class Segment {
     private final Object naming = new Object();
     private volatile long namedEnd;
     private final List<Slot> slots = new ArrayList<>();
+    private volatile EntryFormat format = OwnFormat.INSTANCE;
     private volatile boolean scanned;
     private volatile boolean damaged;
 
@@ -89,6 +81,11 @@ final class Segment {
         return namedEnd != OPEN;
     }
 
+    /** Files of earlier releases are only read. */
+    boolean takesEntries() {
+        return !isClosed() && format instanceof OwnFormat;
+    }
+
     boolean isScanned() {
         return scanned;
     }
@@ -104,7 +101,7 @@ final class Segment {
     }
 
     synchronized int soundBytes() {
-        return slots.isEmpty() ? HEADER.length : slots.getLast().to;
+        return slots.isEmpty() ? EntryFormat.NAME_BYTES : slots.getLast().to;
     }
 
     /** Finds the sound entries, which end at the first that is not. Returns whether anything but zeros follows them. */
@@ -115,13 +112,14 @@ final class Segment {
                     .array();
         }
         List<Slot> sound = new ArrayList<>();
-        boolean readable =
-                ByteBuffer.wrap(bytes, 0, Math.min(bytes.length, HEADER.length)).equals(ByteBuffer.wrap(HEADER));
-        int from = readable ? HEADER.length : 0;
-        LogEntryProto entry = readable ? decode(bytes, from, start) : null;
-        for (; entry != null; entry = decode(bytes, from, start + sound.size())) {
-            sound.add(new Slot(entry.getIndex(), Header.of(entry), from, from + encodedSize(entry)));
-            from = sound.getLast().to;
+        byte[] name = Arrays.copyOf(bytes, EntryFormat.NAME_BYTES);
+        format = Arrays.equals(name, RatisFormat.NAME) ? RatisFormat.INSTANCE : OwnFormat.INSTANCE;
+        boolean readable = format instanceof RatisFormat || Arrays.equals(name, OwnFormat.NAME);
+        int from = readable ? EntryFormat.NAME_BYTES : 0;
+        EntryFormat.Found found = readable ? format.decode(bytes, from, start) : null;
+        for (; found != null; found = format.decode(bytes, from, start + sound.size())) {
+            sound.add(slotOf(found.entry(), from, found.end()));
+            from = found.end();
         }
         synchronized (this) {
             if (!scanned) {
@@ -136,36 +134,21 @@ final class Segment {
 
     /**
      * Whether a power cut explains the bad entry that begins here. A disk writes a sector whole or not at all, and what
-     * it has not written reads as zeros. A sound entry further on may be of a later write, and so rules that out.
+     * it has not written reads as zeros. Nor does a later write follow one that was torn.
      */
-    private static boolean isTornAt(byte[] bytes, int from, long index) throws IOException {
+    private boolean isTornAt(byte[] bytes, int from, long index) {
         for (int at = from + 1; at < bytes.length; at++) {
-            if (bytes[at] != 0 && mayBeginEntry(bytes, at) && decode(bytes, at, index + 1) != null) {
+            if (bytes[at] != 0 && format.showsDurable(bytes, at, index)) {
                 return false;
             }
         }
-        long end = from + 1L;
-        try {
-            CodedInputStream in = CodedInputStream.newInstance(bytes, from, bytes.length - from);
-            end = from + Integer.toUnsignedLong(in.readRawVarint32()) + in.getTotalBytesRead() + Integer.BYTES;
-        } catch (InvalidProtocolBufferException e) {
-            // No length was written here, so only the first sector can tell.
-        }
+        long end = format.claimedEnd(bytes, from);
         for (int at = from; at < Math.min(end, bytes.length); at += SECTOR - at % SECTOR) {
             if (isBlank(bytes, at, Math.min(bytes.length, at + SECTOR - at % SECTOR))) {
                 return true;
             }
         }
         return end > bytes.length;
-    }
-
-    /** A length, and then the tag of the term. This spares most places a checksum. */
-    private static boolean mayBeginEntry(byte[] bytes, int from) {
-        int at = from;
-        while (at < bytes.length && at < from + 3 && bytes[at] < 0) {
-            at++;
-        }
-        return at + 1 < bytes.length && bytes[at + 1] == 8;
     }
 
     private static boolean isBlank(byte[] bytes, int from, int to) {
@@ -180,16 +163,43 @@ final class Segment {
         return index >= start && index - start < slots.size() ? slots.get((int) (index - start)) : null;
     }
 
-    LogEntryProto read(Slot slot) throws IOException {
+    /** At least one entry, and more up to {@code last}, the file's end, a damaged one or about {@code maxBytes}. */
+    List<Entry> read(long first, long last, long maxBytes) throws IOException {
+        Slot firstSlot = slot(first);
+        if (firstSlot == null) {
+            throw new DamageException("entry " + nextIndex() + " is missing, or does not match its checksum");
+        }
+        Slot lastSlot = reach(firstSlot, last, maxBytes);
         byte[] bytes;
         try (FileChannel channel = openToRead()) {
-            bytes = DirectFile.read(channel, slot.from, slot.to).array();
+            bytes = DirectFile.read(channel, firstSlot.from, lastSlot.to).array();
         }
-        LogEntryProto entry = decode(bytes, slot.from % DirectFile.BLOCK, slot.index);
-        if (entry == null) {
-            throw new DamageException("entry " + slot.index + " does not match its checksum");
+        List<Entry> entries = new ArrayList<>();
+        int from = firstSlot.from % DirectFile.BLOCK;
+        for (long index = first; index <= lastSlot.end.index(); index++) {
+            EntryFormat.Found found = format.decode(bytes, from, index);
+            if (found == null) {
+                break;
+            }
+            entries.add(found.entry());
+            from = found.end();
         }
-        return entry;
+        if (entries.isEmpty()) {
+            throw new DamageException("entry " + first + " does not match its checksum");
+        }
+        return entries;
+    }
+
+    private synchronized Slot reach(Slot first, long last, long maxBytes) {
+        Slot reached = first;
+        for (long index = first.end.index() + 1; index <= last && reached.to - first.from < maxBytes; index++) {
+            Slot next = slot(index);
+            if (next == null) {
+                break;
+            }
+            reached = next;
+        }
+        return reached;
     }
 
     private FileChannel openToRead() throws IOException {
@@ -199,8 +209,12 @@ final class Segment {
     }
 
     /** Notes an entry that is being written at the end. */
-    synchronized void add(LogEntryProto entry) {
-        slots.add(new Slot(entry.getIndex(), Header.of(entry), soundBytes(), soundBytes() + encodedSize(entry)));
+    synchronized void add(Entry entry, int size) {
+        slots.add(slotOf(entry, soundBytes(), soundBytes() + size));
+    }
+
+    private static Slot slotOf(Entry entry, int from, int to) {
+        return new Slot(entry.end(), entry instanceof Entry.Members, from, to);
     }
 
     synchronized void forgetFrom(long index) {
@@ -216,39 +230,6 @@ final class Segment {
                 Files.move(file(), file(end), StandardCopyOption.ATOMIC_MOVE);
                 namedEnd = end;
             }
-        }
-    }
-
-    static int encodedSize(LogEntryProto entry) {
-        return CodedOutputStream.computeMessageSizeNoTag(entry) + Integer.BYTES;
-    }
-
-    static void encode(LogEntryProto entry, ByteBuffer out) throws IOException {
-        int from = out.position();
-        CodedOutputStream encoder = CodedOutputStream.newInstance(out);
-        encoder.writeMessageNoTag(entry);
-        encoder.flush();
-        out.putInt(DurableFiles.checksum(out.slice(from, out.position() - from)));
-    }
-
-    /** Null unless a sound entry with that index begins here. The entry shares the bytes. */
-    private static @Nullable LogEntryProto decode(byte[] bytes, int from, long index) throws IOException {
-        try {
-            CodedInputStream in = UnsafeByteOperations.unsafeWrap(bytes, from, bytes.length - from)
-                    .newCodedInput();
-            in.enableAliasing(true);
-            CodedInputStream body = in.readBytes().newCodedInput();
-            int length = in.getTotalBytesRead();
-            if (from + length + Integer.BYTES > bytes.length
-                    || DurableFiles.checksum(ByteBuffer.wrap(bytes, from, length))
-                            != ByteBuffer.wrap(bytes).getInt(from + length)) {
-                return null;
-            }
-            body.enableAliasing(true);
-            LogEntryProto entry = LogEntryProto.parser().parseFrom(body);
-            return entry.getIndex() == index ? entry : null;
-        } catch (InvalidProtocolBufferException e) {
-            return null;
         }
     }
 }

@@ -1,10 +1,11 @@
 package harborwatch.storage.machine;
 
+import harborwatch.raft.Entry;
+import harborwatch.raft.LogEnd;
 import harborwatch.storage.disk.Checkpoint;
 import harborwatch.storage.disk.RocksStore;
 import harborwatch.stream.log.LogMachine;
 import harborwatch.stream.log.LogReader;
-import harborwatch.stream.log.VoteGate.LogEnd;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -29,11 +30,11 @@ public final class Delivery {
     private final RocksStore store;
     private final AtomicInteger waitingBytes = new AtomicInteger();
     private volatile long lastIndex = -1;
-    private volatile byte @Nullable [] heldMembers;
+    private volatile Entry.@Nullable Members heldMembers;
 
     // Written on the machine's thread.
     private volatile LogEnd applied = LogEnd.EMPTY;
-    private byte[] members = {};
+    private Entry.@Nullable Members members;
     private long ledTerm;
 
     public Delivery(MachineThread<?> thread, RocksStore store) {
@@ -70,7 +71,7 @@ public final class Delivery {
         int bytes = entry.bytes().remaining() + BYTES_PER_ENTRY;
         waitingBytes.addAndGet(bytes);
         lastIndex = entry.index();
-        byte[] held = heldMembers;
+        Entry.Members held = heldMembers;
         heldMembers = null;
         thread.enqueue(() -> {
             waitingBytes.addAndGet(-bytes);
@@ -86,7 +87,8 @@ public final class Delivery {
      * @param amidPieces it lies between the pieces of a large entry. A replay from here would lack the earlier pieces,
      *     so it takes effect with the next entry.
      */
-    public void committedMembers(LogEnd position, byte[] entry, boolean amidPieces) {
+    public void committedMembers(Entry.Members entry, boolean amidPieces) {
+        LogEnd position = entry.end();
         if (position.index() <= lastIndex) {
             return;
         }

@@ -2,24 +2,23 @@ package harborwatch.storage.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harborwatch.stream.log.VoteGate.LogEnd;
+import harborwatch.raft.LogEnd;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 final class SetAsideTest {
-    private static final UUID GROUP = new UUID(1, 0);
+    private static final int GROUP = 0;
 
     @Test
     void aStoreStaysAsideWhileItIsDamagedAndComesBackOnceItIsSound(@TempDir Path path) throws IOException {
         try (var folder = new ReplicaFolder(path, GROUP)) {
             folder.open();
             folder.store().put(new byte[] {1}, new byte[] {42});
-            folder.save(new Checkpoint(new LogEnd(3, 70), new byte[0], 1, new byte[] {7}));
+            folder.save(new Checkpoint(new LogEnd(3, 70), null, 1, new byte[] {7}));
         }
         Files.move(path.resolve("store/CURRENT"), path.resolve("mislaid"));
         for (int start = 0; start < 2; start++) {

@@ -3,7 +3,6 @@ package harborwatch.benchmarks.history;
 import harborwatch.node.config.ClusterFolder;
 import harborwatch.storage.disk.Checkpoint;
 import harborwatch.storage.disk.ReplicaFolder;
-import harborwatch.storage.raft.Ids;
 import harborwatch.stream.log.KeyValueStore;
 import java.io.Closeable;
 import java.io.IOException;
@@ -22,7 +21,7 @@ final class Replicas implements KeyValueStore, Closeable {
             Path logs = cluster.config(node).data().resolve("logs");
             Path path = logs.resolve("group_" + shard);
             if (Files.exists(path)) {
-                var folder = new ReplicaFolder(path, Ids.uuid(shard));
+                var folder = new ReplicaFolder(path, shard);
                 folders.put(folder, folder.open().orElseThrow(() -> new IOException(path + " has no checkpoint yet")));
             }
         }

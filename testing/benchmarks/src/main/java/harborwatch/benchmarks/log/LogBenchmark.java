@@ -1,18 +1,17 @@
 package harborwatch.benchmarks.log;
 
 import com.sun.management.OperatingSystemMXBean;
+import harborwatch.node.link.Address;
+import harborwatch.node.link.PeerLinks;
 import harborwatch.node.tls.Authority;
 import harborwatch.storage.LogServer;
 import harborwatch.storage.Retention;
 import harborwatch.storage.disk.DurableFiles;
-import harborwatch.storage.link.MutualTls;
 import harborwatch.stream.log.LogMachine;
 import harborwatch.stream.log.ReplicatedLog;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -69,16 +68,14 @@ public final class LogBenchmark implements LogServer.Listener {
     }
 
     private LogServer start(int node, Authority authority, Path root) throws IOException {
-        var issued = authority.issue(node, "localhost", Instant.now());
-        LogServer.Settings settings = new LogServer.Settings(
-                root.resolve("data-" + node),
-                root.resolve("marks-" + node),
-                address(node),
-                LogBenchmark::address,
-                MutualTls.of(issued.key(), issued.certificate(), issued.authority()),
-                _ -> true,
-                Retention.DEFAULT);
-        LogServer server = LogServer.start(node, settings, this);
+        var links = new PeerLinks(authority.issue(node, "localhost", Instant.now()), address(node));
+        links.bind(address(node));
+        for (int peer = 1; peer <= 3; peer++) {
+            links.connect(peer, address(peer));
+        }
+        var settings =
+                new LogServer.Settings(root.resolve("data-" + node), root.resolve("marks-" + node), Retention.DEFAULT);
+        LogServer server = LogServer.start(links, settings, this);
         for (int group = 0; group < LOGS; group++) {
             List<Integer> members = List.of(group % 3 + 1, (group + 1) % 3 + 1, (group + 2) % 3 + 1);
             server.host(group, members, (log, _) -> new Writer(log));
@@ -86,8 +83,8 @@ public final class LogBenchmark implements LogServer.Listener {
         return server;
     }
 
-    private static InetSocketAddress address(int node) {
-        return new InetSocketAddress(InetAddress.getLoopbackAddress(), BASE_PORT + node);
+    private static Address address(int node) {
+        return new Address("127.0.0.1", BASE_PORT + node);
     }
 
     @Override

@@ -2,26 +2,23 @@ package harborwatch.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.raft.Entry;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.junit.jupiter.api.Test;
 
-/** The appends and commits that Ratis does not see. */
-class ExtensionTest extends LogFixture {
+/** What a follower gives its machine. */
+class FollowingTest extends LogFixture {
     @Test
-    void aFollowerTakesOnlyWhatContinuesItsLogInItsOwnTerm() throws Exception {
-        LogEntryProto start = startNodeOneAsALoneFollower();
-        long term = start.getTerm();
-        long index = start.getIndex();
-        LogEntryProto second = entry(term, index + 1, 2);
-        LogEntryProto third = entry(term, index + 2, 3);
+    void aFollowerTakesOnlyWhatContinuesItsLog() throws Exception {
+        Entry start = startNodeOneAsALoneFollower();
+        long term = start.term();
+        long index = start.index();
+        Entry second = entry(term, index + 1, 2);
+        Entry third = entry(term, index + 2, 3);
         try (StandInLeader leader = new StandInLeader(nodes)) {
-            assertThat(leader.extend(term, index + 1, List.of(third), index + 2))
+            assertThat(leader.send(term, second, List.of(third), index))
                     .as("after a gap")
-                    .isFalse();
-            assertThat(leader.extend(term + 1, index, List.of(second), index + 1))
-                    .as("of a new leader")
                     .isFalse();
             extend(leader, term, start, List.of(second), index);
             extend(leader, term, start, List.of(second, third), index + 1);
@@ -29,17 +26,15 @@ class ExtensionTest extends LogFixture {
             awaitComplete(1);
 
             // A new leader is heard, but has not yet replaced the third entry.
-            assertThat(leader.send(term + 1, second, List.of(), index + 1)).isTrue();
-            assertThat(leader.extend(term, index + 2, List.of(), index + 2))
+            extend(leader, term + 1, second, List.of(), index + 1);
+            assertThat(leader.send(term, third, List.of(), index + 2))
                     .as("of the old leader")
                     .isFalse();
-            assertThat(leader.extend(term + 1, index + 2, List.of(entry(term + 1, index + 3, 5)), index + 3))
+            Entry replacement = entry(term + 1, index + 2, 4);
+            assertThat(leader.send(term + 1, replacement, List.of(entry(term + 1, index + 3, 5)), index + 3))
                     .as("onto an old tail")
                     .isFalse();
-
-            LogEntryProto replacement = entry(term + 1, index + 2, 4);
-            assertThat(leader.send(term + 1, second, List.of(replacement), index + 1))
-                    .isTrue();
+            extend(leader, term + 1, second, List.of(replacement), index + 1);
             extend(leader, term + 1, replacement, List.of(entry(term + 1, index + 3, 5)), index + 3);
             written.addAll(List.of(4L, 5L));
             awaitComplete(1);
@@ -48,12 +43,12 @@ class ExtensionTest extends LogFixture {
 
     @Test
     void aCommitBeyondWhatWasMatchedDoesNotCount() throws Exception {
-        LogEntryProto start = startNodeOneAsALoneFollower();
-        long term = start.getTerm();
-        long index = start.getIndex();
+        Entry start = startNodeOneAsALoneFollower();
+        long term = start.term();
+        long index = start.index();
         try (StandInLeader leader = new StandInLeader(nodes)) {
             extend(leader, term, start, List.of(entry(term, index + 1, 2)), index);
-            extend(leader, term, start, List.of(), index + 1);
+            extend(leader, term + 1, start, List.of(), index + 1);
             assertThat(replica(1).status().commitIndex()).isEqualTo(index);
         }
     }
@@ -83,17 +78,12 @@ class ExtensionTest extends LogFixture {
         awaitComplete(leader, stuck);
     }
 
-    /** A starved follower may have given up on its leader, which a real one then sets right through Ratis. */
-    private void extend(
-            StandInLeader leader, long term, LogEntryProto previous, List<LogEntryProto> entries, long commit)
+    private void extend(StandInLeader leader, long term, Entry previous, List<Entry> entries, long commit)
             throws Exception {
-        await(
-                "an extension",
-                () -> leader.send(term, previous, List.of(), 0)
-                        && leader.extend(term, previous.getIndex(), entries, commit));
+        await("a confirmation", () -> leader.send(term, previous, entries, commit));
     }
 
-    private static LogEntryProto entry(long term, long index, long number) {
+    private static Entry entry(long term, long index, long number) {
         return StandInLeader.piece(term, index, 0, 1, Ledger.entry(number, 100));
     }
 }

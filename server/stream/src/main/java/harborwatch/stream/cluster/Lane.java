@@ -1,4 +1,4 @@
-package harborwatch.node.link;
+package harborwatch.stream.cluster;
 
 /** Each lane to a peer is its own connection, so that bulk traffic delays neither heartbeats nor observations. */
 public enum Lane {
@@ -11,7 +11,7 @@ public enum Lane {
         return name() + "/" + topic;
     }
 
-    static Lane of(String channel) {
+    public static Lane of(String channel) {
         return channel.startsWith(STREAM.name()) ? STREAM : channel.startsWith(HEARTBEAT.name()) ? HEARTBEAT : BULK;
     }
 }

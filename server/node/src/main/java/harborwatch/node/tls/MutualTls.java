@@ -1,4 +1,4 @@
-package harborwatch.storage.link;
+package harborwatch.node.tls;
 
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;

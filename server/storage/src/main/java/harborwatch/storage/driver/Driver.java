@@ -1,0 +1,131 @@
+package harborwatch.storage.driver;
+
+import harborwatch.raft.LocalNode;
+import harborwatch.raft.Message;
+import harborwatch.raft.Raft;
+import harborwatch.storage.disk.DiskRoom;
+import harborwatch.stream.cluster.Lane;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Gives all of a node's {@link RunningLog}s their messages and their time. It has one thread, for deadlines, so that
+ * what falls due together for one peer leaves together. That thread never touches a disk.
+ */
+public final class Driver implements AutoCloseable {
+    public static final String APPENDS = Lane.STREAM.channel("logs");
+
+    /** All other messages, which are small, and so never wait behind entries. */
+    public static final String SIGNALS = Lane.HEARTBEAT.channel("logs");
+
+    private static final long LONGEST_SLEEP_MS = 150;
+
+    /**
+     * Each append sets a deadline this far ahead or more, and is done long before it. While appends go on, sleeping no
+     * longer than this costs fewer wake-ups than being woken for each.
+     */
+    private static final long SLEEP_WHILE_BUSY_MS = 25;
+
+    final LocalNode node;
+    final LogLinks links;
+    final Executor workers;
+
+    private final DiskRoom room;
+    private final BooleanSupplier canServe;
+    private final Map<Integer, RunningLog> logs = new ConcurrentHashMap<>();
+    private final Thread clock = Thread.ofPlatform().name("log-clock").daemon().unstarted(this::keepTime);
+    private volatile long wakeAtMs = Raft.NEVER;
+    private volatile boolean busy;
+    private volatile boolean running = true;
+
+    /** The {@code workers} read the disk for logs that are behind. */
+    public Driver(LogLinks links, Executor workers, DiskRoom room, BooleanSupplier canServe) {
+        this.links = links;
+        this.workers = workers;
+        this.room = room;
+        this.canServe = canServe;
+        node = new LocalNode(links.self(), Driver::nowMs);
+        links.listen(APPENDS, this::receive);
+        links.listen(SIGNALS, this::receive);
+        links.onLost(peer -> logs.values().forEach(log -> log.step(raft -> raft.onLinkClosed(peer))));
+        clock.start();
+    }
+
+    private static long nowMs() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    }
+
+    void add(int group, RunningLog log) {
+        node.setCanServe(canServe.getAsBoolean());
+        logs.put(group, log);
+    }
+
+    void remove(int group) {
+        logs.remove(group);
+        node.forget(group);
+    }
+
+    /** May block. */
+    public void measureRoom() {
+        node.setRoom(room.level());
+    }
+
+    public void onDiskTrouble() {
+        node.onDiskTrouble();
+    }
+
+    void send(int to, int group, Message message) {
+        links.send(to, message instanceof Message.Append ? APPENDS : SIGNALS, MessageCodec.encode(group, message));
+    }
+
+    private void receive(int from, ByteBuffer bytes) {
+        MessageCodec.Addressed addressed = MessageCodec.decode(bytes);
+        RunningLog log = logs.get(addressed.group());
+        if (log != null) {
+            log.step(raft -> raft.onMessage(from, addressed.message()));
+        }
+    }
+
+    void onWriting() {
+        busy = true;
+    }
+
+    /** The log has already noted its deadline, so the clock either sees that or has its own sleep seen here. */
+    void onDeadline(long dueMs) {
+        if (dueMs < wakeAtMs && !clock.equals(Thread.currentThread())) {
+            LockSupport.unpark(clock);
+        }
+    }
+
+    private void keepTime() {
+        while (running) {
+            wakeAtMs = Raft.NEVER;
+            node.setCanServe(canServe.getAsBoolean());
+            long nowMs = nowMs();
+            long sleepMs = busy ? SLEEP_WHILE_BUSY_MS : LONGEST_SLEEP_MS;
+            long nextMs = (Math.floorDiv(nowMs, sleepMs) + 1) * sleepMs;
+            busy = false;
+            try (var _ = links.burst()) {
+                for (RunningLog log : logs.values()) {
+                    if (log.dueMs() <= nowMs) {
+                        log.step(_ -> {});
+                    }
+                    nextMs = Math.min(nextMs, log.dueMs());
+                }
+            }
+            wakeAtMs = nextMs;
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(nextMs) - System.nanoTime());
+        }
+    }
+
+    @Override
+    public void close() {
+        running = false;
+        LockSupport.unpark(clock);
+    }
+}
