@@ -1,6 +1,5 @@
 package harborwatch.storage.driver;
 
-import harborwatch.raft.Raft;
 import harborwatch.raft.Write;
 import harborwatch.storage.disk.LogFiles;
 import harborwatch.storage.disk.ReplicaFolder;
@@ -56,7 +55,7 @@ final class DiskWriter implements Closeable {
                     folder.save(write.state());
                 }
                 files.write(write.entries());
-                log.step(Raft::onWritten);
+                log.onWritten();
                 driver.measureRoom();
             }
         } catch (IOException | RuntimeException e) {

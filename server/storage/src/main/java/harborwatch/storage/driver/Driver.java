@@ -23,13 +23,8 @@ public final class Driver implements AutoCloseable {
     /** All other messages, which are small, and so never wait behind entries. */
     public static final String SIGNALS = Lane.HEARTBEAT.channel("logs");
 
+    /** Raft's heartbeats fall on multiples of this too, so the clock seldom wakes for anything else. */
     private static final long LONGEST_SLEEP_MS = 150;
-
-    /**
-     * Each append sets a deadline this far ahead or more, and is done long before it. While appends go on, sleeping no
-     * longer than this costs fewer wake-ups than being woken for each.
-     */
-    private static final long SLEEP_WHILE_BUSY_MS = 25;
 
     final LocalNode node;
     final LogLinks links;
@@ -40,7 +35,6 @@ public final class Driver implements AutoCloseable {
     private final Map<Integer, RunningLog> logs = new ConcurrentHashMap<>();
     private final Thread clock = Thread.ofPlatform().name("log-clock").daemon().unstarted(this::keepTime);
     private volatile long wakeAtMs = Raft.NEVER;
-    private volatile boolean busy;
     private volatile boolean running = true;
 
     /** The {@code workers} read the disk for logs that are behind. */
@@ -91,10 +85,6 @@ public final class Driver implements AutoCloseable {
         }
     }
 
-    void onWriting() {
-        busy = true;
-    }
-
     /** The log has already noted its deadline, so the clock either sees that or has its own sleep seen here. */
     void onDeadline(long dueMs) {
         if (dueMs < wakeAtMs && !clock.equals(Thread.currentThread())) {
@@ -107,9 +97,7 @@ public final class Driver implements AutoCloseable {
             wakeAtMs = Raft.NEVER;
             node.setCanServe(canServe.getAsBoolean());
             long nowMs = nowMs();
-            long sleepMs = busy ? SLEEP_WHILE_BUSY_MS : LONGEST_SLEEP_MS;
-            long nextMs = (Math.floorDiv(nowMs, sleepMs) + 1) * sleepMs;
-            busy = false;
+            long nextMs = (Math.floorDiv(nowMs, LONGEST_SLEEP_MS) + 1) * LONGEST_SLEEP_MS;
             try (var _ = links.burst()) {
                 for (RunningLog log : logs.values()) {
                     if (log.dueMs() <= nowMs) {

@@ -65,6 +65,7 @@ public final class RunningLog implements Closeable {
     private final Object lock = new Object();
     private volatile long dueMs = Raft.NEVER;
     private volatile boolean stopped;
+    private volatile boolean writing;
 
     // Under the lock.
     private final Raft raft;
@@ -117,7 +118,10 @@ public final class RunningLog implements Closeable {
                 due = afterwards;
                 afterwards = List.of();
             }
-            driver.onDeadline(dueMs);
+            // Each write sets a deadline, and is as a rule over long before it. If not, the clock's next round will do.
+            if (!writing) {
+                driver.onDeadline(dueMs);
+            }
             due.forEach(Runnable::run);
         }
     }
@@ -158,6 +162,13 @@ public final class RunningLog implements Closeable {
             waiter.met.completeExceptionally(hasStopped());
         }
         return waiter.met;
+    }
+
+    void onWritten() {
+        step(core -> {
+            writing = false;
+            core.onWritten();
+        });
     }
 
     long dueMs() {
@@ -276,7 +287,7 @@ public final class RunningLog implements Closeable {
 
         @Override
         public void write(Write write) {
-            driver.onWriting();
+            writing = true;
             writer.begin(write);
         }
 
