@@ -235,9 +235,11 @@ public final class Node implements Closeable {
     }
 
     private void beat() {
-        peers.review(links.nodes(), gossip.neighbours());
-        gossip.describe(hosting.condition(stopping || !warmUp.isDone()));
-        gossip.beat();
+        try (var _ = links.burst()) {
+            peers.review(links.nodes(), gossip.neighbours());
+            gossip.describe(hosting.condition(stopping || !warmUp.isDone()));
+            gossip.beat();
+        }
         contact.review();
     }
 

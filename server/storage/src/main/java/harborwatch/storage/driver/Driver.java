@@ -73,6 +73,12 @@ public final class Driver implements AutoCloseable {
         node.onDiskTrouble();
     }
 
+    public void inOneBurst(Runnable sender) {
+        try (var _ = links.burst()) {
+            sender.run();
+        }
+    }
+
     void send(int to, int group, Message message) {
         links.send(to, message instanceof Message.Append ? APPENDS : SIGNALS, MessageCodec.encode(group, message));
     }

@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ public final class Delivery {
     private final MachineThread<?> thread;
     private final LogMachine machine;
     private final RocksStore store;
+    private final Consumer<Runnable> inOneBurst;
     private final AtomicInteger waitingBytes = new AtomicInteger();
     private volatile long lastIndex = -1;
     private volatile Entry.@Nullable Members heldMembers;
@@ -37,7 +39,9 @@ public final class Delivery {
     private Entry.@Nullable Members members;
     private long ledTerm;
 
-    public Delivery(MachineThread<?> thread, RocksStore store) {
+    /** A commit frees answers, transfers and ghosts. {@code inOneBurst} has them leave together, for each peer. */
+    public Delivery(MachineThread<?> thread, RocksStore store, Consumer<Runnable> inOneBurst) {
+        this.inOneBurst = inOneBurst;
         this.thread = thread;
         this.store = store;
         machine = thread.machine();
@@ -77,7 +81,7 @@ public final class Delivery {
             waitingBytes.addAndGet(-bytes);
             members = held == null ? members : held;
             applied = new LogEnd(entry.term(), entry.index());
-            thread.call(() -> machine.onCommitted(entry.index(), entry.term(), entry.bytes()));
+            inOneBurst.accept(() -> thread.call(() -> machine.onCommitted(entry.index(), entry.term(), entry.bytes())));
         });
     }
 
