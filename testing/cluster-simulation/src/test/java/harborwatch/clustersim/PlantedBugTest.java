@@ -109,7 +109,7 @@ class PlantedBugTest {
                     "stream/shard/Worker.java",
                     "pending.add(record);",
                     "pending.add(record); record.replies.forEach(r -> context.network().send("
-                            + "r.slice().batch().submit.replyNode(), queue.answer(r.slice().batch(), record.sequence, clusterTime)));",
+                            + "r.slice().batch().submit.replyNode(), r.slice().batch().answer(record.sequence, clusterTime, harborwatch.model.Thinning.NONE)));",
                     "DURABLE"),
             new Bug("no vote gate", "stream/log/VoteGate.java", "unsure <= voters.size() / 2", "true", "DURABLE"),
             new Bug(

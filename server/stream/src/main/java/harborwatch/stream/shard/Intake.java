@@ -7,11 +7,11 @@ import harborwatch.model.TrackRows;
 import harborwatch.model.Verdict;
 import harborwatch.stream.message.Message.Submit;
 import harborwatch.stream.shard.Triage.Plan;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -40,7 +40,7 @@ final class Intake {
     private static final long STANDING_MS = 500;
     private static final long COLD_FOR_MS = 10_000;
     private static final long STANDING_AFTER_MS = 3_000;
-    /** It also begins once the whole path has stayed this slow. */
+    /** It also begins once the whole path has stayed this slow, with rows left behind. */
     private static final long SLOW_MS = 2_000;
     /** It ends this long after the last plan that refused anything, or the last delay as long. */
     private static final long CALM_MS = 1_000;
@@ -56,7 +56,11 @@ final class Intake {
     private static final long FORGET_SENDER_AFTER_MS = 10_000;
 
     private static final class Queue {
-        final Deque<Batch> batches = new ArrayDeque<>();
+        /** Oldest first, though after a takeover they come in any order. */
+        final PriorityQueue<Batch> batches =
+                new PriorityQueue<>(Comparator.<Batch>comparingLong(batch -> batch.arrivedAtMs)
+                        .thenComparingLong(batch -> batch.submit.requestId()));
+
         final DistressLane distress = new DistressLane();
         long addedAtMs;
     }
@@ -174,10 +178,12 @@ final class Intake {
         return slices;
     }
 
+    /** {@code tookMs} is NaN for a step whose time went on something else than its rows. */
     void onStepDone(double tookMs, long commitMs, long tracksBorn, long nowMs) {
-        if (!wasAsked) {
-            // The worker may not admit yet, which is a pause and no backlog.
+        if (!wasAsked || Double.isNaN(tookMs)) {
+            // The worker was not ready to admit, which is a pause and no backlog.
             backloggedMs = 0;
+            wasAsked = false;
             return;
         }
         wasAsked = false;
@@ -190,9 +196,10 @@ final class Intake {
         double wantedMs =
                 Math.clamp((double) commitMs / 2, isStrained ? STRAINED_STEP_MS : STEP_MS, LONGEST_GAP_MS / 2.0);
         if (stepWork >= stepRows || (stepWork > FEWEST_STEP_ROWS && tookMs > LONGEST_GAP_MS / 2.0)) {
-            double rowsPerMs = Math.min(stepWork, stepRows) / Math.max(tookMs, 1);
+            double rowsPerMs = Math.min(stepWork, stepRows) / Math.max(tookMs, 0.01);
             double useful = Math.min(USEFUL_STEP_ROWS, rowsPerMs * LONGEST_GAP_MS / 2);
-            double wanted = Math.min(Math.max(useful, rowsPerMs * wantedMs), stepRows * 2.0);
+            double wanted =
+                    Math.min(Math.max(useful, rowsPerMs * wantedMs), Math.max(stepRows * 2.0, rowsPerMs * STEP_MS / 8));
             stepRows = Math.clamp(Math.round(wanted), FEWEST_STEP_ROWS, MOST_STEP_ROWS);
         }
         backloggedMs = batches > 0 ? backloggedMs + Math.max(1, backloggedMs > 0 ? gapMs : 0) : 0;
@@ -213,7 +220,9 @@ final class Intake {
         // Work that came in less time than it takes is a queue that grows.
         boolean isGrowing =
                 backloggedMs > PLAN_EVERY_MS && queuedMs > Math.max((double) harmlessMs, 0.9 * (double) waitMs);
-        slowMs = waitMs + aheadMs < SLOW_MS ? 0 : slowMs + Math.min(nowMs - plannedAtMs, 2 * LONGEST_GAP_MS);
+        slowMs = backloggedMs == 0 || waitMs + aheadMs < SLOW_MS
+                ? 0
+                : slowMs + Math.min(nowMs - plannedAtMs, 2 * LONGEST_GAP_MS);
         if (!isStrained && (isGrowing || slowMs > STANDING_AFTER_MS)) {
             isStrained = true;
             strainedAtMs = nowMs;
@@ -246,13 +255,13 @@ final class Intake {
     /** Takes from a queue until the step has so much work. */
     private void serve(Queue queue, int untilWork, long longestWaitMs, List<Slice> slices, long nowMs) {
         while (!queue.batches.isEmpty() && stepWork < untilWork) {
-            take(queue, untilWork, longestWaitMs - (nowMs - queue.batches.getFirst().arrivedAtMs), slices, nowMs);
+            take(queue, untilWork, longestWaitMs - (nowMs - queue.batches.element().arrivedAtMs), slices, nowMs);
         }
     }
 
     /** Takes from its first batch, which may wait {@code leftMs} longer. */
     private void take(Queue queue, int untilWork, long leftMs, List<Slice> slices, long nowMs) {
-        Batch batch = queue.batches.getFirst();
+        Batch batch = queue.batches.element();
         Observations rows = batch.submit.observations();
         Thinning thinning = plan.forSender(batch.submit.sender());
         boolean takesAll = thinning.isEmpty() && leftMs >= STALE_SOONER_MS;
@@ -274,7 +283,7 @@ final class Intake {
         }
         slices.add(new Slice(batch, from, batch.next, run));
         if (batch.next == batch.rows()) {
-            count(queue.batches.removeFirst(), -1);
+            count(queue.batches.remove(), -1);
         }
     }
 

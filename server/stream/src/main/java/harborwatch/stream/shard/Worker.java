@@ -266,7 +266,10 @@ final class Worker {
 
         double tookMs = (context.nanoTime().getAsLong() - startNanos) / 1e6;
         queue.onStepDone(
-                restores ? 0 : tookMs, commitMs, stepper.composer().tracksBorn() - bornBefore, context.monotonicMs());
+                restores ? Double.NaN : tookMs,
+                commitMs,
+                stepper.composer().tracksBorn() - bornBefore,
+                context.monotonicMs());
         meter.noteStep(tookMs, !queue.plan().thinning().isEmpty(), context.monotonicMs());
         double load = meter.observationsPerSecond();
         tickMs = Tick.msToNext(clusterTime, config.tickMs(), config.savesCpu() ? load : 0);
