@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Each new worker checks that every cell has one owner, since a rewound log forgets the cells that it gave and got. It
- * collects all shards' maps. Only if two rounds agree, with no cell on its way, are they the maps of one moment, and only
+ * collects all shards' maps. Only if two rounds agree, with no cell on its way in either, are they the maps of one moment, and only
  * then does it correct its own. The checking shard with the oldest state yields disputed cells and takes orphans.
  */
 final class OwnershipCheck {
@@ -83,10 +83,12 @@ final class OwnershipCheck {
         }
         var revisions = new TreeMap<Integer, Long>();
         answers.forEach((other, answer) -> revisions.put(other, answer.revision()));
-        boolean isOneMoment =
-                revisions.equals(lastRevisions) && answers.values().stream().noneMatch(Claims::releasing);
+        boolean isCalm = answers.values().stream().noneMatch(Claims::releasing);
+        boolean isOneMoment = isCalm && revisions.equals(lastRevisions);
         var judgement = new Judgement(shard, List.copyOf(answers.values()));
-        lastRevisions = revisions;
+        // The moment lies between the rounds. A cell that was on its way then may arrive before its sender answers
+        // again.
+        lastRevisions = isCalm ? revisions : Map.of();
         mayBeWrong = !judgement.corrected.equals(judgement.own);
         backoff = mayBeWrong ? Math.min(backoff, 2) : backoff;
         answers.clear();

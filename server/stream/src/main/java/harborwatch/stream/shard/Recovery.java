@@ -53,7 +53,9 @@ final class Recovery {
         if (!hasStarted) {
             hasStarted = true;
             skip = Resumption.skipAfter(state.logTime, clusterTime);
-            resumesByMs = skip > 0 ? nowMs + Resumption.LONGEST_WAIT_MS : resumesByMs;
+            // The worker that saw the outage may have handed over before its check was done.
+            long sinceOutageMs = skip > 0 ? 0 : Math.max(0, clusterTime - state.resumedAtMs);
+            resumesByMs = nowMs - sinceOutageMs + Resumption.LONGEST_WAIT_MS;
             if (skip > 0 && state.tracks().size() > 0) {
                 resumption = new Resumption(shard, state, context, skip);
             }

@@ -37,6 +37,9 @@ final class ShardState {
     /** A sequence at which the map was as it is now. */
     long ownershipRevision;
 
+    /** The log time of the last record that followed an outage. No checkpoint has it, since it matters only for seconds. */
+    long resumedAtMs;
+
     byte[] sensorModels = {};
 
     ShardState(CellMap foundingCells) {
@@ -51,6 +54,7 @@ final class ShardState {
                 ? ownershipRevision
                 : commit.position().sequence();
         savedIds.add(ledger.savedIds(), logTime, commit.logTime());
+        resumedAtMs = commit.position().sequence() > commit.previous() + 1 ? commit.logTime() : resumedAtMs;
         position = commit.position();
         epoch = commit.epoch();
         logTime = commit.logTime();
