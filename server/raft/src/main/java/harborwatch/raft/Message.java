@@ -65,11 +65,7 @@ public sealed interface Message {
      * @param settledLeader it leads, and has committed its first entry and its last change of members
      */
     record Report(long term, long run, LogEnd end, Trust trust, List<Integer> voters, boolean settledLeader)
-            implements Message {
-        Progress progress() {
-            return new Progress(term, end);
-        }
-    }
+            implements Message {}
 
     /** What a replica knows of its own disk. The ordinals are sent. */
     enum Trust {

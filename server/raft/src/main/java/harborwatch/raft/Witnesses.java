@@ -21,8 +21,16 @@ record Witnesses(int self, List<Integer> placed, Map<Integer, Report> reports) {
         return new Witnesses(self, placed, kept);
     }
 
+    /** The highest term of all, and the voters' longest log. Any other replica's entries may never be sent again. */
     Progress highest() {
-        return reports.values().stream().map(Report::progress).reduce(Progress.NONE, Progress::max);
+        List<Integer> voters = voters();
+        Progress highest = Progress.NONE;
+        for (Map.Entry<Integer, Report> heard : reports.entrySet()) {
+            boolean counts = heard.getKey() == self || voters.contains(heard.getKey());
+            highest = highest.max(new Progress(
+                    heard.getValue().term(), counts ? heard.getValue().end() : LogEnd.EMPTY));
+        }
+        return highest;
     }
 
     /** The members according to the most complete log. Of equal logs, the asker's own counts. */
