@@ -10,9 +10,10 @@ import java.util.Set;
 /**
  * What the leader of a replicated log says of it.
  *
- * @param members its voters, or none while they are being changed
+ * @param members its voters, which may be changing
  * @param successors the followers that are up to date, and so could lead at once
  * @param load observations a second
+ * @param moved it has finished a move, and those members are committed
  */
 public record GroupReport(
         int group,
@@ -24,8 +25,9 @@ public record GroupReport(
         int cells,
         int load,
         long lagMs,
-        StrainedAreas strained) {
-    /** Of a log whose worker refuses nothing. */
+        StrainedAreas strained,
+        boolean moved) {
+    /** Of a log whose worker refuses nothing, and that has finished no move. */
     public GroupReport(
             int group,
             int leader,
@@ -36,18 +38,23 @@ public record GroupReport(
             int cells,
             int load,
             long lagMs) {
-        this(group, leader, epoch, members, successors, tracks, cells, load, lagMs, StrainedAreas.NONE);
+        this(group, leader, epoch, members, successors, tracks, cells, load, lagMs, StrainedAreas.NONE, false);
+    }
+
+    public GroupReport withMoved(boolean finished) {
+        return new GroupReport(
+                group, leader, epoch, members, successors, tracks, cells, load, lagMs, strained, finished);
     }
 
     public GroupReport laggingBy(long moreMs) {
         return new GroupReport(
-                group, leader, epoch, members, successors, tracks, cells, load, lagMs + moreMs, strained);
+                group, leader, epoch, members, successors, tracks, cells, load, lagMs + moreMs, strained, moved);
     }
 
     public GroupReport withoutSuccessors(Set<Integer> nodes) {
         List<Integer> left =
                 successors.stream().filter(node -> !nodes.contains(node)).toList();
-        return new GroupReport(group, leader, epoch, members, left, tracks, cells, load, lagMs, strained);
+        return new GroupReport(group, leader, epoch, members, left, tracks, cells, load, lagMs, strained, moved);
     }
 
     public void write(ByteWriter out) {
@@ -56,6 +63,7 @@ public record GroupReport(
         Lists.writeInts(out, successors);
         out.putVarint(tracks).putVarint(cells).putVarint(load).putVarint(lagMs);
         strained.write(out);
+        out.putByte(moved ? 1 : 0);
     }
 
     public static GroupReport read(ByteReader in) {
@@ -69,6 +77,7 @@ public record GroupReport(
                 in.getVarintAsInt(),
                 in.getVarintAsInt(),
                 in.getVarint(),
-                StrainedAreas.read(in));
+                StrainedAreas.read(in),
+                in.getByte() == 1);
     }
 }

@@ -14,7 +14,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -79,18 +78,24 @@ public final class Placer {
         return placer.topology;
     }
 
-    /** Ends a move that is done, and calls off one that can no longer be finished. */
+    /**
+     * Ends a move that is done. One that can no longer be finished is aimed at the members that the log has by now.
+     * No node gives up its copy until the leader has confirmed those, since it may still be going on with the move.
+     */
     private void settle(int group) {
         Placement placement = topology.placement(group);
         GroupReport report = health.reports().get(group);
         if (placement.settled() || report == null) {
             return;
         }
-        boolean feasible = placement.joining().stream().allMatch(this::isUsable) && hasQuorum(placement.target());
-        if (placement.isDoneWith(report.members())) {
+        boolean feasible = hasQuorum(placement.target())
+                && placement.target().stream().allMatch(node -> report.members().contains(node) || isUsable(node));
+        if (!placement.isDoneWith(report.members())) {
+            if (!feasible) {
+                set(group, placement.stoppedAt(report.members()));
+            }
+        } else if (report.moved()) {
             set(group, Placement.on(placement.target()));
-        } else if (Set.copyOf(report.members()).equals(Set.copyOf(placement.replicas())) && !feasible) {
-            set(group, Placement.on(placement.replicas()));
         }
     }
 

@@ -4,11 +4,12 @@ import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The nodes that hold one replicated log. The first replica of a new log is its first leader.
  *
- * @param replicas those that held it when it was last settled
+ * @param replicas those that held it when it was last settled, and the newcomers of a move that was called off
  * @param target those that are to hold it
  */
 public record Placement(List<Integer> replicas, List<Integer> target) {
@@ -18,6 +19,12 @@ public record Placement(List<Integer> replicas, List<Integer> target) {
 
     public Placement toward(Collection<Integer> nodes) {
         return new Placement(replicas, List.copyOf(nodes));
+    }
+
+    /** With a new target, while every node that has been given a copy keeps it. */
+    public Placement stoppedAt(Collection<Integer> members) {
+        return new Placement(
+                Stream.concat(replicas.stream(), joining().stream()).toList(), List.copyOf(members));
     }
 
     public boolean settled() {

@@ -67,7 +67,10 @@ final class FakeCluster {
                 int leader = leaders.compute(group, (_, old) -> old != null && up.contains(old) ? old : up.getFirst());
                 List<Integer> others =
                         up.stream().filter(node -> node != leader).toList();
-                reports.put(group, new GroupReport(group, leader, 1, members, others, 0, 0, 0, 0));
+                reports.put(
+                        group,
+                        new GroupReport(group, leader, 1, members, others, 0, 0, 0, 0)
+                                .withMoved(placement.isDoneWith(members)));
             }
         });
         return new Health(upForMs, silentForMs, reports);

@@ -14,6 +14,7 @@ import harborwatch.control.topology.Placement;
 import harborwatch.control.topology.Standing;
 import harborwatch.control.topology.Topology;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -129,6 +130,25 @@ final class PlacementTest {
 
         assertThat(cluster.topology.groupsOn(4)).isEmpty();
         assertThat(cluster.topology.groupsOn(1)).hasSize(7);
+    }
+
+    @Test
+    void aMoveThatIsStuckHalfWayKeepsEveryCopyUntilItsLeaderHasStopped() {
+        var cluster = new FakeCluster(5, 1);
+        Topology moving = cluster.topology.with(0, new Placement(List.of(1, 2, 3), List.of(1, 4, 5)));
+        cluster.down.add(5);
+        Health health = cluster.health();
+        var halfWay = new GroupReport(0, 1, 1, List.of(1, 2, 3, 4), List.of(), 0, 0, 0, 0);
+        var policy = new Placer.Policy(2, 3, FakeCluster.REBUILD_AFTER_MS);
+
+        var unconfirmed = new Health(health.upForMs(), health.downForMs(), Map.of(0, halfWay));
+        Topology stopping = Placer.next(Placer.next(moving, unconfirmed, policy), unconfirmed, policy);
+        assertThat(stopping.placement(0)).isEqualTo(new Placement(List.of(1, 2, 3, 4, 5), halfWay.members()));
+
+        var confirmed = new Health(health.upForMs(), health.downForMs(), Map.of(0, halfWay.withMoved(true)));
+        Placement next = Placer.next(stopping, confirmed, policy).placement(0);
+        assertThat(next.replicas()).isEqualTo(halfWay.members());
+        assertThat(next.target()).hasSize(3).doesNotContain(5);
     }
 
     @Test

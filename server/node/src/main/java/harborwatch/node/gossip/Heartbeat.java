@@ -42,7 +42,7 @@ public record Heartbeat(
                 condition.standingBy(),
                 followers.slow(),
                 condition.reports().stream()
-                        .map(report -> List.of(report.group(), report.epoch(), report.members()))
+                        .map(report -> List.of(report.group(), report.epoch(), report.members(), report.moved()))
                         .toList());
     }
 

@@ -1,7 +1,7 @@
 package harborwatch.node.hosting;
 
+import harborwatch.control.LocalReplicas;
 import harborwatch.control.plan.GroupReport;
-import harborwatch.control.topology.Placement;
 import harborwatch.control.topology.Topology;
 import harborwatch.node.gossip.Heartbeat.Condition;
 import harborwatch.storage.LogServer;
@@ -12,19 +12,12 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Makes the replicas on this node, and the members of the logs that it leads, match the topology. */
+/** Runs this node's {@link LocalReplicas} on its log server, and says how they are. */
 public final class Hosting {
-    private static final Logger log = LoggerFactory.getLogger(Hosting.class);
-
     /** Puts machines on the log server, and takes them off whatever else they were attached to. */
     public interface Machines {
         Replica<?> start(int group, List<Integer> members) throws IOException;
@@ -32,109 +25,80 @@ public final class Hosting {
         void detach(int group);
     }
 
+    private record Hosted(Replica<?> replica) implements LocalReplicas.Replica {
+        @Override
+        public Optional<LocalReplicas.Lead> lead() {
+            return leadOf(replica.status());
+        }
+
+        @Override
+        public CompletableFuture<Void> setMembers(List<Integer> nodes) {
+            return replica.setMembers(nodes);
+        }
+
+        @Override
+        public CompletableFuture<Void> transferLeader(int node) {
+            return replica.transferLeader(node);
+        }
+    }
+
     private final int self;
-    private final LogServer logs;
-    private final Machines machines;
     private final HostedShards shards;
-    private final Map<Integer, Replica<?>> replicas = new ConcurrentSkipListMap<>();
-    private final Set<Integer> changingMembers = ConcurrentHashMap.newKeySet();
-    private final Map<Integer, String> failures = new ConcurrentSkipListMap<>();
-    private final Set<Integer> leftovers;
+    private final LocalReplicas<Hosted> replicas;
 
     public Hosting(int self, LogServer logs, Machines machines, HostedShards shards) throws IOException {
         this.self = self;
-        this.logs = logs;
-        this.machines = machines;
         this.shards = shards;
-        leftovers = new TreeSet<>(logs.groupsOnDisk());
+        var host = new LocalReplicas.Host<Hosted>() {
+            @Override
+            public Hosted start(int group, List<Integer> members) throws IOException {
+                return new Hosted(machines.start(group, members));
+            }
+
+            @Override
+            public void drop(int group) throws IOException {
+                machines.detach(group);
+                logs.drop(group);
+            }
+        };
+        replicas = new LocalReplicas<>(self, host, logs.groupsOnDisk());
     }
 
     /** Starts the replicas that belong here. Blocks on the disk, so it has a thread of its own. */
     public void startMissing(Topology topology) {
-        topology.groupsOn(self).stream()
-                .filter(group -> !replicas.containsKey(group))
-                .forEach(group -> start(group, topology.placement(group)));
+        replicas.startMissing(topology);
     }
 
-    /** Deletes the replicas that do not, and moves logs on. Only for a topology that no live peer knows to be old. */
+    /** See {@link LocalReplicas#follow}. */
     public void follow(Topology topology) {
-        leftovers.addAll(replicas.keySet());
-        topology.groups().forEach((group, placement) -> {
-            Replica<?> replica = replicas.get(group);
-            if (!placement.includes(self)) {
-                failures.remove(group);
-                if (leftovers.contains(group)) {
-                    drop(group);
-                }
-            } else if (replica != null) {
-                steer(group, replica, placement);
-            }
-        });
+        replicas.follow(topology);
     }
 
     public Condition condition(boolean standingBy) {
         var waiting = new ArrayList<String>();
         var reports = new ArrayList<GroupReport>();
-        failures.forEach((group, reason) -> waiting.add(nameOf(group) + ": " + reason));
-        replicas.forEach((group, replica) -> {
-            ReplicaStatus status = replica.status();
+        replicas.failures().forEach((group, reason) -> waiting.add(nameOf(group) + ": " + reason));
+        replicas.running().forEach((group, hosted) -> {
+            ReplicaStatus status = hosted.replica.status();
             if (!status.gate().isEmpty()) {
                 waiting.add(nameOf(group) + ": " + status.gate());
             }
-            if (status.leads()) {
-                reports.add(report(group, status, shards.lastReport(group)));
-            }
+            leadOf(status)
+                    .ifPresent(lead -> reports.add(report(group, status, shards.lastReport(group))
+                            .withMoved(replicas.hasFinishedMove(group, lead))));
         });
         String more = waiting.size() > 1 ? " (and " + (waiting.size() - 1) + " more)" : "";
         return new Condition(standingBy, waiting.isEmpty() ? "" : waiting.getFirst() + more, reports);
     }
 
-    private void start(int group, Placement placement) {
-        try {
-            replicas.put(group, machines.start(group, placement.replicas()));
-            failures.remove(group);
-        } catch (IOException e) {
-            if (failures.put(group, "cannot start: " + e.getMessage()) == null) {
-                log.error("replica-failed group={} reason=\"{}\"", group, e.getMessage());
-            }
-        }
-    }
-
-    private void drop(int group) {
-        log.info("dropping-replica group={}", group);
-        replicas.remove(group);
-        machines.detach(group);
-        leftovers.remove(group);
-        try {
-            logs.drop(group);
-        } catch (IOException e) {
-            log.warn("replica-not-deleted group={} reason=\"{}\"", group, e.getMessage());
-        }
-    }
-
-    /** A leader that is to leave hands over first, so that the log never waits for an election. */
-    private void steer(int group, Replica<?> replica, Placement placement) {
-        ReplicaStatus status = replica.status();
-        if (!status.leads() || placement.isDoneWith(status.members()) || !changingMembers.add(group)) {
-            return;
-        }
-        var members = new TreeSet<>(placement.target());
-        boolean leaving = members.add(self);
-        var step = status.caughtUp().stream()
-                .filter(node -> leaving && placement.target().contains(node))
-                .findFirst()
-                .map(replica::transferLeader)
-                .orElseGet(() -> replica.setMembers(List.copyOf(members)));
-        var _ = step.whenComplete((_, failure) -> {
-            changingMembers.remove(group);
-            if (failure == null) {
-                log.info("members-changing group={} from={} to={}", group, status.members(), placement.target());
-            }
-        });
+    private static Optional<LocalReplicas.Lead> leadOf(ReplicaStatus status) {
+        return status.leads()
+                ? Optional.of(new LocalReplicas.Lead(status.term(), status.members(), status.caughtUp()))
+                : Optional.empty();
     }
 
     private GroupReport report(int group, ReplicaStatus status, @Nullable ShardReport report) {
-        List<Integer> members = changingMembers.contains(group) ? List.of() : status.members();
+        List<Integer> members = status.members();
         ShardReport.Load load = report == null ? null : report.load();
         if (report == null || load == null) {
             return new GroupReport(group, self, status.term(), members, status.caughtUp(), 0, 0, 0, 0);
@@ -153,7 +117,8 @@ public final class Hosting {
                 (int) cells,
                 Math.round(load.observationsPerSecond()),
                 load.lagMs(),
-                load.strained());
+                load.strained(),
+                false);
     }
 
     private static String nameOf(int group) {
