@@ -12,7 +12,8 @@ class ClusterSimulationTest {
     private static final long FIRST_SEED = Long.getLong("seed", 1);
     private static final long SEEDS = Long.getLong("seeds", 200);
 
-    private record Run(long seed, String brokenPromise, int applied, int handoffs, int cellMoves) {}
+    private record Run(
+            long seed, String brokenPromise, int applied, int handoffs, int cellMoves, int changesOfMembers) {}
 
     @Test
     void keepsEveryPromiseUnderSeededFaults() {
@@ -25,6 +26,7 @@ class ClusterSimulationTest {
         assertThat(runs).allMatch(run -> run.applied() > 500);
         assertThat(runs.stream().mapToLong(Run::handoffs).sum()).isGreaterThan(SEEDS);
         assertThat(runs.stream().mapToLong(Run::cellMoves).sum()).isGreaterThan(SEEDS);
+        assertThat(runs.stream().mapToLong(Run::changesOfMembers).sum()).isGreaterThanOrEqualTo(SEEDS < 20 ? 0 : SEEDS);
     }
 
     @Test
@@ -52,9 +54,10 @@ class ClusterSimulationTest {
     private static Run run(long seed, LongFunction<CommitRecord> simulation) {
         try {
             CommitRecord record = simulation.apply(seed);
-            return new Run(seed, "", record.applied.size(), record.handoffs(), record.cellMoves());
+            return new Run(
+                    seed, "", record.applied.size(), record.handoffs(), record.cellMoves(), record.changesOfMembers);
         } catch (AssertionError | RuntimeException broken) {
-            return new Run(seed, broken + " at " + broken.getStackTrace()[0], 0, 0, 0);
+            return new Run(seed, broken + " at " + broken.getStackTrace()[0], 0, 0, 0, 0);
         }
     }
 }

@@ -28,6 +28,9 @@ import java.util.stream.IntStream;
 
 /** Sees every commit the moment that any replica applies it, and holds it to the promises. */
 final class CommitRecord {
+    /** Over all logs, once the run has ended. */
+    int changesOfMembers;
+
     private static final long STALLED_MS = 2_000;
 
     record ObservationId(String sensor, long seq) {}

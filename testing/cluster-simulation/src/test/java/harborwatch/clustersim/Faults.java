@@ -1,5 +1,7 @@
 package harborwatch.clustersim;
 
+import harborwatch.control.Request;
+import harborwatch.control.topology.Standing;
 import harborwatch.model.CellMap;
 import harborwatch.model.CellSet;
 import harborwatch.model.CellSet.Range;
@@ -41,6 +43,9 @@ final class Faults {
         this.cluster = cluster;
         random = cluster.random.split();
         cluster.scheduler.after(firstFaultMs, this::strike);
+        if (cluster.hasController && cluster.hosts.size() > 3) {
+            cluster.scheduler.every(random.nextInt(1_000, 5_000), this::drainOrTakeBack);
+        }
         cluster.scheduler.every(400, this::moveCell);
     }
 
@@ -160,11 +165,7 @@ final class Faults {
     }
 
     private void loseAppends(Host host) {
-        withProcess(
-                host,
-                process -> process.logs.values().stream()
-                        .filter(SimulatedLog::leads)
-                        .forEach(SimulatedLog::loseNextAppend));
+        withProcess(host, process -> process.replicas.shards.values().forEach(shard -> shard.replica.loseNextAppend()));
     }
 
     private void loseMessages() {
@@ -204,6 +205,15 @@ final class Faults {
         });
     }
 
+    /** Moves replicas, and with five nodes changes their number. A move may be called off at any stage. */
+    private void drainOrTakeBack() {
+        if (active) {
+            var request = new Request.SetStanding(
+                    cluster.anyHost().node, random.nextBoolean() ? Standing.DRAINING : Standing.ACTIVE);
+            cluster.hosts.forEach(host -> host.run(process -> process.replicas.submit(request)));
+        }
+    }
+
     /** Plays a careless controller: it has every shard give what it has of any cell, at any time. */
     private void moveCell() {
         List<Long> leaves = cluster.sensors.leaves;
@@ -215,9 +225,10 @@ final class Faults {
         Range region = Range.of(cell);
         int receiver = random.nextInt(cluster.shards);
         for (Host host : cluster.hosts) {
-            host.run(process -> process.logs
+            host.run(process -> process.replicas
+                    .shards
                     .values()
-                    .forEach(log -> log.call(replica -> replica.moveCells(ownedBy(replica, region), receiver))));
+                    .forEach(shard -> shard.call(replica -> replica.moveCells(ownedBy(replica, region), receiver))));
         }
     }
 

@@ -1,8 +1,12 @@
 package harborwatch.clustersim;
 
+import harborwatch.clustersim.raft.Disk;
+import harborwatch.control.state.ClusterState;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -11,14 +15,20 @@ final class Host {
     final int node;
     long clockErrorMs;
 
+    /** What its disk holds of the controller's state. */
+    ClusterState savedState;
+
     private final SimulatedCluster cluster;
-    private Map<Integer, Disk> disks = new HashMap<>();
-    private Map<Integer, Disk> backup = new HashMap<>();
+    private final Map<Integer, Disk> disks = new TreeMap<>();
+    private final Map<Integer, Disk> backup = new HashMap<>();
+    private ClusterState backedUpState;
     private @Nullable NodeProcess process;
 
     Host(SimulatedCluster cluster, int node) {
         this.cluster = cluster;
         this.node = node;
+        savedState = ClusterState.initial(cluster.topology);
+        backedUpState = savedState;
     }
 
     @Nullable
@@ -36,11 +46,20 @@ final class Host {
 
     void start() {
         if (process == null) {
-            process = new NodeProcess(cluster, node, shard -> disks.computeIfAbsent(shard, _ -> new Disk()));
+            process = new NodeProcess(cluster, this);
+            process.start();
         }
     }
 
+    /** Its peers see its links close. */
     void kill() {
+        if (process != null) {
+            process.replicas.closeLinks();
+        }
+        stop();
+    }
+
+    private void stop() {
         if (process != null) {
             process.kill();
             process = null;
@@ -48,40 +67,51 @@ final class Host {
     }
 
     void reboot() {
-        kill();
-        disks.values().forEach(disk -> disk.marked = false);
+        stop();
+        disks.values().forEach(Disk::reboot);
+    }
+
+    Set<Integer> groupsOnDisk() {
+        return disks.keySet();
+    }
+
+    /** A new one, if it has none of that log. */
+    Disk disk(int group) {
+        return disks.computeIfAbsent(group, _ -> new Disk());
+    }
+
+    void deleteDisk(int group) {
+        disks.remove(group);
+        cluster.invariants(group).watch(node, null);
+    }
+
+    void replaceDisk(int group, Disk contents) {
+        reboot();
+        disks.put(group, disk(group).replacedBy(contents));
+        cluster.invariants(group).watch(node, disks.get(group));
     }
 
     void wipeDisks() {
         reboot();
-        disks = new HashMap<>();
-    }
-
-    Disk disk(int shard) {
-        return Objects.requireNonNull(disks.get(shard));
-    }
-
-    void replaceDisk(int shard, Disk disk) {
-        reboot();
-        disks.put(shard, disk);
+        List.copyOf(disks.keySet()).forEach(group -> replaceDisk(group, new Disk()));
+        savedState = ClusterState.initial(cluster.topology);
     }
 
     void backUpDisks() {
-        backup = copy(disks);
+        backup.clear();
+        disks.forEach((group, disk) -> backup.put(group, disk.copy()));
+        backedUpState = savedState;
     }
 
     void restoreOldDisks() {
-        reboot();
-        disks = copy(backup);
+        wipeDisks();
+        backup.forEach(this::replaceDisk);
+        savedState = backedUpState;
     }
 
     boolean isCaughtUp() {
-        return process != null && process.logs.values().stream().allMatch(SimulatedLog::isCaughtUp);
-    }
-
-    private static Map<Integer, Disk> copy(Map<Integer, Disk> disks) {
-        var copy = new HashMap<Integer, Disk>();
-        disks.forEach((shard, disk) -> copy.put(shard, disk.copy()));
-        return copy;
+        return process != null
+                && disks.values().stream().allMatch(Disk::isSound)
+                && process.replicas.all().stream().allMatch(SimulatedReplica::isOpen);
     }
 }

@@ -1,6 +1,5 @@
 package harborwatch.clustersim;
 
-import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.StateCopy;
 import harborwatch.history.History;
 import harborwatch.model.CellMap;
@@ -13,6 +12,7 @@ import harborwatch.picture.port.PictureContext;
 import harborwatch.stream.cluster.Directory;
 import harborwatch.stream.gateway.Router;
 import harborwatch.stream.log.LogReader;
+import harborwatch.stream.log.ReplicatedLog;
 import harborwatch.stream.message.Message;
 import harborwatch.stream.message.MessageCodec;
 import harborwatch.stream.shard.CommitListener;
@@ -27,16 +27,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 
-/** One run of a node: the real router, replicas and picture, on simulated logs. It can be paused and killed. */
+/** One run of a node: the real router, replicas, logs and picture, on simulated disks and wires. It can be paused and killed. */
 final class NodeProcess implements Directory, LocalShards {
     private static final long TICK_MS = 40;
 
@@ -50,9 +47,11 @@ final class NodeProcess implements Directory, LocalShards {
     final Map<Integer, Long> applied = new HashMap<>();
 
     final Contact contact;
-    final Map<Integer, SimulatedLog> logs = new TreeMap<>();
+    final Gossip gossip;
+    final StateCopy copy;
+    final NodeReplicas replicas;
 
-    private final Gossip gossip;
+    private final ShardContext context;
     private final Map<Integer, Leader> leaders = new HashMap<>();
     private final List<Runnable> heldByPause = new ArrayList<>();
     private CellMap cellHint;
@@ -60,18 +59,18 @@ final class NodeProcess implements Directory, LocalShards {
     private boolean dead;
     private boolean routerIsDue;
 
-    NodeProcess(SimulatedCluster cluster, int node, IntFunction<Disk> disks) {
+    NodeProcess(SimulatedCluster cluster, Host host) {
         this.cluster = cluster;
-        this.node = node;
+        node = host.node;
         cellHint = cluster.foundingCells;
         router = new Router(node, this, this::send, cluster.scheduler::nanoTime, cluster.random.nextLong());
         long skewMs = cluster.random.nextInt(-300, 300);
-        var copy = new StateCopy(ClusterState.initial(cluster.topology), peers, Runnable::run);
+        copy = new StateCopy(host.savedState, peers, Runnable::run);
         Set<Integer> others = cluster.neighboursOf(node);
         gossip = new Gossip(
                 peers, () -> others, copy, () -> nowMs() + skewMs + cluster.host(node).clockErrorMs, this::nowMs);
         contact = new Contact(gossip, copy, true, this::nowMs, ms -> task -> after(ms, task));
-        var context = new ShardContext(cluster.scheduler::nanoTime, gossip.clock(), this::send, this, Tracker::new);
+        context = new ShardContext(cluster.scheduler::nanoTime, gossip.clock(), this::send, this, Tracker::new);
         Executor queue = task -> after(0, task);
         picture = new Picture(
                 new PictureContext(
@@ -85,34 +84,29 @@ final class NodeProcess implements Directory, LocalShards {
                 queue,
                 queue);
         history = TrackReader.history(peers, this, router::barrier);
-        CommitListener listener = commit -> {
-            applied.put(commit.shard(), commit.position().sequence());
-            cluster.record.onCommit(commit);
-            picture.onCommit(commit);
-        };
-        for (int shard = 0; shard < shardCount(); shard++) {
-            if (replicas(shard).contains(node)) {
-                var config = new ShardConfig(shard, cluster.foundingCells, TICK_MS);
-                logs.put(
-                        shard,
-                        new SimulatedLog(
-                                this,
-                                shard,
-                                disks.apply(shard),
-                                (log, itsHistory) -> new ShardReplica(config, log, context, commit -> {
-                                    listener.onCommit(commit);
-                                    itsHistory.onCommit(commit);
-                                })));
-            }
-        }
-        logs.values().forEach(SimulatedLog::start);
+        replicas = new NodeReplicas(this, host);
+    }
+
+    void start() {
+        replicas.start();
         every(cluster.random.nextInt(300, 2_000), () -> cellHint = cluster.record.cells());
         every(Gossip.BEAT_EVERY_MS, () -> {
+            gossip.describe(replicas.condition());
             gossip.beat();
             contact.review();
+            replicas.reviewContact();
         });
         router.onPollWanted(this::pollRouterSoon);
         every(Picture.POLL_INTERVAL_MS * 2, picture::poll);
+    }
+
+    ShardReplica newShard(int shard, ReplicatedLog log, CommitListener itsHistory) {
+        return new ShardReplica(new ShardConfig(shard, cluster.foundingCells, TICK_MS), log, context, commit -> {
+            applied.put(commit.shard(), commit.position().sequence());
+            cluster.record.onCommit(commit);
+            picture.onCommit(commit);
+            itsHistory.onCommit(commit);
+        });
     }
 
     long nowMs() {
@@ -194,6 +188,7 @@ final class NodeProcess implements Directory, LocalShards {
     }
 
     void kill() {
+        replicas.stop();
         dead = true;
         paused = false;
     }
@@ -210,7 +205,7 @@ final class NodeProcess implements Directory, LocalShards {
 
     @Override
     public List<Integer> replicas(int shard) {
-        return cluster.replicasOf(shard);
+        return gossip.directory().replicas(shard);
     }
 
     @Override
@@ -220,20 +215,20 @@ final class NodeProcess implements Directory, LocalShards {
 
     @Override
     public CompletableFuture<ShardSnapshot> snapshot(int shard) {
-        return ask(shard, log -> log.machine.snapshot());
+        return ask(shard, hosted -> hosted.machine.snapshot());
     }
 
     @Override
     public CompletableFuture<List<LogReader.Entry>> read(int shard, long fromIndex, int maxBytes) {
-        return ask(shard, log -> log.committedFrom(fromIndex));
+        return ask(shard, hosted -> hosted.committedFrom(fromIndex));
     }
 
-    private <T> CompletableFuture<T> ask(int shard, Function<SimulatedLog, T> question) {
-        SimulatedLog log = logs.get(shard);
-        if (log == null) {
+    private <T> CompletableFuture<T> ask(int shard, Function<SimulatedShard, T> question) {
+        SimulatedShard hosted = replicas.shards.get(shard);
+        if (hosted == null) {
             return CompletableFuture.failedFuture(new IOException("shard " + shard + " is not here"));
         }
-        return CompletableFuture.supplyAsync(() -> question.apply(log), task -> after(1, task));
+        return CompletableFuture.supplyAsync(() -> question.apply(hosted), task -> after(1, task));
     }
 
     private void deliver(Message message) {
@@ -245,8 +240,14 @@ final class NodeProcess implements Directory, LocalShards {
         }
         switch (message) {
             case Message.ToRouter reply -> router.receive(reply);
-            case Message.ToShard mail ->
-                Objects.requireNonNull(logs.get(mail.shard())).call(replica -> replica.receive(mail));
+            case Message.ToShard mail -> {
+                SimulatedShard hosted = replicas.shards.get(mail.shard());
+                if (hosted != null) {
+                    hosted.call(shard -> shard.receive(mail));
+                } else if (mail instanceof Message.Submit submit) {
+                    send(submit.replyNode(), submit.declined());
+                }
+            }
         }
     }
 }

@@ -2,13 +2,8 @@ package harborwatch.clustersim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Method;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import javax.tools.ToolProvider;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
@@ -111,7 +106,12 @@ class PlantedBugTest {
                     "pending.add(record); record.replies.forEach(r -> context.network().send("
                             + "r.slice().batch().submit.replyNode(), r.slice().batch().answer(record.sequence, clusterTime, harborwatch.model.Thinning.NONE)));",
                     "DURABLE"),
-            new Bug("no vote gate", "stream/log/VoteGate.java", "unsure <= voters.size() / 2", "true", "DURABLE"),
+            new Bug(
+                    "no vote gate",
+                    "raft/VoteGate.java",
+                    "mark == null ? null : mark.progress()",
+                    "Progress.NONE",
+                    "LEADER_COMPLETENESS"),
             new Bug(
                     "a cell moves without its newest ids",
                     "stream/shard/CellMove.java",
@@ -128,61 +128,13 @@ class PlantedBugTest {
     @ParameterizedTest
     @FieldSource("BUGS")
     void isCaught(Bug bug, @TempDir Path folder) throws Exception {
-        Method run =
-                plant(bug, folder).loadClass(SimulatedCluster.class.getName()).getDeclaredMethod(bug.run(), long.class);
-        run.setAccessible(true);
+        var mutant = new Mutant(bug.file(), bug.right(), bug.wrong(), folder, SimulatedCluster.class, bug.run());
 
-        String finding = "nothing in " + SEEDS + " seeds";
+        String finding = "";
         String expected = "(" + bug.brokenPromises() + "): .*";
         for (long seed = 1; seed <= SEEDS && !finding.matches(expected); seed++) {
-            try {
-                run.invoke(null, seed);
-            } catch (InvocationTargetException caught) {
-                finding = String.valueOf(caught.getTargetException().getMessage());
-            }
+            finding = mutant.failure(seed);
         }
-        assertThat(finding).matches(expected);
-    }
-
-    private static ClassLoader plant(Bug bug, Path folder) throws IOException {
-        Path original = Path.of(
-                "../../server", Path.of(bug.file()).getName(0).toString(), "src/main/java/harborwatch", bug.file());
-        String source = Files.readString(original);
-        assertThat(source).containsOnlyOnce(bug.right());
-        Path changed =
-                Files.writeString(folder.resolve(original.getFileName()), source.replace(bug.right(), bug.wrong()));
-        int status = ToolProvider.getSystemJavaCompiler()
-                .run(null, null, null, "-proc:none", "-d", folder.toString(), changed.toString());
-        assertThat(status).isZero();
-        return new OverridingLoader(folder);
-    }
-
-    /** Loads the project's classes afresh, from a folder first. */
-    private static final class OverridingLoader extends ClassLoader {
-        private final Path folder;
-
-        OverridingLoader(Path folder) {
-            super(PlantedBugTest.class.getClassLoader());
-            this.folder = folder;
-        }
-
-        @Override
-        protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
-            if (!name.startsWith("harborwatch.")) {
-                return super.loadClass(name, resolve);
-            }
-            Class<?> loaded = findLoadedClass(name);
-            if (loaded != null) {
-                return loaded;
-            }
-            String file = name.replace('.', '/') + ".class";
-            Path changed = folder.resolve(file);
-            try (var in = Files.exists(changed) ? Files.newInputStream(changed) : getResourceAsStream(file)) {
-                byte[] bytes = in.readAllBytes();
-                return defineClass(name, bytes, 0, bytes.length);
-            } catch (IOException unreadable) {
-                throw new ClassNotFoundException(name, unreadable);
-            }
-        }
+        assertThat(finding).as("in %d seeds", SEEDS).matches(expected);
     }
 }

@@ -2,6 +2,7 @@ package harborwatch.clustersim;
 
 import static harborwatch.clustersim.Promise.require;
 
+import harborwatch.clustersim.raft.Disk;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -31,7 +32,7 @@ final class RewoundShard {
                 ? new Disk()
                 : holders.stream()
                         .map(host -> host.disk(shard).copy())
-                        .max(Comparator.comparingInt(disk -> disk.log.size()))
+                        .max(Comparator.comparingLong(disk -> disk.end().index()))
                         .orElseThrow();
         cluster.scheduler.runFor(cluster.random.nextInt(3_000, 10_000));
         // A transfer that the shard has taken but not yet confirmed would come again, which is a documented limit.
@@ -43,9 +44,10 @@ final class RewoundShard {
             cluster.scheduler.runFor(10);
         }
 
-        holders.forEach(host -> host.replaceDisk(shard, old.copy()));
+        cluster.invariants(shard).excuse();
+        holders.forEach(host -> host.replaceDisk(shard, old));
         cluster.scheduler.runFor(OUTAGE_MS);
-        cluster.record.rewind(shard, old.log.size());
+        cluster.record.rewind(shard, old.end().index() + 1);
         cluster.sensors.startAgain();
         stream.expectToLoseItsPlace();
         cluster.hosts.forEach(host -> host.run(process -> process.forgetLeader(shard)));
@@ -68,7 +70,8 @@ final class RewoundShard {
                 Promise.RECOVERS,
                 "the stream stands still");
         for (Host host : cluster.hosts) {
-            for (SimulatedLog log : Objects.requireNonNull(host.process()).logs.values()) {
+            for (SimulatedShard log :
+                    Objects.requireNonNull(host.process()).replicas.shards.values()) {
                 require(
                         log.machine.snapshot().inTransit().size() < 5,
                         Promise.RECOVERS,
@@ -82,7 +85,7 @@ final class RewoundShard {
     /** Coasting tracks cross edges even while no sensor sends. */
     private static boolean hasUnconfirmedTransfers(SimulatedCluster cluster) {
         return cluster.hosts.stream()
-                .flatMap(host -> Objects.requireNonNull(host.process()).logs.values().stream())
+                .flatMap(host -> Objects.requireNonNull(host.process()).replicas.shards.values().stream())
                 .anyMatch(log -> log.machine.report().outboxTransfers() > 0);
     }
 }

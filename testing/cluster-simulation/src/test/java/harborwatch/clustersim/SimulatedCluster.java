@@ -4,6 +4,7 @@ import static harborwatch.clustersim.Promise.require;
 
 import harborwatch.checker.score.PictureScorer;
 import harborwatch.checker.score.Score;
+import harborwatch.clustersim.raft.Invariants;
 import harborwatch.control.topology.Member;
 import harborwatch.control.topology.Placement;
 import harborwatch.control.topology.Topology;
@@ -13,9 +14,11 @@ import harborwatch.simulator.scenario.Scenario;
 import harborwatch.simulator.scenario.Scenarios;
 import harborwatch.stream.message.Message;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -35,6 +38,7 @@ final class SimulatedCluster {
     final SplittableRandom random;
     final Wires wires;
     final int shards;
+    final boolean hasController;
     final CellMap foundingCells;
     final List<Host> hosts;
     final Topology topology;
@@ -45,19 +49,28 @@ final class SimulatedCluster {
     /** Hears each transfer as it reaches its receiver's node. */
     Consumer<Message.Delivery> onDelivery = _ -> {};
 
+    private final int nodes;
     private final int replicas;
+    private final Map<Integer, Invariants> invariants = new TreeMap<>();
 
+    /** Its replicas stay where they are. */
     SimulatedCluster(long seed, int nodes, int shards, int objects) {
+        this(seed, nodes, shards, objects, false);
+    }
+
+    private SimulatedCluster(long seed, int nodes, int shards, int objects, boolean hasController) {
+        this.hasController = hasController;
+        this.nodes = nodes;
         this.shards = shards;
         random = new SplittableRandom(seed);
         wires = new Wires(scheduler, random.split());
         replicas = nodes < 5 ? 3 : 5;
         // The last shard starts with no cells, as a new node's does.
         foundingCells = new CellMap(12, shards - 1);
+        topology = describe();
         hosts = IntStream.rangeClosed(1, nodes)
                 .mapToObj(node -> new Host(this, node))
                 .toList();
-        topology = describe();
         Scenario scenario = Scenarios.named(SCENARIOS.get(random.nextInt(SCENARIOS.size())), objects)
                 .withSeed(seed);
         scorer = new PictureScorer(scenario, scheduler.nowMs());
@@ -68,7 +81,7 @@ final class SimulatedCluster {
     /** Mostly three nodes; sometimes four, where not every node has every shard, or five. */
     static CommitRecord runSmall(long seed) {
         int nodes = List.of(3, 3, 3, 4, 5).get(Math.floorMod(seed, 5));
-        return new SimulatedCluster(seed, nodes, 4, 30).run();
+        return new SimulatedCluster(seed, nodes, 4, 30, true).run();
     }
 
     /** Shards with many tracks take some seconds over storing a minute of history, and those with few do not. */
@@ -90,17 +103,17 @@ final class SimulatedCluster {
         var _ = new TrackReader(this, random.nextLong());
         scheduler.runFor(FAULTS_MS);
         faults.endAll();
-        scheduler.runFor(RECOVERY_MS / 2);
+        scheduler.runFor(RECOVERY_MS / 4);
+        // False alarms make the logs slower to give up on a leader for a minute, which would be costly to run through.
+        hosts.forEach(host -> host.run(process -> process.replicas.skip(61_000)));
+        scheduler.runFor(RECOVERY_MS / 4);
         blockOneKindOfLink();
         sensors.stop();
         officer.settleDown();
         TrackRows beforeTheQuiet = record.tracks.rows().copy();
         scheduler.runFor(QUIET_MS);
 
-        List<SimulatedLog> logs = hosts.stream()
-                .flatMap(host -> Objects.requireNonNull(host.process()).logs.values().stream())
-                .toList();
-        require(logs.stream().allMatch(SimulatedLog::isCaughtUp), Promise.RECOVERS, "a replica is behind in %s", logs);
+        checkReplicas();
         sensors.checkAccounts();
         officer.checkScreen(beforeTheQuiet);
         require(wholeStream.applied.equals(record.applied), Promise.EXACTLY_ONCE, "the stream lacks observations");
@@ -113,6 +126,39 @@ final class SimulatedCluster {
         }
         checkOwners();
         return record;
+    }
+
+    /** Each log is on just the nodes that the controller chose, and they all take part. */
+    private void checkReplicas() {
+        Topology placed = Objects.requireNonNull(host(1).process()).copy.get().topology();
+        for (Host host : hosts) {
+            var running = Objects.requireNonNull(host.process()).replicas.all();
+            require(host.isCaughtUp(), Promise.RECOVERS, "a replica is behind in %s", running);
+            require(
+                    host.groupsOnDisk().equals(Set.copyOf(placed.groupsOn(host.node))),
+                    Promise.RECOVERS,
+                    "node %d holds %s of %s",
+                    host.node,
+                    host.groupsOnDisk(),
+                    placed.groups());
+        }
+        placed.groups().forEach((group, placement) -> {
+            List<List<Integer>> voters = invariants(group).possibleVoters();
+            require(
+                    placement.settled() && voters.stream().allMatch(placement::isDoneWith),
+                    Promise.RECOVERS,
+                    "log %d has %s for %s",
+                    group,
+                    voters,
+                    placement);
+        });
+        record.changesOfMembers = invariants.values().stream()
+                .mapToInt(Invariants::changesOfMembers)
+                .sum();
+    }
+
+    Invariants invariants(int group) {
+        return invariants.computeIfAbsent(group, _ -> new Invariants());
     }
 
     void checkOwners() {
@@ -136,14 +182,16 @@ final class SimulatedCluster {
     }
 
     private Topology describe() {
-        Topology described = Topology.empty(foundingCells).with(Topology.CONTROLLER, Placement.on(replicasOf(0)));
-        for (Host host : hosts) {
-            described = described.with(new Member(host.node, "", "", "", ""));
+        Topology described = Topology.empty(foundingCells)
+                .with(Topology.CONTROLLER, Placement.on(hasController ? replicasOf(0) : List.of()));
+        for (int node = 1; node <= nodes; node++) {
+            described = described.with(new Member(node, "", "", "", ""));
         }
         for (int shard = 0; shard < shards; shard++) {
             described = described.with(shard, Placement.on(replicasOf(shard)));
         }
-        return described;
+        // Cells are moved by Faults instead, which is less careful.
+        return described.withBalancing(false);
     }
 
     /** The other nodes that share a shard with this one. */
@@ -164,7 +212,7 @@ final class SimulatedCluster {
 
     List<Integer> replicasOf(int shard) {
         return IntStream.range(shard, shard + replicas)
-                .mapToObj(place -> place % hosts.size() + 1)
+                .mapToObj(place -> place % nodes + 1)
                 .toList();
     }
 }

@@ -155,6 +155,10 @@ public final class Driver implements Effects {
         return applied.index();
     }
 
+    public boolean isWriting() {
+        return writing != null;
+    }
+
     public boolean isOpen() {
         return open;
     }
