@@ -6,12 +6,12 @@ import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.tracking.association.Births;
 import harborwatch.tracking.edges.Edges;
+import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.identity.Identities;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.sensor.ScanQueue;
 import harborwatch.tracking.state.AwakeClock;
 import harborwatch.tracking.state.Changes;
-import harborwatch.tracking.state.Course;
 import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +31,7 @@ public final class Corrections {
     /** Another shard answers each ghost of a suppressed track with one of the survivor. */
     private static final long SURVIVOR_UNHEARD_MS = 6_000;
 
-    private static final double PARTED_M = 500;
+    private static final double PARTED_M = 400;
 
     private final Tracks tracks;
     private final ScanQueue queue;
@@ -39,6 +39,7 @@ public final class Corrections {
     private final Edges edges;
     private final Births births;
     private final AwakeClock clock;
+    private final Pair pair;
 
     public Corrections(Tracks tracks, ScanQueue queue, Changes changes, Edges edges, Births births, AwakeClock clock) {
         this.tracks = tracks;
@@ -47,6 +48,7 @@ public final class Corrections {
         this.edges = edges;
         this.births = births;
         this.clock = clock;
+        pair = new Pair(tracks);
     }
 
     /** Call it at each review of one of our tracks. */
@@ -87,15 +89,22 @@ public final class Corrections {
             }
             return;
         }
-        double gapM = Course.of(survivor).distanceTo(track);
-        removal.gapM = Math.min(removal.gapM, gapM);
-        if (gapM > removal.gapM + PARTED_M) {
+        Measurement gap = pair.of(survivor, track).gap;
+        if (Double.isNaN(removal.eastM)) {
+            removal.eastM = gap.east;
+            removal.northM = gap.north;
+        }
+        if (Math.hypot(gap.east - removal.eastM, gap.north - removal.northM) > PARTED_M) {
             restore(track, survivor);
         }
     }
 
-    private static boolean isSilent(Track track) {
-        return (track.flags & TrackRows.FLAG_COASTING) != 0 || !track.isLive();
+    private boolean isSilent(Track track) {
+        return ((track.flags & TrackRows.FLAG_COASTING) != 0 || !track.isLive()) && !isVouchedFor(track);
+    }
+
+    private boolean isVouchedFor(Track track) {
+        return clock.awakeMs() < track.vouchedUntilAwakeMs && track.isOnScreen();
     }
 
     /** One that cannot be carried out is listed all the same, as every saved observation is. */
@@ -157,7 +166,7 @@ public final class Corrections {
 
     /** If the survivor has fallen silent, it carries on as the other. Otherwise it stays as it is. */
     private void merge(Track merged, Track survivor) {
-        boolean carriesOn = survivor.isOverdue(clock.awakeMs()) && merged.timeMs > survivor.timeMs;
+        boolean carriesOn = survivor.isOverdue(clock.awakeMs()) && !isVouchedFor(survivor) && merged.timeMs > survivor.timeMs;
         if (survivor.label == null && !survivor.hasIdentity()) {
             survivor.label =
                     merged.label == null && !carriesOn && merged.hasIdentity() ? labelOf(merged) : merged.label;

@@ -45,9 +45,10 @@ public final class Detections {
      * Of two tracks' recent scans, how many saw either and how many saw both.
      *
      * @param alone those that saw just one, of the sensors that have seen each
+     * @param resolved the most scans of any one sensor that saw both
      * @param telling false if each track has one sensor of its own, which may not cover the other
      */
-    record Overlap(int either, int both, int alone, boolean telling) {}
+    record Overlap(int either, int both, int alone, int resolved, boolean telling) {}
 
     public void clear(Track track) {
         int start = track.slot * STRIDE;
@@ -240,6 +241,7 @@ public final class Detections {
         double hits = 0;
         double both = 0;
         double alone = 0;
+        double resolved = 0;
         int seers = 0;
         int shared = 0;
         for (int side = 0; side < 2; side++) {
@@ -260,12 +262,13 @@ public final class Detections {
                     shared++;
                     int others = alignedTo(at, other, periodMs) & ((1 << scans) - 1);
                     both += weight * Integer.bitCount(seen & others);
+                    resolved = Math.max(resolved, weight * Integer.bitCount(seen & others));
                     alone += weight * Integer.bitCount(seen ^ others);
                 }
             }
         }
         return new Overlap(
-                (int) Math.rint(hits - both), (int) Math.rint(both), (int) Math.rint(alone), shared > 0 || seers > 2);
+                (int) Math.rint(hits - both), (int) Math.rint(both), (int) Math.rint(alone), (int) resolved, shared > 0 || seers > 2);
     }
 
     public void write(Track track, ByteWriter out) {

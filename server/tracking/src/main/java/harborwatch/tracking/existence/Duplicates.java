@@ -153,6 +153,12 @@ final class Duplicates {
             } else if (shares || verdict == Verdict.SELDOM_SEEN_TOGETHER) {
                 tracks.alarms.alert(other);
             }
+            if (verdict == Verdict.UNRESOLVED) {
+                inQuestion = true;
+                (junior ? track : other).doubtedAwakeMs = clock.awakeMs();
+                tracks.alarms.wake(other);
+                continue;
+            }
             boolean isTested = verdict == Verdict.APART || (verdict == Verdict.SEEN_TOGETHER && track.isProvenDistinct);
             untested |= junior
                     && !isTested

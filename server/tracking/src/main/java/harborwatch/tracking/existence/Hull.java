@@ -3,7 +3,6 @@ package harborwatch.tracking.existence;
 import harborwatch.model.Kind;
 import harborwatch.model.Outline;
 import harborwatch.tracking.geometry.Measurement;
-import harborwatch.tracking.identity.Identities;
 import harborwatch.tracking.state.Track;
 
 /** Where, around a ship's track, other echoes of that ship can lie. */
@@ -14,7 +13,7 @@ public final class Hull {
     /** A hull of unknown size cannot lie where plots have more rivals than this; see {@code Contest}. */
     static final double MOST_CROWDING = 0.6;
 
-    private static final double HALF_WIDEST_M = 30;
+    private static final double KEEL_M = 10;
     /** A shorter hull lies within the errors of its plots. */
     private static final int SHORTEST_M = 40;
 
@@ -69,13 +68,13 @@ public final class Hull {
         double abeamErrorM = Math.sqrt(gap.ee * cosine * cosine - 2 * gap.en * sine * cosine + gap.nn * sine * sine);
         boolean hasHeading = ship.headingDeg() >= 0;
         double turn = hasHeading ? HEADING_SLACK : COURSE_SLACK + ship.errMps / ship.speedMps();
-        double halfBeamM = isStatedLong(ship) ? Outline.beamM(ship.outline) / 2.0 : HALF_WIDEST_M / 2;
-        // Plots can have drawn the track from the antenna to any part of the hull, unless a fix came last.
-        boolean isAtAntenna = hasHeading && Outline.placesAntenna(ship.outline) && Identities.hadAFixLast(ship);
-        return abeamM < halfBeamM + slack * (ERRORS * abeamErrorM + turn * Math.abs(aheadM))
-                && (!isAtAntenna
-                        || (aheadM < Outline.toBowM(ship.outline) + errorM
-                                && -aheadM < Outline.toSternM(ship.outline) + errorM));
+        // The track lies somewhere from the antenna to the middle, and echoes come from near the keel.
+        double keelM = isStatedLong(ship) ? Outline.beamM(ship.outline) / 4.0 : KEEL_M;
+        double halfM = Outline.lengthM(ship.outline) / 2.0;
+        return abeamM < keelM + slack * (ERRORS * abeamErrorM + turn * Math.abs(aheadM))
+                && (!Outline.placesAntenna(ship.outline)
+                        || (aheadM < Math.max(Outline.toBowM(ship.outline), halfM) + errorM
+                                && -aheadM < Math.max(Outline.toSternM(ship.outline), halfM) + errorM));
     }
 
     /** True if two echoes lie more along the keel than across it, as two of one hull do and two hulls abreast do not. */

@@ -17,6 +17,11 @@ final class Pair {
     static final double MARGIN_S = 0.6;
     static final int YOUNG_HITS = 12;
 
+    private static final double RIGID_MPS = 0.7;
+    private static final double RIGID_SQUARED = 3;
+    /** The ends of a ship that turns differ in velocity by about this much for each metre between them. */
+    private static final double TURN_RATE = 0.005;
+
     private static final double CLOSE_SQUARED = 9;
     /** Closer than this, sensors seldom tell two objects apart, and a spare track can live on its neighbours' plots. */
     private static final double TOUCHING_M = 26;
@@ -60,6 +65,12 @@ final class Pair {
     /** That, over what their errors account for. */
     double partingMisfit() {
         return partingSquared() / (square(MARGIN_MPS) + (first.uu + first.vv + second.uu + second.vv) / 2);
+    }
+
+    /** True if they keep station as closely as two points of one hull do. */
+    boolean moveAsOne() {
+        double variance = (first.uu + first.vv + second.uu + second.vv) / 2;
+        return partingSquared() < square(RIGID_MPS + TURN_RATE * gap.length()) + RIGID_SQUARED * variance;
     }
 
     /** True if their places and velocities agree within their errors. */

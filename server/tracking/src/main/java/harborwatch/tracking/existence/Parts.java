@@ -28,9 +28,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Parts {
     private static final double PARTING_MISFIT = 7;
-    /** The ends of a ship that turns differ in velocity by about this much for each metre between them. */
-    private static final double TURN_RATE = 0.02;
-
     /** A part is let go only on plainer evidence than it was taken on. */
     private static final double SLACK = 1.3;
 
@@ -201,14 +198,13 @@ final class Parts {
                         && Hull.covers(whole, pair.of(peer, track).gap, slack))) {
             return Match.NONE;
         }
-        if (pair.partingMisfit() > slack * PARTING_MISFIT
-                && pair.partingSquared() > square(TURN_RATE * pair.gap.length())) {
+        if (pair.partingMisfit() > slack * PARTING_MISFIT) {
             return Match.NONE;
         }
         Detections.Overlap overlap = tracks.detections.overlap(track, peer, sensors, WINDOW_MS, WINDOW_SCANS);
         boolean isAlong = Hull.liesAlong(whole, pair.gap);
         if (overlap.both() > slack * TOGETHER_SHARE * overlap.either()) {
-            if (peer == whole && isAlong && Hull.isStatedLong(whole) && Hull.hasAxis(whole)) {
+            if (peer == whole && isAlong && Hull.isStatedLong(whole) && Hull.hasAxis(whole) && pair.moveAsOne()) {
                 return Match.SURE;
             }
             // A ghost's scans come a little late.
@@ -241,7 +237,7 @@ final class Parts {
             if (other != null
                     && other != track
                     && other != whole
-                    && (other.isOnScreen() || other.part != null)
+                    && (other.isOnScreen() || other.hits >= Tuning.CONVERGED_HITS)
                     && Hull.offCentreM(whole, pair.of(whole, other).gap) < offM
                     && !(mayHaveEnds && Hull.liesAlong(whole, pair.of(track, other).gap))) {
                 Detections.Overlap overlap = tracks.detections.overlap(track, other, sensors, WINDOW_MS, WINDOW_SCANS);

@@ -9,10 +9,11 @@ public final class Removal {
     /** The shard that last had the survivor. */
     public int survivorShard;
 
-    /** When the survivor was last known of here, and the least gap between the two. */
+    /** When the survivor was last known of here, and the first gap between the two. */
     long checkedAwakeMs = Long.MIN_VALUE;
 
-    double gapM = Double.POSITIVE_INFINITY;
+    double eastM = Double.NaN;
+    double northM;
 
     public Removal(long removedId, long survivorId, int survivorShard) {
         this.removedId = removedId;

@@ -15,7 +15,7 @@ public final class Room {
     private static final int MOST_NEAR = 2;
 
     private final Tracks tracks;
-    private final Measurement reach = new Measurement().spread(square(RADIUS_M), 0, square(RADIUS_M));
+    private final Measurement reach = new Measurement();
     private final Position centre = new Position();
     private final Offset offset = new Offset();
     private final IntArrayList slots = new IntArrayList();
@@ -32,22 +32,25 @@ public final class Room {
 
     /** It leaves the result of the index's last search as it is. */
     public boolean allowsLong(Track ship) {
-        if (Hull.isStatedLong(ship)) {
-            return true;
-        }
+        return Hull.isStatedLong(ship) || isClearAround(ship, RADIUS_M, MOST_NEAR);
+    }
+
+    /** True if no more than a few other tracks lie within a distance. */
+    boolean isClearAround(Track ship, double radiusM, int mostNear) {
+        reach.spread(square(radiusM), 0, square(radiusM));
         tracks.index.aim(centre.set(ship.latE7, ship.lonE7), ship.timeMs, reach, 1);
         tracks.index.run(1, slots, ends);
         int near = 0;
-        for (int i = 0; i < slots.size() && near <= MOST_NEAR; i++) {
+        for (int i = 0; i < slots.size() && near <= mostNear; i++) {
             Track other = tracks.at(slots.getInt(i));
             if (other != null && other != ship && other.hits > 1 && other.part == null) {
                 near += offset.between(ship.latE7, ship.lonE7, other.latE7, other.lonE7)
                                         .length()
-                                < RADIUS_M
+                                < radiusM
                         ? 1
                         : 0;
             }
         }
-        return near <= MOST_NEAR;
+        return near <= mostNear;
     }
 }

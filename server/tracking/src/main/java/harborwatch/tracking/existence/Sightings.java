@@ -32,6 +32,9 @@ final class Sightings {
     /** A boat's other end, or the water that it churns, can give this many plots beside it. */
     private static final int HITS_BEYOND_A_WAKE = 7;
 
+    private static final int MEMORY_SCANS = 12;
+    private static final int SCANS_TO_RESOLVE = 3;
+    private static final double CLEAR_M = 150;
     private static final double MERGE_SHARE = 0.3;
     private static final double TOUCHING_MERGE_SHARE = 0.61;
     private static final double QUESTIONED_SHARE = 0.55;
@@ -41,6 +44,7 @@ final class Sightings {
     private final Tracks tracks;
     private final Sensors sensors;
     private final Pair pair;
+    private final Room room;
     private final Position centre = new Position();
     private final Offset offset = new Offset();
 
@@ -50,6 +54,8 @@ final class Sightings {
         SEEN_TOGETHER,
         /** A few more scans could show them to be one object. */
         SELDOM_SEEN_TOGETHER,
+        /** The last scans took them for one object, but earlier ones, or a sharper sensor, told them apart. */
+        UNRESOLVED,
         ONE_OBJECT
     }
 
@@ -57,6 +63,7 @@ final class Sightings {
         this.tracks = tracks;
         this.sensors = sensors;
         pair = new Pair(tracks);
+        room = new Room(tracks);
     }
 
     /** How far from a track its double can lie. */
@@ -80,7 +87,7 @@ final class Sightings {
         }
         Detections.Overlap overlap = tracks.detections.overlap(track, other, sensors, WINDOW_MS, Tuning.LEAST_SCANS);
         if (splitBySensor ? overlap.either() >= Tuning.LEAST_SCANS : takeTurns(track, other, overlap)) {
-            return Verdict.ONE_OBJECT;
+            return splitBySensor || !wereResolved(track, other) ? Verdict.ONE_OBJECT : Verdict.UNRESOLVED;
         }
         if (overlap.both() + (pair.isClose() ? 0 : 2) < QUESTIONED_SHARE * (overlap.either() + 1)) {
             return Verdict.SELDOM_SEEN_TOGETHER;
@@ -119,6 +126,14 @@ final class Sightings {
             return false;
         }
         return !track.isProvenDistinct || overlap.either() >= SCANS_TO_MERGE;
+    }
+
+    /** Two close hulls can give one plot. In clear water, though, two plots that come together again and again are two. */
+    private boolean wereResolved(Track track, Track other) {
+        return !(track.hasIdentity() && track.identity == other.identity)
+                && track.mooring == null
+                && tracks.detections.overlap(track, other, sensors, WINDOW_MS, MEMORY_SCANS).resolved() >= SCANS_TO_RESOLVE
+                && room.isClearAround(track, CLEAR_M, 1);
     }
 
     private boolean takeTurns(Track track, Track other, Detections.Overlap overlap) {
