@@ -67,6 +67,21 @@ class ChangingSensorsTest {
         assertThat(desk.liveRows()).anyMatch(row -> desk.missM(row, awayM, 0) < 10);
     }
 
+    @Test
+    void scansOfAVeryFastRadarThatOvertakeEachOtherStartNoTracks() {
+        for (int round = 0; round < 400; round++) {
+            for (int scan : new int[] {3 * round + 2, 3 * round, 3 * round + 1}) {
+                Observations plots = desk.report("radar", 5 * random.nextGaussian(), 5 * random.nextGaussian());
+                plots.time[plots.size() - 1] = Desk.START_MS + 13L * scan - 100;
+                plots.scan[plots.size() - 1] = scan;
+                desk.stateError(8);
+                desk.step(13);
+            }
+        }
+
+        assertThat(desk.picture.rows().size()).isEqualTo(1);
+    }
+
     private List<double[]> fleet(double eastM) {
         var ships = new ArrayList<double[]>();
         while (ships.size() < SHIPS) {

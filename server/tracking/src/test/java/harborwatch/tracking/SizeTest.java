@@ -120,6 +120,36 @@ class SizeTest {
         assertThat(desk.everLive).hasSize(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 6})
+    void aNamelessHullThatScansSometimesSplitIsOneShip(double speedMps) {
+        int secondsTwice = secondsWithLive(2, 0, 300, second -> {
+            boolean isSplit = second > 10 && random.nextInt(5) < 2;
+            plot(second, speedMps * second + (isSplit ? 80 : 0), 0);
+            if (isSplit) {
+                plot(second, speedMps * second - 80, 0);
+            }
+        });
+
+        assertThat(secondsTwice).isZero();
+        assertThat(desk.liveRows()).singleElement().matches(row -> desk.missM(row, speedMps * 298, 0) < 30);
+    }
+
+    @Test
+    void twoBoatsThatOnlyOneRadarResolvesStayTwo() {
+        desk.play(0, 120, second -> {
+            plot(second, 3 * second, 0);
+            plot(second, 3 * second, 24);
+            if (second > 30) {
+                desk.report("distant radar", 3 * second, 12 + 6 * random.nextGaussian());
+                desk.stateError(12);
+            }
+        });
+
+        assertThat(desk.everLive).hasSize(2);
+        assertThat(desk.liveRows().size() + desk.unconfirmedRows().size()).isEqualTo(2);
+    }
+
     private int secondsWithLive(int tracks, int fromS, int toS, IntConsumer traffic) {
         int seconds = 0;
         for (int second = fromS; second < toS; second++) {

@@ -166,7 +166,8 @@ public final class Corrections {
 
     /** If the survivor has fallen silent, it carries on as the other. Otherwise it stays as it is. */
     private void merge(Track merged, Track survivor) {
-        boolean carriesOn = survivor.isOverdue(clock.awakeMs()) && !isVouchedFor(survivor) && merged.timeMs > survivor.timeMs;
+        boolean carriesOn =
+                survivor.isOverdue(clock.awakeMs()) && !isVouchedFor(survivor) && merged.timeMs > survivor.timeMs;
         if (survivor.label == null && !survivor.hasIdentity()) {
             survivor.label =
                     merged.label == null && !carriesOn && merged.hasIdentity() ? labelOf(merged) : merged.label;

@@ -135,7 +135,11 @@ public final class Detections {
         int age = entries[at + TIME] - (int) report.sensorTimeMs;
         int scansAgo = sensor.rhythm.scansIn(age);
         if (scansAgo > 0) {
-            return sensor.rhythm.isRegular() && scansAgo < Integer.SIZE && (entries[at + SEEN] >>> scansAgo & 1) != 0;
+            // The bits of a sensor that scans many times a second are too roughly timed to tell.
+            return sensor.rhythm.isRegular()
+                    && sensor.rhythm.scanWeight() == 1
+                    && scansAgo < Integer.SIZE
+                    && (entries[at + SEEN] >>> scansAgo & 1) != 0;
         }
         if (scansAgo < 0 || (entries[at + SEEN] & 1) == 0) {
             return false;
@@ -268,7 +272,11 @@ public final class Detections {
             }
         }
         return new Overlap(
-                (int) Math.rint(hits - both), (int) Math.rint(both), (int) Math.rint(alone), (int) resolved, shared > 0 || seers > 2);
+                (int) Math.rint(hits - both),
+                (int) Math.rint(both),
+                (int) Math.rint(alone),
+                (int) resolved,
+                shared > 0 || seers > 2);
     }
 
     public void write(Track track, ByteWriter out) {

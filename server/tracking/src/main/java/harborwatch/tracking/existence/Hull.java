@@ -17,13 +17,14 @@ public final class Hull {
     /** A shorter hull lies within the errors of its plots. */
     private static final int SHORTEST_M = 40;
 
+    private static final double LARGEST_ERROR_M = 40;
     private static final double SLENDERNESS = 5;
     private static final double ERRORS = 2;
     // How far, in radians, a hull may point from its last stated heading, and from its course.
     private static final double HEADING_SLACK = 0.1;
     private static final double COURSE_SLACK = 0.15;
     private static final double STEERAGE_MPS = 1;
-    private static final double FASTEST_SHIP_MPS = 18;
+    private static final double FASTEST_SHIP_MPS = 30;
 
     private Hull() {}
 
@@ -53,7 +54,7 @@ public final class Hull {
 
     /** True if the hull can cover a place, which is given from the track with its errors. */
     static boolean covers(Track ship, Measurement gap, double slack) {
-        double errorM = slack * ERRORS * Math.sqrt((gap.ee + gap.nn) / 2);
+        double errorM = slack * ERRORS * Math.min(Math.sqrt((gap.ee + gap.nn) / 2), LARGEST_ERROR_M);
         if (reachM(ship) == 0 || gap.length() > reachM(ship) + errorM) {
             return false;
         }
@@ -71,7 +72,7 @@ public final class Hull {
         // The track lies somewhere from the antenna to the middle, and echoes come from near the keel.
         double keelM = isStatedLong(ship) ? Outline.beamM(ship.outline) / 4.0 : KEEL_M;
         double halfM = Outline.lengthM(ship.outline) / 2.0;
-        return abeamM < keelM + slack * (ERRORS * abeamErrorM + turn * Math.abs(aheadM))
+        return abeamM < keelM + slack * (ERRORS * Math.min(abeamErrorM, LARGEST_ERROR_M) + turn * Math.abs(aheadM))
                 && (!Outline.placesAntenna(ship.outline)
                         || (aheadM < Math.max(Outline.toBowM(ship.outline), halfM) + errorM
                                 && -aheadM < Math.max(Outline.toSternM(ship.outline), halfM) + errorM));

@@ -41,6 +41,8 @@ final class Parts {
     private static final double SPLIT_IF_ALONE = 1.2;
     private static final double SPLIT_IF_TOGETHER = 0.7;
     private static final double SPLIT_TO_DOUBT = 4;
+    private static final double BAR_PER_SCAN = 0.25;
+    private static final int SCANS_OF_DOUBT = 8;
 
     private static final int MISSES_TO_GIVE_WAY = 3;
 
@@ -61,6 +63,7 @@ final class Parts {
     private final AwakeClock clock;
     private final Pair pair;
     private final Room room;
+    private final IntArrayList nobody = new IntArrayList();
     private final Position place = new Position();
 
     enum Match {
@@ -90,7 +93,7 @@ final class Parts {
             track.part = null;
             return false;
         }
-        if (match(track, peer, whole, SLACK).compareTo(Match.DOUBTFUL) > 0) {
+        if (match(track, peer, whole, SLACK, nobody).compareTo(Match.DOUBTFUL) > 0) {
             part.strayedAwakeMs = 0;
             support(track, part, whole);
         } else if (part.strayedAwakeMs == 0) {
@@ -158,7 +161,7 @@ final class Parts {
         if (!track.hasIdentity() && !Room.mayAllowLong(whole)) {
             return Match.NONE;
         }
-        Match match = match(track, peer, whole, 1);
+        Match match = match(track, peer, whole, 1, around);
         return match == Match.NONE
                         || !(track.hasIdentity() || room.allowsLong(whole))
                         || isBesideAnEcho(track, peer, whole, around)
@@ -183,7 +186,7 @@ final class Parts {
         return isAnonymous(track) != isAnonymous(other) ? isAnonymous(track) : !track.isLive() || other.outranks(track);
     }
 
-    private Match match(Track track, Track peer, Track whole, double slack) {
+    private Match match(Track track, Track peer, Track whole, double slack, IntArrayList around) {
         if (track.hasIdentity()) {
             return peer == whole && isAlias(track, whole, slack) ? Match.SURE : Match.NONE;
         }
@@ -204,16 +207,15 @@ final class Parts {
         Detections.Overlap overlap = tracks.detections.overlap(track, peer, sensors, WINDOW_MS, WINDOW_SCANS);
         boolean isAlong = Hull.liesAlong(whole, pair.gap);
         if (overlap.both() > slack * TOGETHER_SHARE * overlap.either()) {
-            if (peer == whole && isAlong && Hull.isStatedLong(whole) && Hull.hasAxis(whole) && pair.moveAsOne()) {
+            if (peer == whole && isAlong && mayBeAnEnd(track, whole)) {
                 return Match.SURE;
             }
-            // A ghost's scans come a little late.
-            boolean isSplit = SPLIT_IF_ALONE * overlap.alone() - SPLIT_IF_TOGETHER * overlap.both()
-                    > (peer.isGhost() ? 2 : 1) * SPLIT_TO_DOUBT;
-            return isSplit && isAlong ? Match.DOUBTFUL : Match.NONE;
+            boolean isWithin = Hull.isStatedLong(whole) && Hull.hasAxis(whole) && pair.moveAsOne();
+            return isAlong && (isWithin || seemsSplit(track, peer, overlap, around)) ? Match.DOUBTFUL : Match.NONE;
         }
         // Close tracks are better merged. Two sensors that each see one track may not cover the other.
-        if (pair.of(peer, track).isClose() || (!peer.hasIdentity() && !(overlap.telling() && isAlong))) {
+        if ((pair.of(peer, track).isClose() && !Pair.areKnownApart(track, peer))
+                || (!peer.hasIdentity() && !(overlap.telling() && isAlong))) {
             return Match.NONE;
         }
         if (overlap.either() >= (Hull.isStatedLong(whole) ? SCANS_TO_HIDE / 2 : SCANS_TO_HIDE)) {
@@ -224,14 +226,51 @@ final class Parts {
         return isWatched || !track.wasEverShown ? Match.POSSIBLE : Match.NONE;
     }
 
+    /** Call it with the pair set. The end of a hull appears with the ship, where a boat has come from elsewhere. */
+    private boolean mayBeAnEnd(Track track, Track whole) {
+        return Hull.isStatedLong(whole)
+                && Hull.hasAxis(whole)
+                && pair.moveAsOne()
+                && (!track.wasEverLive || track.spanMs() < Sightings.PROBATION_MS);
+    }
+
+    /**
+     * Some scans of a split hull give one plot, which goes to either track or to a third between them. A pair that has
+     * had few scans gets no benefit of the doubt.
+     */
+    private boolean seemsSplit(Track track, Track peer, Detections.Overlap overlap, IntArrayList around) {
+        int alone = overlap.alone() + plotsBetween(track, peer, around);
+        double logOdds = SPLIT_IF_ALONE * alone - SPLIT_IF_TOGETHER * overlap.both();
+        double bar =
+                track.isUnconfirmed ? 0 : Math.min(SPLIT_TO_DOUBT, BAR_PER_SCAN * (overlap.either() - SCANS_OF_DOUBT));
+        // A ghost's scans come a little late.
+        return alone > 0 && logOdds > bar + (peer.isGhost() ? SPLIT_TO_DOUBT : 0);
+    }
+
+    private int plotsBetween(Track track, Track peer, IntArrayList around) {
+        Measurement gap = pair.at(track, peer, track.timeMs).gap;
+        double east = gap.east / 2;
+        double north = gap.north / 2;
+        int plots = 0;
+        for (int i = 0; i < around.size(); i++) {
+            Track third = tracks.at(around.getInt(i));
+            if (third != null && third != track && third != peer && !third.isLive()) {
+                pair.at(track, third, track.timeMs);
+                boolean isBetween = Math.hypot(gap.east - east, gap.north - north) < Math.hypot(east, north) / 2;
+                plots += isBetween ? Math.min(third.hits, SCANS_OF_DOUBT) : 0;
+            }
+        }
+        return plots;
+    }
+
     /**
      * True if scans see a track together with another that is more likely the whole's echo. Then it is a boat alongside,
      * unless the two can be the ends of one hull.
      */
     private boolean isBesideAnEcho(Track track, Track peer, Track whole, IntArrayList around) {
-        boolean mayHaveEnds = (Hull.isStatedLong(whole) && Hull.hasAxis(whole))
-                || tracks.detections.hasSeenSince(peer, track.timeMs - WINDOW_MS);
         double offM = Hull.offCentreM(whole, pair.of(whole, track).gap);
+        boolean mayHaveEnds =
+                mayBeAnEnd(track, whole) || tracks.detections.hasSeenSince(peer, track.timeMs - WINDOW_MS);
         for (int i = 0; i < around.size() && !track.hasIdentity(); i++) {
             Track other = tracks.at(around.getInt(i));
             if (other != null

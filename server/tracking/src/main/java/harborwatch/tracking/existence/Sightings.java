@@ -132,7 +132,10 @@ final class Sightings {
     private boolean wereResolved(Track track, Track other) {
         return !(track.hasIdentity() && track.identity == other.identity)
                 && track.mooring == null
-                && tracks.detections.overlap(track, other, sensors, WINDOW_MS, MEMORY_SCANS).resolved() >= SCANS_TO_RESOLVE
+                && tracks.detections
+                                .overlap(track, other, sensors, WINDOW_MS, MEMORY_SCANS)
+                                .resolved()
+                        >= SCANS_TO_RESOLVE
                 && room.isClearAround(track, CLEAR_M, 1);
     }
 
