@@ -10,6 +10,7 @@ import harborwatch.tracking.filtering.LateReports;
 import harborwatch.tracking.filtering.Motion;
 import harborwatch.tracking.gating.Search;
 import harborwatch.tracking.identity.Identities;
+import harborwatch.tracking.identity.Namesakes;
 import harborwatch.tracking.identity.Swaps;
 import harborwatch.tracking.identity.WildFixes;
 import harborwatch.tracking.sensor.ClutterAlarm;
@@ -277,6 +278,7 @@ public final class Lifecycle {
                     || Pace.isDoubtfulFlight(track, clock.awakeMs())
                     || wildFixes.mayHaveLedClutter(track)
                     || WildFixes.isBeliedByScans(track)
+|| Namesakes.doubt(track, tracks, clock.awakeMs())
                     || wasLostInAnOutage(track)
                     || isTooCoarseToTell(track);
         } else {

@@ -1,0 +1,35 @@
+package harborwatch.tracking.identity;
+
+import harborwatch.tracking.state.Course;
+import harborwatch.tracking.state.Track;
+import harborwatch.tracking.state.Tracks;
+
+/**
+ * Two live tracks with one identity claim two transponders. A late relay or a wild fix draws the same picture, and the
+ * rules that know those need the very message again. So whatever they find, the claim stands only while the same
+ * receivers go on hearing both.
+ */
+public final class Namesakes {
+    /** A relay's track lies no further astern than its object goes in this time. */
+    private static final double LONGEST_LAG_S = 600;
+
+    private static final double LEAST_REACH_M = 500;
+
+    private Namesakes() {}
+
+    /** True if a live track, which no radar sees, may be a second one of a namesake's object. */
+    public static boolean doubt(Track track, Tracks tracks, long awakeMs) {
+        Track namesake = tracks.holders.namesake(track);
+        if (namesake == null || !namesake.isLive() || !Identities.hadAFixLast(track)) {
+            return false;
+        }
+        boolean hasFallenSilent = track.isOverdue(awakeMs)
+                && awakeMs - track.heardAwakeMs > Identities.patienceMs(track)
+                && namesake.identityTimeMs > track.identityTimeMs;
+        boolean isHeardByFewer = track.fixSensors != 0
+                && (namesake.fixSensors & ~track.fixSensors) != 0
+                && (namesake.outranks(track) || (track.fixSensors & ~namesake.fixSensors) == 0);
+        double reachM = LEAST_REACH_M + LONGEST_LAG_S * Math.max(track.speedMps(), namesake.speedMps());
+        return hasFallenSilent || (isHeardByFewer && Course.of(namesake).distanceTo(track) < reachM);
+    }
+}
