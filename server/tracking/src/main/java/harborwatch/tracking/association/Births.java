@@ -106,7 +106,7 @@ public final class Births {
 
     /** Call it for a plot that has moved on a track which is not shown. A slow one can take a fast object's plots. */
     void noteUnshown(Report plot, Track track, boolean hadRivals) {
-        if (updater.wasSurprised() && !hadRivals) {
+        if ((updater.wasSurprised() || track.isFlying()) && !hadRivals) {
             var _ = findsRun(plot, track);
         } else if (track.hits <= YOUNG_HITS && (updater.wasSurprised() || !hadRivals)) {
             fastStarter.remember(plot, track, null);

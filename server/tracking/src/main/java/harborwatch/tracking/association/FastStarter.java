@@ -18,9 +18,15 @@ import org.jspecify.annotations.Nullable;
 /** Finds aircraft among plots that carry no hint: strays in a straight line, evenly paced. */
 final class FastStarter {
     private static final Tiling TILING = new Tiling(18);
-    private static final long MEMORY_MS = 27_000;
+    private static final long MEMORY_MS = 52_000;
+    private static final long USUAL_MEMORY_MS = 27_000;
     private static final double SCANS_BACK = 2.2;
-    private static final double WIDEST_SEARCH_M = 9_500;
+    private static final double WIDEST_SEARCH_M = 18_000;
+    /** Where a search finds fewer strays than this, it is made again over a time that bridges three missed scans. */
+    private static final int FEW = 4;
+
+    private static final double SCANS_BACK_AMONG_FEW = 4.3;
+    private static final long LEAST_BACK_AMONG_FEW_MS = 12_000;
     private static final int MOST_TILES = 50_000;
     private static final int MOST_COMPARED = 24;
     private static final double SLOWEST_MPS = 12;
@@ -71,7 +77,16 @@ final class FastStarter {
         }
         runs = new Run[MOST_COMPARED];
         started = new Track[MOST_COMPARED];
-        gather(plot);
+        Rhythm rhythm = plot.sensor.rhythm;
+        double periodMs = rhythm.isCurrent() ? rhythm.periodMs() : MEMORY_MS;
+        double usualMs = Numbers.clamp(SCANS_BACK * periodMs, 3_000, USUAL_MEMORY_MS);
+        gather(plot, usualMs);
+        if (count < FEW) {
+            gather(plot, Numbers.clamp(SCANS_BACK_AMONG_FEW * periodMs, LEAST_BACK_AMONG_FEW_MS, MEMORY_MS));
+            if (count == MOST_COMPARED) {
+                gather(plot, usualMs);
+            }
+        }
     }
 
     /** The likeliest run that ends with the plot. */
@@ -161,11 +176,9 @@ final class FastStarter {
     }
 
     /** Lists the newest strays from which an aircraft could have reached the plot. */
-    private void gather(Report plot) {
-        Rhythm rhythm = plot.sensor.rhythm;
-        double horizonMs =
-                rhythm.isRegular() ? Numbers.clamp(SCANS_BACK * rhythm.periodMs(), 3_000, MEMORY_MS) : MEMORY_MS;
-        double radiusM = Math.min(Motion.FASTEST_AIRCRAFT_MPS * horizonMs * 1e-3, WIDEST_SEARCH_M);
+    private void gather(Report plot, double horizonMs) {
+        double radiusM = Math.min(
+                Motion.FASTEST_AIRCRAFT_MPS * horizonMs * 1e-3 + Strays.REACH_ERRORS * plot.errorM, WIDEST_SEARCH_M);
         count = 0;
         TILING.cover(plot.position.latE7, plot.position.lonE7, radiusM, radiusM, tiles);
         for (int i = 0; i < tiles.size(); i++) {
@@ -191,7 +204,9 @@ final class FastStarter {
         offset.between(plot.position.latE7, plot.position.lonE7, strays.latE7(stray), strays.lonE7(stray));
         double distanceSquared = square(offset.east) + square(offset.north);
         if (age < SHORTEST_LEG_S
-                || distanceSquared > square(Strays.REACH_MARGIN * Motion.fastestMps(plot.kind) * age + 2 * plot.errorM)
+                || distanceSquared
+                        > square(Strays.REACH_MARGIN * Motion.fastestMps(plot.kind) * age
+                                + Strays.REACH_ERRORS * plot.errorM)
                 || (distanceSquared < square(SLOWEST_MPS * age) && !plot.hasVelocity())) {
             return;
         }

@@ -62,8 +62,12 @@ final class Recovery {
         }
         boolean mayJump = plot.hasVelocity() && (plot.isAirborne() || plot.speedMps > Motion.FASTEST_VESSEL_MPS);
         double periodS = plot.sensor.rhythm.periodMs() * 1e-3;
-        double variance =
-                square(mayJump ? LONGEST_JUMP_M : CLEAR_M + SIGMAS * plot.errorM + TURN_MPS2 * square(periodS));
+        double variance = square(
+                mayJump
+                        ? LONGEST_JUMP_M
+                        : CLEAR_M
+                                + SIGMAS * plot.errorM
+                                + TURN_MPS2 * square(periodS) * (plot.clutterPerM2() < SPARSE_PER_M2 ? 3 : 1));
         Track nearest = null;
         double nearestM = LONGEST_JUMP_M;
         double neighbourM = Double.MAX_VALUE;
@@ -115,8 +119,9 @@ final class Recovery {
         double turningS = secondsTo(track, plot) + track.usualGapMs * 1e-3;
         // Until a scan has missed a ship, its own plot may be still to come.
         boolean wasMissed = plot.timeMs - track.timeMs > 1.5 * plot.sensor.rhythm.periodMs();
-        double mostByChance =
-                track.isFlying() ? MOST_BY_CHANCE_ALOFT : wasMissed ? MOST_BY_CHANCE : MOST_BY_CHANCE / 16;
+        double mostByChance = track.isFlying()
+                ? (plot.clutterPerM2() < SPARSE_PER_M2 ? 2 : MOST_BY_CHANCE_ALOFT)
+                : wasMissed ? MOST_BY_CHANCE : MOST_BY_CHANCE / 16;
         // A track in clutter may be made of it, and would live on such plots for ever.
         boolean isSurelyReal = plot.clutterPerM2() < SPARSE_PER_M2
                 || (track.hits >= Tuning.SETTLED_HITS && track.isLive() && track.lastingEvidence > REAL_EVIDENCE);

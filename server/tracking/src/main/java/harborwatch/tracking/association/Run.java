@@ -22,7 +22,7 @@ record Run(
         double covariance,
         double velocityVariance) {
     private static final int PLOTS_TO_PROVE = 4;
-    private static final double SCORE_TO_PROVE = 11;
+    private static final double SCORE_TO_PROVE = 9;
     private static final double TURN_RATE = 0.025;
     private static final double LEAST_TURN_MPS2 = 0.3;
     private static final double HARDEST_TURN_MPS2 = 5;

@@ -16,6 +16,8 @@ final class Strays {
     /** For the plots' errors. */
     static final double REACH_MARGIN = 1.15;
 
+    static final float REACH_ERRORS = 4;
+
     private static final float REACH_M_PER_MS = (float) (1e-3 * REACH_MARGIN * Motion.FASTEST_AIRCRAFT_MPS);
 
     private static final int LAT = 0;
@@ -61,7 +63,7 @@ final class Strays {
             int ageMs = ageMs(stray, plot);
             float east = (lonE7(stray) - lonE7) * eastScale;
             float north = (latE7(stray) - latE7) * northScale;
-            float reach = REACH_M_PER_MS * ageMs + 2 * plot.errorM;
+            float reach = REACH_M_PER_MS * ageMs + REACH_ERRORS * plot.errorM;
             // No branch: each test leaves its answer in a sign bit.
             int isWithin = Float.floatToRawIntBits(east * east + north * north - reach * reach);
             chosen[count] = stray;

@@ -278,7 +278,7 @@ public final class Lifecycle {
                     || Pace.isDoubtfulFlight(track, clock.awakeMs())
                     || wildFixes.mayHaveLedClutter(track)
                     || WildFixes.isBeliedByScans(track)
-|| Namesakes.doubt(track, tracks, clock.awakeMs())
+                    || Namesakes.doubt(track, tracks, clock.awakeMs())
                     || wasLostInAnOutage(track)
                     || isTooCoarseToTell(track);
         } else {

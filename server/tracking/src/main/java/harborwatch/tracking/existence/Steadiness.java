@@ -20,8 +20,8 @@ public final class Steadiness {
     private static final double ALONE = 0.1;
     /** Plots that a shown neighbour could as well have had, or that clutter explains, count for less than this. */
     private static final double LEAST_EVIDENCE = 3;
-    /** A sensor may miss its object once. */
-    private static final double SCANS_VOUCHED = 2.3;
+    /** A sensor may miss its object three times. */
+    private static final double SCANS_VOUCHED = 4.3;
 
     private static final int MISSES_TO_BE_GONE = 3;
     private static final long LATELY_MS = 45_000;

@@ -61,6 +61,7 @@ public final class FixAssociator {
             track = births.start(fix, contest.unopposed(0));
         } else if (!isRelayed) {
             updater.apply(track, fix, contest.unopposed(Score.IDENTITY_EVIDENCE));
+            hearIfBehind(track, fix);
         } else if (track.isGhost()) {
             // Its owner did not hear the first reception, and would take this one for news.
             births.startAndEnd(fix);
@@ -69,6 +70,17 @@ public final class FixAssociator {
         }
         if (!track.isGhost()) {
             lastWord.review(fix, track, fixBefore);
+        }
+    }
+
+    /** On a slow link every fix is behind a track that radars feed. It cannot move the track, but it names it. */
+    private void hearIfBehind(Track track, Report fix) {
+        boolean isNews = track.hasIdentity()
+                ? track.identity == fix.identity && fix.timeMs > track.identityTimeMs + Identities.ECHO_MS
+                : track.isOnScreen();
+        if (!track.isGhost() && !fix.isLate() && track.timeMs - fix.timeMs >= Trails.PAST_MS && isNews) {
+            changes.describe(track, fix);
+            changes.touch(track);
         }
     }
 

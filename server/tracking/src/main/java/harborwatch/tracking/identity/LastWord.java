@@ -46,6 +46,9 @@ final class LastWord {
         Track shown = liesOnIt && taker.isOnScreen() ? taker : nearestShown(fix);
         if (liesOnIt && (taker.identity == fix.identity || shown == null)) {
             Steadiness.noteFix(taker, fix);
+            // Two fixes that bear each other out are not wild, however far the track had gone from them.
+            taker.lastFixWasFarOff &=
+                    fixBefore == null || !fix.hasVelocity() || !Dissent.leadsTo(fixBefore, Course.of(fix, taker));
         }
         if (shown == null || shown.isGhost() || fix.isLate()) {
             return;

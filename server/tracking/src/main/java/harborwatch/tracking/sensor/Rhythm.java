@@ -49,6 +49,7 @@ public final class Rhythm {
     private long misfitSinceMs;
 
     private long doubtedForMs;
+    private long untestedMs;
     private double missWeight = LIGHTEST_MISS;
 
     /** Zero while unknown. */
@@ -62,6 +63,11 @@ public final class Rhythm {
 
     public boolean isRegular() {
         return regularity > REGULAR && intervals > 1;
+    }
+
+    /** False once no track has borne the period out for some scans. The sensor may have another by now. */
+    public boolean isCurrent() {
+        return isRegular() && untestedMs < DOUBTED_MS + 2 * periodMs;
     }
 
     /** The nearest whole number of periods in a span of time. */
@@ -118,6 +124,7 @@ public final class Rhythm {
     /** Nothing is forgotten while the sensor is silent. */
     void upkeep(long elapsedMs, long progressMs) {
         doubtedForMs -= elapsedMs;
+        untestedMs = intervals == intervalsAtUpkeep ? untestedMs + elapsedMs : 0;
         if (intervals == intervalsAtUpkeep) {
             return;
         }

@@ -83,6 +83,7 @@ public final class Sensor {
     private long progressedAtMs;
     private double usualDelayMs = Double.NaN;
     private long steadyDelayMs = Integer.MIN_VALUE;
+    private boolean hasShownItsDelay;
     private long steadySinceMs;
     private long flowingSinceMs;
 
@@ -110,15 +111,17 @@ public final class Sensor {
                     (double) Math.min(timeMs - progressMs, nowMs - progressedAtMs), 0, DELAY_MEMORY_MS / 4);
             usualDelayMs += heldMs / DELAY_MEMORY_MS * (nowMs - timeMs - usualDelayMs);
         }
+        hasShownItsDelay |= nowMs - timeMs - usualDelayMs < Tuning.LATE_MS;
         followSteadyDelay(nowMs - timeMs, nowMs);
         progressMs = timeMs;
         progressedAtMs = nowMs;
     }
 
     /** By how much a report has overrun the sensor's usual delay, or zero if that is not enough to call it late. */
-    long latenessMs(long timeMs, long nowMs) {
+    long latenessMs(long timeMs, long nowMs, boolean isFix) {
         double overrunMs = nowMs - timeMs - (usualDelayMs > 0 ? usualDelayMs : 0);
-        return overrunMs > Tuning.LATE_MS ? (long) overrunMs : 0;
+        // A link that has never been quicker may always be this slow, and its next fix may be minutes away.
+        return overrunMs > Tuning.LATE_MS && (hasShownItsDelay || !isFix) ? (long) overrunMs : 0;
     }
 
     /** A delay that holds is the link's own, such as a relay's. That of a backlog falls as the backlog is sent. */
