@@ -66,7 +66,7 @@ public final class Steadiness {
 
     /** One sensor can lose an object behind another, but two do not lose it at once. Nor is a backlog news to a radar. */
     private static boolean hasGone(Track track, Tracks tracks) {
-        return track.isBehind
+        return track.isBehind && Identities.hadAFixLast(track)
                 ? track.missesInARow > 0 || (!track.wasEverLive && tracks.radarCover.exists(track))
                 : track.missesInARow >= MISSES_TO_BE_GONE
                         && tracks.detections.seersSince(track, track.timeMs - LATELY_MS) > 1;
