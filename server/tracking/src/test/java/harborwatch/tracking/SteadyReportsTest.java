@@ -2,6 +2,7 @@ package harborwatch.tracking;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
@@ -152,6 +153,45 @@ class SteadyReportsTest {
         desk.play(40, 60, traffic);
 
         assertThat(desk.liveRows()).hasSize(10).noneMatch(row -> before.contains(rows.id(row)));
+    }
+
+    @Test
+    void anAircraftIsFoundThoughTwoScansInThreeMissIt() {
+        desk.play(0, 200, second -> {
+            if (second % 30 == 0 || second == 10) {
+                desk.report("radar", 150 * second + noise(40), noise(40));
+                desk.stateError(40);
+            }
+        });
+
+        assertThat(shownRows()).hasSize(1);
+    }
+
+    @Test
+    void fixesOnASlowLinkNameTheTrackThatARadarFeeds() {
+        desk.play(0, 80, second -> {
+            Observations rows = desk.report("radar", 6 * second + noise(5), noise(5));
+            if (second > 20 && second % 10 == 0) {
+                desk.fix("ais", SHIP, 6 * (second - 8), 0, 6, 90);
+                rows.time[rows.size() - 1] -= 8_000;
+            }
+        });
+
+        assertThat(desk.liveRows()).extracting(desk.picture.rows()::identity).contains(Identity.keyOf(SHIP));
+    }
+
+    @Test
+    void aRelayThatAltersWhatItRepeatsDrawsNoSecondLiveShip() {
+        desk.play(0, 200, second -> {
+            if (second % 10 == 0) {
+                desk.report("ais", 6 * second, 0).setIdentity(0, SHIP);
+            } else if (second > 60 && second % 10 == 5) {
+                desk.report("relay", 6 * (second - 65) + noise(3), noise(3)).setIdentity(0, SHIP);
+            }
+            assertThat(desk.liveRows()).hasSizeLessThan(2);
+        });
+
+        assertThat(desk.liveRows()).hasSize(1);
     }
 
     private void shipFix(String identity, double eastM, double northM, float speedMps, float courseDeg) {

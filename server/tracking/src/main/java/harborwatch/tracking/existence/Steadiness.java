@@ -64,10 +64,10 @@ public final class Steadiness {
         return !track.isWithheld() && !hasGone(track, tracks);
     }
 
-    /** One sensor can lose an object behind another, but two do not lose it at once. Nor is a backlog news to a radar. */
+    /** One sensor can lose an object behind another, but two do not lose it at once. */
     private static boolean hasGone(Track track, Tracks tracks) {
-        return track.isBehind && Identities.hadAFixLast(track)
-                ? track.missesInARow > 0 || (!track.wasEverLive && tracks.radarCover.exists(track))
+        return (track.isBehind && Identities.hadAFixLast(track))
+                ? track.missesInARow > 0
                 : track.missesInARow >= MISSES_TO_BE_GONE
                         && tracks.detections.seersSince(track, track.timeMs - LATELY_MS) > 1;
     }

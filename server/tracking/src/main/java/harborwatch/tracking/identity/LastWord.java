@@ -44,7 +44,10 @@ final class LastWord {
         }
         boolean liesOnIt = missM(taker, fix) < toleranceM(taker, fix);
         Track shown = liesOnIt && taker.isOnScreen() ? taker : nearestShown(fix);
-        if (liesOnIt && (taker.identity == fix.identity || shown == null)) {
+        // A backlog is no news to a radar, which will have a track of its own for the ship.
+        boolean isStale =
+                fix.isLate() && fix.sensor.hasShownItsDelay() && !taker.wasEverLive && tracks.radarCover.exists(taker);
+        if (liesOnIt && !isStale && (taker.identity == fix.identity || shown == null)) {
             Steadiness.noteFix(taker, fix);
             // Two fixes that bear each other out are not wild, however far the track had gone from them.
             taker.lastFixWasFarOff &=

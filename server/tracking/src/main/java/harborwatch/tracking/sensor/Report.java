@@ -108,7 +108,7 @@ public final class Report {
         sensorTimeMs = batch.time[row];
         timeMs = sensorTimeMs - (long) (sensor.clockS.value() * 1000);
         timeVariance = sensor.clockVariance() + (sensorTimeMs % 1000 == 0 ? WHOLE_SECOND_VARIANCE : 0);
-        long latenessMs = sensor.latenessMs(sensorTimeMs, clock.nowMs(), batch.identity[row] != Identity.NONE);
+        long latenessMs = sensor.latenessMs(sensorTimeMs, clock.nowMs());
         late = latenessMs > 0;
         dueAwakeMs = clock.awakeMs() - latenessMs;
         scan = batch.scan[row];

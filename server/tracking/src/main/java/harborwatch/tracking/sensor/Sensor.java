@@ -118,10 +118,14 @@ public final class Sensor {
     }
 
     /** By how much a report has overrun the sensor's usual delay, or zero if that is not enough to call it late. */
-    long latenessMs(long timeMs, long nowMs, boolean isFix) {
+    long latenessMs(long timeMs, long nowMs) {
         double overrunMs = nowMs - timeMs - (usualDelayMs > 0 ? usualDelayMs : 0);
-        // A link that has never been quicker may always be this slow, and its next fix may be minutes away.
-        return overrunMs > Tuning.LATE_MS && (hasShownItsDelay || !isFix) ? (long) overrunMs : 0;
+        return overrunMs > Tuning.LATE_MS ? (long) overrunMs : 0;
+    }
+
+    /** Until then, a late report may as well be a slow link's as a backlog's. */
+    public boolean hasShownItsDelay() {
+        return hasShownItsDelay;
     }
 
     /** A delay that holds is the link's own, such as a relay's. That of a backlog falls as the backlog is sent. */
