@@ -249,6 +249,7 @@ public final class Raft {
     private void readClock() {
         nowMs = node.nowMs();
         if (dueMs != NEVER && nowMs - dueMs > PAUSED_IF_LATE_BY_MS) {
+            writer.onPaused(nowMs - dueMs);
             dueMs = NEVER;
             role.onPaused();
         }

@@ -86,6 +86,11 @@ final class Writer {
         }
     }
 
+    /** The time for which the process stood still is not the disk's. */
+    void onPaused(long pausedMs) {
+        begunMs += pausedMs;
+    }
+
     boolean isStalled(long nowMs) {
         return underWay != null && nowMs - begunMs >= STALL_MS;
     }
