@@ -103,8 +103,12 @@ final class Follower implements Role {
         leaderCommit = Math.max(leaderCommit, append.commit());
         commitIfStored = Math.max(commitIfStored, append.commitIfStored());
         if (!log.knowsTermAt(previous.index()) || !log.at(previous.index()).equals(previous)) {
-            boolean differs = log.knowsTermAt(previous.index()) && previous.index() <= log.commitIndex();
-            check(!differs, "the leader's log differs at committed entry", previous.index());
+            // Where the checkpoint hides its term, the entry is of the last committed one's term at most.
+            if (previous.index() <= log.commitIndex()
+                    && (log.knowsTermAt(previous.index())
+                            || previous.term() > log.at(log.commitIndex()).term())) {
+                throw new DivergedException(previous.index());
+            }
             long hint = log.lastPossibleMatch(new LogEnd(previous.term(), previous.index() - 1));
             reject(previous.index(), Math.max(hint, log.commitIndex()));
             return;

@@ -140,7 +140,9 @@ final class RaftLog {
     }
 
     void truncateFrom(long index) {
-        check(index > commitIndex, "the leader's log differs at committed entry", index);
+        if (index <= commitIndex) {
+            throw new DivergedException(index);
+        }
         forget((int) Math.max(0, index - firstInMemory()), recent.size());
         end = at(index - 1);
         terms.tailMap(index).clear();

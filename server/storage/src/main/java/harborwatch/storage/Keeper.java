@@ -1,5 +1,6 @@
 package harborwatch.storage;
 
+import harborwatch.raft.DivergedException;
 import harborwatch.raft.Entry;
 import harborwatch.raft.Room;
 import harborwatch.raft.Status;
@@ -186,6 +187,14 @@ final class Keeper implements RunningLog.Owner {
     private Optional<Checkpoint> serve(RunningLog run, LogFiles files, LogCutter cutter) throws IOException {
         while (running) {
             Throwable failed = failure;
+            if (failed instanceof DivergedException) {
+                // The rest of the node may have shown what the machine holds, so only a new start is clean.
+                folder.markDiverged();
+                running = false;
+                String why = "it holds entries that the other replicas went on without, after a vouch. Start the node"
+                        + " again: it will keep this copy in abandoned/, and take a peer's";
+                services.listener().onFatal(group, new IOException(why, failed));
+            }
             if (failed != null) {
                 throw new IOException(rootMessage(failed), failed);
             }

@@ -165,6 +165,40 @@ class BadDiskTest extends LogFixture {
     }
 
     @Test
+    void aReplicaThatReturnsWithWhatWasVouchedAwayKeepsItAsideAndJoinsTheOthers() throws Exception {
+        start(1, 2, 3);
+        write(3, 100);
+        awaitComplete(1, 2, 3);
+        int holder = leader();
+        int stale = holder % 3 + 1;
+        int wiped = stale % 3 + 1;
+        stop(stale);
+        List<Long> kept = List.copyOf(written);
+        write(20, 100);
+        long last = replica(holder).status().commitIndex();
+        await("a checkpoint of everything", () -> checkpointIndex(holder) >= last);
+        nodes.network.filter = (_, _, _) -> true;
+        stop(wiped, holder);
+        nodes.network.filter = (_, _, _) -> false;
+        DurableFiles.delete(nodes.data(wiped));
+        start(stale, wiped);
+        await("a leader", () -> {
+            nodes.server(wiped).vouch();
+            return currentLeader().isPresent();
+        });
+        written.retainAll(kept);
+        write(1, 100);
+
+        start(holder);
+        await("its stop", () -> nodes.fatal.removeIf(why -> why.toString().contains("after a vouch")));
+        stop(holder);
+        start(holder);
+
+        awaitComplete(1, 2, 3);
+        assertThat(files(holder, "checkpoint")).anyMatch(file -> file.toString().contains("abandoned"));
+    }
+
+    @Test
     void anEmptyReplicaThatKnowsItsTargetVotesForACompleteLog() throws Exception {
         start(1, 2, 3);
         write(3, 100);

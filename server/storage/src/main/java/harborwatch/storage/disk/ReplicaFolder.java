@@ -43,6 +43,7 @@ public final class ReplicaFolder implements Closeable {
     private final Path storeFolder;
     private final Path note;
     private final Path damaged;
+    private final Path diverged;
     private final RaftFiles raft;
     private final RocksStore store;
     private final ByteBuffer checkpointBuffer = DirectFile.newBuffer(CHECKPOINT_CHUNK_BYTES);
@@ -57,6 +58,7 @@ public final class ReplicaFolder implements Closeable {
         storeFolder = folder.resolve("store");
         note = folder.resolve("incomplete");
         damaged = folder.resolve("damaged");
+        diverged = folder.resolve("diverged");
         store = new RocksStore(storeFolder);
     }
 
@@ -65,6 +67,9 @@ public final class ReplicaFolder implements Closeable {
         DurableFiles.createFolder(folder);
         DurableFiles.delete(incoming());
         DurableFiles.delete(outgoing());
+        if (Files.exists(diverged)) {
+            abandonEverything();
+        }
         try {
             Checkpoint checkpoint = Checkpoint.decode(Files.readAllBytes(checkpointFile));
             store.open(checkpoint.storeWrites());
@@ -104,6 +109,23 @@ public final class ReplicaFolder implements Closeable {
         DurableFiles.move(damaged.resolve("store"), storeFolder);
         DurableFiles.move(checkpoint, checkpointFile);
         return true;
+    }
+
+    /** The next start leaves all this replica's files to the operator, and begins empty. */
+    public void markDiverged() throws IOException {
+        DurableFiles.write(diverged, new byte[0]);
+    }
+
+    private void abandonEverything() throws IOException {
+        markIncomplete("it held entries that the others had been vouched to go on without");
+        for (Path part : List.of(checkpointFile, storeFolder, folder.resolve("log"))) {
+            if (Files.exists(part)) {
+                DurableFiles.move(part, aside(part));
+            }
+        }
+        keepWhatWasSetAside();
+        Files.delete(diverged);
+        DurableFiles.sync(folder);
     }
 
     private Path aside(Path path) throws IOException {
