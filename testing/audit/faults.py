@@ -4,7 +4,7 @@ import shutil
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager, nullcontext
+from contextlib import contextmanager, nullcontext
 from dataclasses import replace
 from random import Random
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM, Signals
@@ -136,16 +136,17 @@ class Faults:
             self.pause(victims, 2)
             self._log.write("moves", done=list(moves).count(0))
 
-    def impair(self, victims: list[int], action: str, *kinds: int) -> None:
-        """Drops or limits the victims' packets on some kinds of link."""
+    def impair(self, victims: list[int], action: str) -> None:
+        """Drops or limits the victims' packets on the links between nodes."""
         for node in victims:
             self._cluster.kill(node, SIGTERM)
             self._cluster.restart(node, group=links.GROUP + node)
         self._cluster.wait_until_whole()
         time.sleep(CALM_S)
-        with self._slowdown(victims) if action == links.TRICKLE else nullcontext(), ExitStack() as rules:
-            for kind in kinds:
-                rules.enter_context(links.impaired(self._cluster.base_port + kind, self._cluster.nodes, victims, action))
+        with (
+            self._slowdown(victims) if action == links.TRICKLE else nullcontext(),
+            links.impaired(self._cluster.base_port + links.PEER_PORTS, self._cluster.nodes, victims, action),
+        ):
             time.sleep(HOLD_S)
 
     def slow_cpu(self, victims: list[int]) -> None:
@@ -295,10 +296,8 @@ FAULTS: dict[str, Callable[[Faults, list[int]], None]] = {
 CRASHES = list(FAULTS)
 FAULTS |= {
     "backup": Faults.back_up,
-    "partition": lambda faults, victims: faults.impair(victims, "drop", links.PEER_PORTS, links.LOG_PORTS),
-    "peer-link": lambda faults, victims: faults.impair(victims, "drop", links.PEER_PORTS),
-    "log-link": lambda faults, victims: faults.impair(victims, "drop", links.LOG_PORTS),
-    "slow-link": lambda faults, victims: faults.impair(victims, links.TRICKLE, links.PEER_PORTS, links.LOG_PORTS),
+    "partition": lambda faults, victims: faults.impair(victims, "drop"),
+    "slow-link": lambda faults, victims: faults.impair(victims, links.TRICKLE),
     "slow-cpu": Faults.slow_cpu,
     "wrong-clock": Faults.wrong_clock,
     "most-clocks": Faults.most_clocks,
@@ -308,5 +307,5 @@ FAULTS |= {
 }
 SUITES = {
     "crashes": CRASHES,
-    "ailments": ["backup", "partition", "peer-link", "log-link", "slow-link", "slow-cpu", "wrong-clock", "most-clocks", "backup"],
+    "ailments": ["backup", "partition", "slow-link", "slow-cpu", "wrong-clock", "most-clocks", "backup"],
 }

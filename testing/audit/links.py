@@ -6,7 +6,7 @@ import sys
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 
-PEER_PORTS, LOG_PORTS = 300, 600
+PEER_PORTS = 300
 GROUP = 61_000
 """A victim runs under this group id plus its number, so that a rule can tell its packets."""
 TRICKLE = "limit rate over 1 mbytes/second drop"
@@ -22,7 +22,7 @@ def isolate() -> None:
 
 @contextmanager
 def impaired(first_port: int, nodes: range, victims: list[int], action: str) -> Iterator[None]:
-    """Applies `action` to the victims' packets, both ways, on one kind of link. Node K listens on `first_port` + K."""
+    """Applies `action` to the victims' packets, both ways. Node K listens on `first_port` + K."""
     rules = [
         f"meta skgid {_set(GROUP, victims)} tcp dport {_set(first_port, nodes)} ct mark set 1",
         f"tcp dport {_set(first_port, victims)} ct mark set 1",

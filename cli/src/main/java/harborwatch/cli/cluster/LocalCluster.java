@@ -43,7 +43,7 @@ public final class LocalCluster implements AutoCloseable {
     void startAll(IntFunction<List<String>> jvmOptions) throws IOException {
         for (int node : folder.nodes()) {
             NodeConfig.Listen listen = folder.config(node).listen();
-            List.of(listen.http(), listen.peers(), listen.log()).forEach(LocalCluster::requireFree);
+            List.of(listen.http(), listen.peers()).forEach(LocalCluster::requireFree);
         }
         for (int node : folder.nodes()) {
             start(node, jvmOptions.apply(node));

@@ -17,7 +17,7 @@ public final class FreePorts {
         return new Random()
                 .ints(2000, 10_000)
                 .filter(base -> IntStream.rangeClosed(1, MOST_NODES)
-                        .flatMap(node -> IntStream.of(base + node, base + 300 + node, base + 600 + node))
+                        .flatMap(node -> IntStream.of(base + node, base + 300 + node))
                         .allMatch(FreePorts::isFree))
                 .findFirst()
                 .orElseThrow();

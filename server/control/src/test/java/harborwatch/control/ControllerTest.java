@@ -36,7 +36,7 @@ import org.junit.jupiter.api.Test;
 final class ControllerTest implements ReplicatedLog, Workers {
     private final Topology founding = Placer.found(
             IntStream.rangeClosed(1, 2)
-                    .mapToObj(id -> new Member(id, "", "", "", ""))
+                    .mapToObj(id -> new Member(id, "", "", ""))
                     .toList(),
             9,
             new Placer.Policy(2, 5, 60_000));
@@ -116,7 +116,7 @@ final class ControllerTest implements ReplicatedLog, Workers {
 
     @Test
     void aChangeOfTopologyIsLoggedAsAnEdit() {
-        var member = new Member(3, "east", "https://east:1", "east:2", "east:3");
+        var member = new Member(3, "east", "https://east:1", "east:2");
         for (Request request : List.of(new Request.Join(member, 2), new Request.SetBalancing(false))) {
             var expected = (Change.NewTopology) request.decide(copy.get());
             var _ = controller.submit(request);

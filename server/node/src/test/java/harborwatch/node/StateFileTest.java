@@ -20,7 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 final class StateFileTest {
     private static final ClusterState STATE = new ClusterState(
             7,
-            Placer.found(List.of(new Member(1, "a", "http://n:1", "n:2", "n:3")), 9, new Placer.Policy(2, 5, 60_000)),
+            Placer.found(List.of(new Member(1, "a", "http://n:1", "n:2")), 9, new Placer.Policy(2, 5, 60_000)),
             Map.of("tokens", Map.of("hash", "grant")));
 
     @Test

@@ -185,7 +185,7 @@ final class SimulatedCluster {
         Topology described = Topology.empty(foundingCells)
                 .with(Topology.CONTROLLER, Placement.on(hasController ? replicasOf(0) : List.of()));
         for (int node = 1; node <= nodes; node++) {
-            described = described.with(new Member(node, "", "", "", ""));
+            described = described.with(new Member(node, "", "", ""));
         }
         for (int shard = 0; shard < shards; shard++) {
             described = described.with(shard, Placement.on(replicasOf(shard)));

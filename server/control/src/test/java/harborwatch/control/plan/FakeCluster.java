@@ -31,7 +31,7 @@ final class FakeCluster {
     }
 
     Member member(int id) {
-        return new Member(id, "zone-" + id % zones, "http://node" + id, "node" + id + ":1", "node" + id + ":2");
+        return new Member(id, "zone-" + id % zones, "http://node" + id, "node" + id + ":1");
     }
 
     /** Runs until nothing more is planned, and fails if that never happens. */

@@ -37,7 +37,7 @@ final class PlacementTest {
     @Test
     void anOperatorWhoChoosesThreeCopiesGetsThemInThreeZonesAndTheControllerKeepsFive() {
         List<Member> founders = IntStream.rangeClosed(1, 9)
-                .mapToObj(id -> new Member(id, "zone " + id % 3, "", "", ""))
+                .mapToObj(id -> new Member(id, "zone " + id % 3, "", ""))
                 .toList();
         Topology topology = Placer.found(founders, 9, new Placer.Policy(2, 3, 60_000));
 

@@ -29,7 +29,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** The operator's folder for one cluster: its authority, its admin token, and a self-contained file for each node. */
 public record ClusterFolder(Path path) {
     public static final String LOOPBACK = "127.0.0.1";
-    /** Node K's ports are the base port plus K, plus 300 + K and plus 600 + K. */
+    /** Node K's ports are the base port plus K, and plus 300 + K. */
     private static final int PORT_STRIDE = 300;
 
     private static final Pattern NODE_FILE = Pattern.compile("node-([0-9]{1,6})\\.yaml(\\.removed)?");
@@ -183,7 +183,7 @@ public record ClusterFolder(Path path) {
     }
 
     private static Member member(int id, Host host, int basePort) {
-        if (id >= PORT_STRIDE || basePort < 1 || basePort + 2 * PORT_STRIDE + id > 65_535) {
+        if (id >= PORT_STRIDE || basePort < 1 || basePort + PORT_STRIDE + id > 65_535) {
             throw new FormatException("node %d does not fit: ids end at %d, and ports run up to the base port + 999"
                     .formatted(id, PORT_STRIDE - 1));
         }
@@ -199,8 +199,7 @@ public record ClusterFolder(Path path) {
                 id,
                 host.zone(),
                 (loopback ? "http://" : "https://") + http,
-                new Address(host.name(), http.port() + PORT_STRIDE).toString(),
-                new Address(host.name(), http.port() + 2 * PORT_STRIDE).toString());
+                new Address(host.name(), http.port() + PORT_STRIDE).toString());
     }
 
     private void writeNode(ObjectNode template, Member self, List<Member> members, Authority authority)
@@ -210,8 +209,7 @@ public record ClusterFolder(Path path) {
                 template.deepCopy().put("id", self.id()).put("data", name).put("pid_file", name + ".pid");
         file.putObject("listen")
                 .put("http", self.url().replaceFirst(".*//", ""))
-                .put("peers", self.peers())
-                .put("log", self.log());
+                .put("peers", self.peers());
         file.set("nodes", NodeFile.YAML.valueToTree(members));
         Credentials issued =
                 authority.issue(self.id(), Address.parse(self.peers()).host(), Instant.now());

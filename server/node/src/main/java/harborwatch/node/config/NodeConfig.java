@@ -34,7 +34,7 @@ public record NodeConfig(
         Optional<Https> https) {
 
     /** The addresses to bind. */
-    public record Listen(Address http, Address peers, Address log) {}
+    public record Listen(Address http, Address peers) {}
 
     public record Tuning(
             int cellLevel,

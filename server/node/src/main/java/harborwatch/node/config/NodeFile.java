@@ -78,6 +78,7 @@ public final class NodeFile {
                         + " serve_in_minority rebuild_after_s history_hours history_gib map https admin_token_sha256 tls");
         int id = top.required("id", whole(1, MAX_NODE_ID));
         int founders = top.required("founders", whole(1, MAX_NODE_ID));
+        // Files of releases up to 0.5.0 have a "log" address here and for each node, which is no longer used.
         Section listen = top.section("listen", "http peers log");
         Path data = top.required("data", path);
         return new NodeConfig(
@@ -85,9 +86,7 @@ public final class NodeFile {
                 data,
                 top.required("pid_file", path),
                 new NodeConfig.Listen(
-                        listen.required("http", Address::parse),
-                        listen.required("peers", Address::parse),
-                        listen.required("log", Address::parse)),
+                        listen.required("http", Address::parse), listen.required("peers", Address::parse)),
                 nodes(top, id, founders),
                 founders,
                 top.optional("replaces", whole(1, MAX_NODE_ID)).orElse(0),
@@ -109,8 +108,7 @@ public final class NodeFile {
                         node.required("id", whole(1, MAX_NODE_ID)),
                         node.required("zone", matching(ZONE, "a short word")),
                         node.required("url", matching("https?://[^/\\s]+", "like https://host:port")),
-                        node.required("peers", address),
-                        node.required("log", address)))
+                        node.required("peers", address)))
                 .sorted(Comparator.comparingInt(Member::id))
                 .toList();
         List<Integer> ids = nodes.stream().map(Member::id).toList();

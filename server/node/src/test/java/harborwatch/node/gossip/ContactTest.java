@@ -231,7 +231,7 @@ final class ContactTest {
         reaches = (_, _) -> true;
         var network = new FakeNetwork((from, to) -> reaches.test(from, to));
         List<Member> members = IntStream.rangeClosed(1, count)
-                .mapToObj(id -> new Member(id, "", "", "", ""))
+                .mapToObj(id -> new Member(id, "", "", ""))
                 .toList();
         ClusterState founding = ClusterState.initial(Placer.found(members, 9, new Placer.Policy(2, 5, 60_000)));
         for (Member member : members) {

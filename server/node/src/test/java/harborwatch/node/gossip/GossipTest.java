@@ -142,8 +142,7 @@ final class GossipTest {
 
     private void start(int id) {
         var peers = network.peersOf(id);
-        var members =
-                NODES.stream().map(node -> new Member(node, "", "", "", "")).toList();
+        var members = NODES.stream().map(node -> new Member(node, "", "", "")).toList();
         var copy = new StateCopy(
                 ClusterState.initial(Placer.found(members, 9, new Placer.Policy(2, 5, 60_000))), peers, Runnable::run);
         long bootMs = trueTimeMs - id * 1000L;

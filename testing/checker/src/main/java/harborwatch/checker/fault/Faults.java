@@ -98,11 +98,11 @@ final class Faults {
     }
 
     /** Cuts all of a node's links of one kind, whoever opened them. */
-    static void block(Stage stage, int node, Rig.Port port) throws IOException, InterruptedException {
-        stage.hurt(node, "has lost its " + port + " links, and no others");
+    static void block(Stage stage, int node) throws IOException, InterruptedException {
+        stage.hurt(node, "has lost its links to its peers, but not to clients");
         for (int other : stage.rig.nodesBut(node)) {
-            stage.rig.refuseCalls(node, other, port);
-            stage.rig.refuseCalls(other, node, port);
+            stage.rig.refusePeersCalls(node, other);
+            stage.rig.refusePeersCalls(other, node);
         }
         holdAndHeal(stage, node);
     }

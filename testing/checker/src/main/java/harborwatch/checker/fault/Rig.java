@@ -50,18 +50,6 @@ final class Rig implements AutoCloseable {
         TWO_CORES
     }
 
-    /** Where {@code harbor-watch init} puts the ports that nodes call each other on. */
-    enum Port {
-        PEERS(300),
-        LOG(600);
-
-        private final int offset;
-
-        Port(int offset) {
-            this.offset = offset;
-        }
-    }
-
     Rig(Path folder, int size, int basePort, Installer installer) throws IOException {
         this.folder = folder;
         this.size = size;
@@ -166,8 +154,9 @@ final class Rig implements AutoCloseable {
         network().cutPorts(from, to, basePort, basePort + PORTS);
     }
 
-    void refuseCalls(int from, int to, Port port) throws IOException {
-        int number = basePort + port.offset + to;
+    /** On the port where {@code harbor-watch init} has nodes call each other. */
+    void refusePeersCalls(int from, int to) throws IOException {
+        int number = basePort + 300 + to;
         network().cutPorts(from, to, number, number);
     }
 
