@@ -15,7 +15,7 @@ import java.util.function.LongSupplier;
  * Thread-safe.
  */
 final class ReadingQueue {
-    private static final long BURST_MS = 600;
+    private static final long BURST_MS = 400;
     private static final long STANDING_MS = 100;
     private static final long STANDING_FOR_MS = 1_000;
 

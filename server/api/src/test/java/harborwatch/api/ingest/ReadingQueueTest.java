@@ -30,7 +30,7 @@ class ReadingQueueTest {
             }
         }
         assertThat(refused).hasSizeGreaterThan(2_500).containsOnly(FLOOD);
-        assertThat(waitsMs).allMatch(ms -> ms <= 601);
+        assertThat(waitsMs).allMatch(ms -> ms <= 401);
         assertThat(waitsMs.subList(1_000, waitsMs.size())).allMatch(ms -> ms <= 101);
 
         readAll();

@@ -25,7 +25,7 @@ final class Intake {
     /** Each record has a fixed cost, and a strained worker's rows wait anyway. */
     private static final double STRAINED_STEP_MS = 100;
 
-    /** A step's upkeep looks like the cost of its rows, so it has fewer than these only if it would take very long. */
+    /** A step's upkeep looks like the cost of its rows, so it has fewer than these only if births make it very long. */
     private static final int USEFUL_STEP_ROWS = 1_000;
 
     private static final int FEWEST_STEP_ROWS = 64;
@@ -46,13 +46,17 @@ final class Intake {
     private static final long CALM_MS = 1_000;
     // The longest delays over the whole path. A burst that ends by itself may use most of the 3 s that are promised.
     private static final long LONGEST_MS = 2_600;
-    private static final long LONGEST_STRAINED_MS = 1_300;
+    private static final long LONGEST_STRAINED_MS = 1_200;
     /** Stale rows give up this much sooner, so that a flush costs no live report. */
     private static final long STALE_SOONER_MS = 700;
     /** A longer step, or gap between steps, was a pause of the process or the log, which says nothing of capacity. */
     private static final long LONGEST_GAP_MS = 500;
 
     private static final double CAPACITY_MEMORY_MS = 1_000;
+    private static final double BEST_CAPACITY_MEMORY_MS = 15_000;
+    /** In steady rows, what starting a track costs in its own step. Most of its cost comes later. */
+    private static final int BIRTH_ROWS = 4;
+
     private static final long FORGET_SENDER_AFTER_MS = 10_000;
 
     private static final class Queue {
@@ -101,6 +105,7 @@ final class Intake {
     private double servedRows;
     private double births;
     private double workedMs;
+    private double bestCapacity;
 
     Intake(long nowMs, Supplier<TrackRows> committedTracks) {
         this.committedTracks = committedTracks;
@@ -197,7 +202,9 @@ final class Intake {
                 Math.clamp((double) commitMs / 2, isStrained ? STRAINED_STEP_MS : STEP_MS, LONGEST_GAP_MS / 2.0);
         if (stepWork >= stepRows || (stepWork > FEWEST_STEP_ROWS && tookMs > LONGEST_GAP_MS / 2.0)) {
             double rowsPerMs = Math.min(stepWork, stepRows) / Math.max(tookMs, 0.01);
-            double useful = Math.min(USEFUL_STEP_ROWS, rowsPerMs * LONGEST_GAP_MS / 2);
+            double useful = BIRTH_ROWS * tracksBorn < takenRows
+                    ? USEFUL_STEP_ROWS
+                    : Math.min(USEFUL_STEP_ROWS, rowsPerMs * LONGEST_GAP_MS / 2);
             double wanted =
                     Math.min(Math.max(useful, rowsPerMs * wantedMs), Math.max(stepRows * 2.0, rowsPerMs * STEP_MS / 8));
             stepRows = Math.clamp(Math.round(wanted), FEWEST_STEP_ROWS, MOST_STEP_ROWS);
@@ -216,29 +223,34 @@ final class Intake {
         // Until the queue has stood for a while, the births so far may be all that there are.
         double queuedMs = liveRows
                 * (workedMs + 1)
-                / (servedRows + 1 + (2 * backloggedMs > harmlessMs ? 0 : Triage.BIRTH_ROWS * births));
+                / (servedRows + 1 + (2 * backloggedMs > harmlessMs ? 0 : BIRTH_ROWS * births));
         // Work that came in less time than it takes is a queue that grows.
         boolean isGrowing =
                 backloggedMs > PLAN_EVERY_MS && queuedMs > Math.max((double) harmlessMs, 0.9 * (double) waitMs);
         slowMs = backloggedMs == 0 || waitMs + aheadMs < SLOW_MS
                 ? 0
-                : slowMs + Math.min(nowMs - plannedAtMs, 2 * LONGEST_GAP_MS);
+                : slowMs + Math.min(nowMs - plannedAtMs, LONGEST_GAP_MS);
         if (!isStrained && (isGrowing || slowMs > STANDING_AFTER_MS)) {
             isStrained = true;
             strainedAtMs = nowMs;
             firstLongestMs = Math.min(waitMs + aheadMs + LONGEST_GAP_MS, LONGEST_MS);
             refusedAtMs = nowMs;
         }
+        double perSecond = 1_000 / (workedMs + 1);
+        double steadyCapacity = perSecond * (servedRows + BIRTH_ROWS * births + 1);
+        bestCapacity = Math.max(
+                steadyCapacity,
+                bestCapacity * StrictMath.exp((double) (plannedAtMs - nowMs) / BEST_CAPACITY_MEMORY_MS));
         if (isStrained) {
             if (familiar.equals(Familiar.NOTHING) || nowMs - familiarAtMs >= FAMILIAR_FOR_MS) {
                 familiar = new Familiar(committedTracks.get());
                 familiarAtMs = nowMs;
             }
-            double perSecond = 1_000 / (workedMs + 1);
             var load = new Triage.Load(
                     demand.flows(nowMs),
                     perSecond * (servedRows + 1),
-                    perSecond * (servedRows + Triage.BIRTH_ROWS * births + 1),
+                    steadyCapacity,
+                    bestCapacity,
                     waitMs + Math.min(aheadMs, LONGEST_GAP_MS),
                     backloggedMs > PLAN_EVERY_MS,
                     nowMs - strainedAtMs,
@@ -289,9 +301,7 @@ final class Intake {
 
     private int weightOf(long leaf) {
         int area = Thinning.areaOf(leaf);
-        return isStrained && (plan.finding().contains(area) || familiar.tracksIn(area) == 0)
-                ? Triage.BIRTH_ROWS / 2
-                : 1;
+        return isStrained && (plan.finding().contains(area) || familiar.tracksIn(area) == 0) ? BIRTH_ROWS : 1;
     }
 
     private boolean isWanted(Batch batch, int row, Thinning thinning) {

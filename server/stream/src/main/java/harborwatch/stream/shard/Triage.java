@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToIntFunction;
@@ -25,9 +26,10 @@ import java.util.function.ToIntFunction;
  *   <li>whole scans of the fastest sensors, until each is heard as often as a usual radar;
  *   <li>young areas, whose objects would all have to be found first;
  *   <li>more scans, until a radar is heard once in ten seconds;
- *   <li>known areas, the youngest first;
- *   <li>fixes, unless they come many times a second.
+ *   <li>known areas, the youngest first.
  * </ol>
+ *
+ * <p>The fixes of a ship that is on the screen are thinned only if they come several times a second.
  *
  * <p>Nothing here adds up over time, so nothing can latch: a worker with time to spare is allowed more than it has served.
  * See journal/overload.md.
@@ -48,8 +50,8 @@ final class Triage {
     private static final double HABIT = 0.7;
     /** An area is young until a track in it has been updated this often. */
     private static final int KNOWN_VERSION = 12;
-    /** In steady rows, what finding an object costs at once. All of an area's are met within one turn. */
-    static final int BIRTH_ROWS = 15;
+    /** In steady rows, what finding an object costs within its first turn. In all it is about 47. */
+    private static final int BIRTH_ROWS = 20;
     // Closing and opening an area costs half a minute of following it, so there is a dead band between them.
     private static final double CLOSE_OVER = 1.15;
     private static final double OPEN_UNDER = 0.9;
@@ -79,12 +81,14 @@ final class Triage {
     /**
      * @param capacity the rows that the worker serves in a second of work
      * @param steadyCapacity the same, if it were starting no tracks
+     * @param bestCapacity the most that this has lately been
      * @param delayMs from a report's arrival at a socket until its update is ready for readers
      */
     record Load(
             List<Flow> flows,
             double capacity,
             double steadyCapacity,
+            double bestCapacity,
             long delayMs,
             boolean isBacklogged,
             long strainedForMs,
@@ -123,7 +127,8 @@ final class Triage {
                 .toList();
         Int2DoubleMap births = births(flows, load.familiar());
         IntSet closed = close(flows, births, left, load, before.closed());
-        closed.forEach(births::remove);
+        births.keySet()
+                .removeIf(area -> closed.contains(area) || load.familiar().standing(area) >= KNOWN_VERSION);
         List<Flow> open =
                 flows.stream().filter(flow -> !closed.contains(flow.area())).toList();
         // Skipping scans spares no birth in young water, but does spare the false ones that come with so many reports.
@@ -146,14 +151,13 @@ final class Triage {
         return new Plan(new Thinning(halvings, closed), spared, births.keySet(), areas);
     }
 
-    /** By young area with many of its objects still to find: the rows a second that finding them is worth. */
+    /** By area with many of its objects still to find: the rows a second that finding them is worth. */
     private static Int2DoubleMap births(List<Flow> flows, Familiar familiar) {
         var births = new Int2DoubleOpenHashMap();
         for (Flow flow : flows) {
             double objects = flow.rowsPerSecond() * flow.turnMs() / 1_000;
-            if (flow.area() != Flow.ANYWHERE
-                    && familiar.standing(flow.area()) < KNOWN_VERSION
-                    && objects > 1.2 * familiar.tracksIn(flow.area()) + 1) {
+            double margin = familiar.standing(flow.area()) < KNOWN_VERSION ? 1.2 : 4;
+            if (flow.area() != Flow.ANYWHERE && objects > margin * familiar.tracksIn(flow.area()) + 1) {
                 births.mergeDouble(
                         flow.area(),
                         BIRTH_ROWS * (objects - familiar.tracksIn(flow.area())) * 1_000 / USUAL_TURN_MS,
@@ -163,7 +167,7 @@ final class Triage {
         return births;
     }
 
-    /** Takes the open areas and then the closed ones, the longest followed first, and keeps each that fits. */
+    /** Takes the known areas, then the other open ones and then the closed, and keeps each that fits. */
     private static IntSet close(List<Flow> flows, Int2DoubleMap births, double capacity, Load load, IntSet before) {
         Int2DoubleMap usual = sum(flows, Flow::area, flow -> flow.thinnedTo(USUAL_TURN_MS));
         Int2DoubleMap least = sum(flows, Flow::area, flow -> flow.thinnedTo(SLOWEST_TURN_MS));
@@ -171,26 +175,33 @@ final class Triage {
         double leastOpen = least.remove(Flow.ANYWHERE);
         double birthsOpen = 0;
         IntSet closed = new IntOpenHashSet();
+        IntPredicate isYoung = area ->
+                load.familiar().standing(area) < KNOWN_VERSION || (before.contains(area) && births.containsKey(area));
         List<Integer> inOrder = usual.keySet()
                 .intStream()
                 .sorted()
                 .boxed()
-                .sorted(Comparator.<Integer, Boolean>comparing(area -> before.contains((int) area))
+                .sorted(Comparator.<Integer>comparingInt(
+                                area -> !isYoung.test(area) ? 0 : before.contains((int) area) ? 2 : 1)
                         .thenComparingLong(area -> -load.familiar().standing(area))
                         .thenComparingInt(area -> -load.familiar().tracksIn(area)))
                 .toList();
         for (int area : inOrder) {
             double room = capacity * (before.contains(area) ? OPEN_UNDER : CLOSE_OVER);
-            boolean isYoung = before.contains(area) || load.familiar().standing(area) < KNOWN_VERSION;
-            boolean fits = isYoung
-                    ? usualOpen + usual.get(area) <= room
-                    : (leastOpen + least.get(area) <= room || load.strainedForMs() < LASTING_MS);
-            boolean isInTurn = births.get(area) == 0 || birthsOpen <= (room - usualOpen) / 2;
-            boolean mustWait = before.contains(area) && load.isBacklogged();
-            if (area == inOrder.getFirst() || (fits && isInTurn && !mustWait)) {
+            boolean fits;
+            if (isYoung.test(area)) {
+                fits = usualOpen + usual.get(area) <= room
+                        && (births.get(area) == 0 || birthsOpen <= (room - usualOpen) / 2)
+                        && !(before.contains(area) && load.isBacklogged());
+            } else {
+                // A bad spell passes sooner than a closed area stops costing.
+                fits = leastOpen + least.get(area) <= room * load.bestCapacity() / load.steadyCapacity()
+                        || load.strainedForMs() < LASTING_MS;
+            }
+            if (fits || area == inOrder.getFirst()) {
                 usualOpen += usual.get(area);
                 leastOpen += least.get(area);
-                birthsOpen += births.get(area);
+                birthsOpen += isYoung.test(area) ? births.get(area) : 0;
             } else {
                 closed.add(area);
             }
@@ -204,7 +215,9 @@ final class Triage {
         var cuts = new ArrayList<Cut>();
         for (Flow flow : flows) {
             double rate = rates.remove(flow.source());
-            for (int halving = 1; halving <= MOST_HALVINGS && rate > 0; halving++) {
+            for (int halving = 1;
+                    halving <= MOST_HALVINGS && rate > 0 && flow.priceOf(halving) <= SLOWEST_TURN_MS;
+                    halving++) {
                 double price = flow.priceOf(halving) * (halving <= before.get(flow.source()) ? HABIT : 1);
                 cuts.add(new Cut(flow.source(), price, rate / (1 << halving)));
             }

@@ -33,7 +33,7 @@ final class LoadRig {
     static final int CAPACITY = 10_000;
 
     private static final double MS_PER_ROW = 1_000.0 / CAPACITY;
-    private static final double ROWS_PER_BIRTH = 15;
+    private static final double ROWS_PER_BIRTH = 6;
     private static final double ROWS_PER_TRACK_SECOND = 0.5;
     private static final long COMMIT_MS = 4;
     /** Ships lie still on the equator, in rows of ten, 330 m apart. Each area is a degree further east. */
