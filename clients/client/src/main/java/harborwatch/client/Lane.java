@@ -27,6 +27,10 @@ final class Lane {
     private static final long OVERLOAD_MEMORY_MS = 500;
     private static final long LONGEST_WAIT_IN_OVERLOAD_MS = 250;
 
+    // What is under way may all be put in doubt by one pause. So that is no more than was lately saved, and a little.
+    private static final int FIRST_WINDOW_ROWS = 40_000;
+    private static final double SAVED_MEMORY_MS = 1_500;
+    private static final long LONGEST_FADING_MS = 500;
     /** Distress has these to itself. */
     private static final int MAX_DISTRESS_REQUESTS = 32;
 
@@ -42,6 +46,9 @@ final class Lane {
     private long added;
     private long waitingRows;
     private int requests;
+    private long rowsUnderWay;
+    private double recentlySaved;
+    private long savedAt;
     private long lastRequestAt;
     private long overloadAt = Long.MIN_VALUE / 2;
 
@@ -68,9 +75,11 @@ final class Lane {
                 ? requests < MAX_REQUESTS
                 : requests < MAX_FULL_REQUESTS && waitingRows >= ObservationFormat.MAX_PER_REQUEST;
         var parts = new ArrayList<Part>();
-        int room = due || isUrgent ? ObservationFormat.MAX_PER_REQUEST : 0;
+        double window = recentlySaved + (isOverloaded(now) ? ObservationFormat.MAX_PER_REQUEST : FIRST_WINDOW_ROWS);
+        int room = (due && rowsUnderWay < window) || isUrgent ? ObservationFormat.MAX_PER_REQUEST : 0;
         while (!source.isEmpty() && source.element().rows().size() <= room) {
             room -= source.element().rows().size();
+            rowsUnderWay += source.element().rows().size();
             parts.add(take(source));
         }
         if (!parts.isEmpty()) {
@@ -80,11 +89,20 @@ final class Lane {
         return parts;
     }
 
-    synchronized void onRequestEnded(boolean answered, long now) {
+    synchronized void onRequestEnded(int rows, boolean answered, long now) {
+        rowsUnderWay -= rows;
         requests--;
         if (answered) {
             marks.add(new Mark(added, now));
         }
+    }
+
+    /** The memory fades only with answers, so an outage leaves the window as it was. */
+    synchronized void onSaved(int rows, long now) {
+        recentlySaved =
+                recentlySaved * Math.exp(-Math.min(Math.abs(now - savedAt), LONGEST_FADING_MS) / SAVED_MEMORY_MS)
+                        + rows;
+        savedAt = now;
     }
 
     synchronized void onOverload(long now) {

@@ -43,10 +43,11 @@ public final class Sender implements AutoCloseable {
 
     private static final int MAX_UNSETTLED_ROWS = 4_000_000;
 
-    /** A worker that goes on thinning says so with each answer, and the probes see to it that answers come. */
-    private static final long THINNING_HOLDS_MS = 700;
+    // A worker that goes on thinning says so with each answer. One that is short of CPU answers seldom.
+    private static final long THINNING_HOLDS_MS = 3_000;
+    private static final long THINNING_HOLDS_UNSAID_MS = 400;
 
-    private record Advice(Thinning thinning, long atMs) {}
+    private record Advice(Thinning thinning, Lane lane, long atMs) {}
 
     private final Nodes nodes;
     private final Format format;
@@ -145,6 +146,12 @@ public final class Sender implements AutoCloseable {
         return distress.passes(rows, row, clock.millis());
     }
 
+    private void onAdvice(Lane lane, Map<Integer, Thinning> byShard) {
+        long now = clock.millis();
+        byShard.forEach((shard, thinning) -> told.put(shard, new Advice(thinning, lane, now)));
+        told.values().removeIf(advice -> advice.lane().equals(lane) && now - advice.atMs() > THINNING_HOLDS_UNSAID_MS);
+    }
+
     private Map<Integer, Thinning> thinningByShard() {
         long now = clock.millis();
         told.values().removeIf(advice -> Math.abs(now - advice.atMs()) >= THINNING_HOLDS_MS);
@@ -180,15 +187,14 @@ public final class Sender implements AutoCloseable {
                         exchange,
                         shipment.failedAttempts() + (lane.isOverloaded(clock.millis()) ? PATIENCE_IN_OVERLOAD : 0))
                 .whenComplete((reply, failure) -> {
-                    lane.onRequestEnded(failure == null && reply.statusCode() < 500, clock.millis());
-                    if (failure == null) {
-                        reply.headers()
-                                .firstValue(Thinning.HEADER)
-                                .map(Thinning::fromHeader)
-                                .orElse(Map.of())
-                                .forEach((shard, thinning) -> told.put(shard, new Advice(thinning, clock.millis())));
-                    }
+                    lane.onRequestEnded(shipment.size(), failure == null && reply.statusCode() < 500, clock.millis());
                     if (failure == null && reply.statusCode() == 200) {
+                        onAdvice(
+                                lane,
+                                reply.headers()
+                                        .firstValue(Thinning.HEADER)
+                                        .map(Thinning::fromHeader)
+                                        .orElse(Map.of()));
                         lane.detour.onAnswer(isDetour, monotonicMs() - sentAtMs, monotonicMs());
                     }
                 })
@@ -199,6 +205,9 @@ public final class Sender implements AutoCloseable {
                     return again;
                 })
                 .thenAccept(again -> {
+                    if (shipment.saved() > 0) {
+                        lane.onSaved(shipment.saved(), clock.millis());
+                    }
                     if (shipment.metOverload()) {
                         lane.onOverload(clock.millis());
                     }

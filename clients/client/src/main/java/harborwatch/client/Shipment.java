@@ -26,6 +26,7 @@ final class Shipment {
     private final List<Part> parts;
     private final int size;
     private boolean metOverload;
+    private int saved;
 
     Shipment(List<Part> parts) {
         this.parts = parts;
@@ -34,6 +35,14 @@ final class Shipment {
 
     int failedAttempts() {
         return parts.stream().mapToInt(Part::failedAttempts).max().orElse(0);
+    }
+
+    int size() {
+        return size;
+    }
+
+    int saved() {
+        return saved;
     }
 
     boolean metOverload() {
@@ -83,6 +92,7 @@ final class Shipment {
         if (json.path("saved").asInt(-1) + json.path("refused").size() != size) {
             throw new IllegalStateException("the reply does not account for all " + size + " observations");
         }
+        saved = json.path("saved").asInt();
         var verdicts = filled(new Verdict[size], Verdict.SAVED);
         for (JsonNode refusal : json.path("refused")) {
             int row = refusal.path("line").asInt() - 1;

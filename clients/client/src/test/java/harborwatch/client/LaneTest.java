@@ -14,9 +14,9 @@ class LaneTest {
     @Test
     void keepsEverythingThroughAnOutageAndItsEnd() {
         fillAndShip(40);
-        lane.onRequestEnded(false, 700);
+        lane.onRequestEnded(10_000, false, 700);
         assertThat(lane.takeOverdue(20_000)).isEmpty();
-        lane.onRequestEnded(true, 20_000);
+        lane.onRequestEnded(10_000, true, 20_000);
         assertThat(lane.takeOverdue(20_900)).isEmpty();
     }
 
@@ -25,10 +25,10 @@ class LaneTest {
         fillAndShip(40);
         Part resend = part(1);
         lane.add(resend);
-        lane.onRequestEnded(true, 100);
+        lane.onRequestEnded(10_000, true, 100);
         Part recent = part(0);
         lane.add(recent);
-        lane.onRequestEnded(true, 1_000);
+        lane.onRequestEnded(10_000, true, 1_000);
 
         assertThat(lane.takeOverdue(1_200)).hasSize(8);
         assertThat(lane.takeRequest(1_200)).containsExactly(resend);
@@ -39,7 +39,7 @@ class LaneTest {
     void inOverloadWaitsLessButKeepsWhatIsInDoubt() {
         fillAndShip(40);
         lane.add(part(1));
-        lane.onRequestEnded(true, 2_500);
+        lane.onRequestEnded(10_000, true, 2_500);
         assertThat(lane.takeOverdue(2_800)).isEmpty();
 
         lane.onOverload(2_800);
@@ -67,8 +67,22 @@ class LaneTest {
         assertThat(lane.takeRequest(0)).containsExactly(distress);
 
         lane.add(distress);
-        lane.onRequestEnded(true, 100);
+        lane.onRequestEnded(10_000, true, 100);
         assertThat(lane.takeOverdue(5_000)).hasSize(8).doesNotContain(distress);
+    }
+
+    @Test
+    void hasLittleMoreUnderWayThanWasLatelySaved() {
+        IntStream.range(0, 40).forEach(i -> lane.add(part(0)));
+        assertThat(shipAll(0)).isEqualTo(4);
+
+        lane.onRequestEnded(10_000, true, 100);
+        lane.onSaved(10_000, 100);
+        assertThat(shipAll(100)).isEqualTo(2);
+
+        lane.onOverload(200);
+        IntStream.range(0, 5).forEach(i -> lane.onRequestEnded(10_000, true, 200));
+        assertThat(shipAll(200)).isEqualTo(2);
     }
 
     private int shipAll(long now) {
@@ -76,6 +90,7 @@ class LaneTest {
     }
 
     private void fillAndShip(int parts) {
+        lane.onSaved(400_000, 0);
         IntStream.range(0, parts).forEach(i -> lane.add(part(0)));
         assertThat(shipAll(0)).isEqualTo(32);
     }

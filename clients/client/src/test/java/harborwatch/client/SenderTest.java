@@ -247,7 +247,7 @@ class SenderTest {
                 .containsExactly(Verdict.SAVED, Verdict.OVERLOAD, Verdict.SAVED);
         assertThat(received).map(Observations::size).containsExactly(3, 2);
 
-        now.addAndGet(1_000);
+        now.addAndGet(3_000);
         assertThat(sender.send(packet(3)).join().saved()).isEqualTo(3);
     }
 

@@ -9,6 +9,7 @@ import java.util.Arrays;
 public final class ObservationLines {
     public static final int MAX_LINE_BYTES = 16 << 10;
 
+    private static final long ONES = 0x0101010101010101L;
     private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
 
     /** Lines count from 1. The listener may clear the batch. */
@@ -62,20 +63,28 @@ public final class ObservationLines {
         return sensorOfInvalidLine;
     }
 
-    /** The first line break, or {@code to}. It looks at eight bytes at a time. */
-    private static int lineEnd(byte[] bytes, int from, int to) {
+    /** The first of two ASCII bytes, or {@code to}. It looks at eight bytes at a time. */
+    public static int find(byte[] bytes, int from, int to, char one, char other) {
         int at = from;
         for (; at <= to - Long.BYTES; at += Long.BYTES) {
-            long word = ByteWriter.longAt(bytes, at) ^ 0x0a0a0a0a0a0a0a0aL;
-            long zeros = (word - 0x0101010101010101L) & ~word & 0x8080808080808080L;
-            if (zeros != 0) {
-                return at + (Long.numberOfTrailingZeros(zeros) >>> 3);
+            long word = ByteWriter.longAt(bytes, at);
+            long found = zerosIn(word ^ (one * ONES)) | zerosIn(word ^ (other * ONES));
+            if (found != 0) {
+                return at + (Long.numberOfTrailingZeros(found) >>> 3);
             }
         }
-        while (at < to && bytes[at] != '\n') {
+        while (at < to && bytes[at] != one && bytes[at] != other) {
             at++;
         }
         return at;
+    }
+
+    private static int lineEnd(byte[] bytes, int from, int to) {
+        return find(bytes, from, to, '\n', '\n');
+    }
+
+    private static long zerosIn(long word) {
+        return (word - ONES) & ~word & (ONES << 7);
     }
 
     private void keep(byte[] bytes, int from, int to) {

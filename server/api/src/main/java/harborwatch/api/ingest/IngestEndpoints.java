@@ -36,9 +36,14 @@ public final class IngestEndpoints implements Endpoints {
     /** The memory of a row in a batch that grows by doubling, with its copy on the way to a worker. */
     private static final int BYTES_PER_ROW = 256;
 
-    private static final Executor READERS = Executors.newFixedThreadPool(
-            Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4),
-            Thread.ofPlatform().name("ingest-", 0).daemon().factory());
+    /** An event loop that is this far behind takes only distress, which leaves it the time to catch up. */
+    private static final long LONGEST_LOOP_LAG_MS = 250;
+
+    private static final int MANY_REFUSALS = 200;
+    private static final Executor READERS = threads("ingest-");
+    private static final Executor REFUSERS = threads("refusals-");
+    private static final ThreadLocal<LoopLag> LOOP_LAG =
+            ThreadLocal.withInitial(() -> new LoopLag(IngestEndpoints::monotonicMs));
 
     private final Workers workers;
     private final SensorLedger sensors;
@@ -48,8 +53,6 @@ public final class IngestEndpoints implements Endpoints {
     private final LoadingCache<Integer, DistressLane> distressBySender = CacheBuilder.newBuilder()
             .expireAfterAccess(Duration.ofSeconds(2))
             .build(CacheLoader.from(DistressLane::new));
-    /** How long an event loop's last turn took, which is how long a request may have lain in its socket. */
-    private volatile long turnMs;
 
     /** See {@link harborwatch.stream.gateway.Router#submit}. */
     public interface Workers {
@@ -76,14 +79,13 @@ public final class IngestEndpoints implements Endpoints {
         int sender = Senders.idOf(request);
         MemoryBudget.Claim memory = budget.claim(sender);
         Context eventLoop = request.vertx().getOrCreateContext();
-        long headAtMs = monotonicMs();
-        eventLoop.runOnContext(_ -> turnMs = monotonicMs() - headAtMs);
+        LOOP_LAG.get().onRequest(eventLoop);
         Upload.receive(request, memory)
                 .compose(body -> Future.fromCompletionStage(admit(request, sender, body, memory), eventLoop))
                 .compose(submitted -> {
                     request.addEndHandler(_ -> submitted.outcome().cancel(false));
                     return Future.fromCompletionStage(submitted.outcome(), eventLoop)
-                            .compose(outcome -> reply(request, submitted, outcome));
+                            .compose(outcome -> reply(request, submitted, outcome, eventLoop));
                 })
                 .andThen(_ -> memory.release())
                 .onFailure(request::fail);
@@ -93,7 +95,8 @@ public final class IngestEndpoints implements Endpoints {
     private CompletableFuture<Submitted> admit(
             RoutingContext request, int sender, Body body, MemoryBudget.Claim memory) {
         Grant caller = Routes.caller(request);
-        long arrivedAtMs = monotonicMs() - turnMs;
+        long lagMs = LOOP_LAG.get().ms();
+        long arrivedAtMs = monotonicMs() - lagMs;
         var reading = new CompletableFuture<Supplier<Submission>>();
         CompletableFuture<Submitted> submitted = reading.thenApply(lines -> {
             if (request.response().closed()) {
@@ -106,7 +109,7 @@ public final class IngestEndpoints implements Endpoints {
                     submission, workers.submit(sender, submission.batch(), monotonicMs() - arrivedAtMs), arrivedAtMs);
         });
         Runnable refuse = () -> reading.complete(() -> onlyDistress(sender, body));
-        if (memory.isOverBudget()) {
+        if (lagMs > LONGEST_LOOP_LAG_MS || memory.isOverBudget()) {
             refuse.run();
         } else {
             unread.add(sender, () -> reading.complete(body::read), refuse);
@@ -129,13 +132,19 @@ public final class IngestEndpoints implements Endpoints {
         return submission;
     }
 
-    private Future<Void> reply(RoutingContext request, Submitted submitted, Outcome outcome) {
-        account(submitted.submission(), outcome);
-        metrics.onAnswered(submitted.submission(), monotonicMs() - submitted.arrivedAtMs());
+    private Future<Void> reply(RoutingContext request, Submitted submitted, Outcome outcome, Context eventLoop) {
+        Supplier<byte[]> answer = () -> {
+            account(submitted.submission(), outcome);
+            metrics.onAnswered(submitted.submission(), monotonicMs() - submitted.arrivedAtMs());
+            return submitted.submission().toReply();
+        };
         if (!outcome.thinningByShard().isEmpty() && request.request().headers().contains(Thinning.HEADER)) {
             request.response().putHeader(Thinning.HEADER, Thinning.toHeader(outcome.thinningByShard()));
         }
-        return Replies.send(request, "application/json", submitted.submission().toReply());
+        Future<byte[]> json = outcome.refusals().size() < MANY_REFUSALS
+                ? Future.succeededFuture(answer.get())
+                : Future.fromCompletionStage(CompletableFuture.supplyAsync(answer, REFUSERS), eventLoop);
+        return json.compose(bytes -> Replies.send(request, "application/json", bytes));
     }
 
     private void account(Submission submission, Outcome outcome) {
@@ -174,6 +183,12 @@ public final class IngestEndpoints implements Endpoints {
             }
         }
         submission.dropRefused();
+    }
+
+    private static Executor threads(String name) {
+        return Executors.newFixedThreadPool(
+                Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4),
+                Thread.ofPlatform().name(name, 0).daemon().factory());
     }
 
     private static long monotonicMs() {

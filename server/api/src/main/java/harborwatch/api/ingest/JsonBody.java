@@ -10,21 +10,20 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** JSON Lines. */
 final class JsonBody implements Body, ObservationLines.Listener {
     /**
-     * A line of distress has one of these: a text that is quick to find, and what follows it. The last is an ASCII letter or
-     * digit in disguise.
+     * A line of distress has one of these: an emergency, a beacon's identity, or either hidden by spaces or escapes. Each begins
+     * with a byte that other lines seldom have.
      */
-    private static final Map<String, Pattern> SIGNS_OF_DISTRESS = Map.of(
-            "gency\"", Pattern.compile("\\s*:\\s*\"(?!none\")"),
-            "mmsi:97", Pattern.compile("[024]"),
-            "\\u00", Pattern.compile("3[0-9aA]|[4-7]"));
+    private static final Pattern SIGN_OF_DISTRESS = Pattern.compile(
+            "y(?<=ncy)\"\\s*:\\s*\"(?!none\")|y\"\\s*:\\s*\"mmsi:97[024]|y\"[\\s:]{8}|\\\\u00(3[0-9aA]|[4-7])");
+
+    private static final int BEFORE_A_SIGN = 2;
+    private static final int LONGEST_SIGN = 20;
 
     private static final byte[] BLANK_LINE = {'\n'};
 
@@ -47,23 +46,19 @@ final class JsonBody implements Body, ObservationLines.Listener {
 
     @Override
     public @Nullable Submission readDistress() {
-        String text = new String(bytes, ISO_8859_1);
         var signs = new BitSet();
-        SIGNS_OF_DISTRESS.forEach((start, rest) -> {
-            Matcher matcher = rest.matcher(text);
-            for (int at = text.indexOf(start); at >= 0; at = text.indexOf(start, at + 1)) {
-                signs.set(at, matcher.region(at + start.length(), text.length()).lookingAt());
-            }
-        });
+        for (int at = find(0, 'y', '\\'); at < bytes.length; at = find(at + 1, 'y', '\\')) {
+            int from = Math.max(0, at - BEFORE_A_SIGN);
+            String around = new String(bytes, from, Math.min(bytes.length, at + LONGEST_SIGN) - from, ISO_8859_1);
+            signs.set(at, SIGN_OF_DISTRESS.matcher(around).find());
+        }
         if (signs.isEmpty()) {
             return null;
         }
         int sign = signs.nextSetBit(0);
         for (int from = 0, line = 1, to; from < bytes.length; from = to, line++) {
-            int end = text.indexOf('\n', from);
-            to = end < 0 ? bytes.length : end + 1;
-            if ((sign >= 0 && sign < to)
-                    || (bytes[from] != '{' && text.substring(from, to).indexOf('{') < 0)) {
+            to = Math.min(find(from, '\n', '\n') + 1, bytes.length);
+            if ((sign >= 0 && sign < to) || (bytes[from] != '{' && find(from, '{', '\n') >= to - 1)) {
                 lines.feed(bytes, from, to);
                 sign = sign >= 0 && sign < to ? signs.nextSetBit(to) : sign;
             } else {
@@ -86,6 +81,10 @@ final class JsonBody implements Body, ObservationLines.Listener {
     public void onInvalid(long line, String detail) {
         refused.add(new Refusal((int) line, 1, lines.sensorOfInvalidLine(), Verdict.INVALID, detail));
         Body.checkCount(count());
+    }
+
+    private int find(int from, char one, char other) {
+        return ObservationLines.find(bytes, from, bytes.length, one, other);
     }
 
     private int count() {
