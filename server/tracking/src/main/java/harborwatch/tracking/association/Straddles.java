@@ -3,6 +3,7 @@ package harborwatch.tracking.association;
 import harborwatch.tracking.existence.Hull;
 import harborwatch.tracking.existence.Room;
 import harborwatch.tracking.gating.Gate;
+import harborwatch.tracking.geometry.Earth;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
@@ -24,6 +25,9 @@ final class Straddles {
     /** Plots are in the order of the beam, so the other end is among the next few. */
     private static final int ROWS_APART = 24;
 
+    /** With more plots than this around one, it lies in a crowd, where no search for a hull is worth its time. */
+    private static final int MOST_NEAR = 2;
+
     private static final double SHORTEST_M = 35;
     private static final double LONGEST_M = 1.6 * Hull.HALF_LONGEST_M;
     private static final int LONGEST_LAT_E7 = (int) (LONGEST_M / 0.011);
@@ -40,6 +44,7 @@ final class Straddles {
     private final Offset apart = new Offset();
     private final Measurement span = new Measurement();
     private final Room room;
+    private final IntArrayList near = new IntArrayList();
     private final Position end = new Position();
 
     Straddles(Tracks tracks, Assignment assignment, Columns columns) {
@@ -58,14 +63,10 @@ final class Straddles {
             if (!isUnclaimed(row) || plot.clutter != null || plot.isCoarse()) {
                 continue;
             }
-            int last = Math.min(row + ROWS_APART, plots.size() - 1);
-            for (int other = Math.max(row - ROWS_APART, 0); other <= last && !plot.isFused; other++) {
-                Report mate = plots.get(other);
-                Track track = other == row
-                                || mate.isFused
-                                || Math.abs(mate.position.latE7 - plot.position.latE7) > LONGEST_LAT_E7
-                        ? null
-                        : straddled(plot, mate, row, other, found);
+            findNear(plots, row);
+            for (int i = 0; i < near.size() && !plot.isFused; i++) {
+                Report mate = plots.get(near.getInt(i));
+                Track track = mate.isFused ? null : straddled(plot, mate, row, near.getInt(i), found);
                 if (track != null) {
                     found = found.isEmpty() ? new ArrayList<>() : found;
                     found.add(new Straddle(track, plot, mate));
@@ -76,9 +77,27 @@ final class Straddles {
         return found;
     }
 
+    private void findNear(List<Report> plots, int row) {
+        Position at = plots.get(row).position;
+        int lonE7 = (int) Math.min(LONGEST_M / Earth.metresPerLonE7(at.latE7), Earth.POLE_E7);
+        near.clear();
+        for (int other = Math.max(row - ROWS_APART, 0); other <= row + ROWS_APART && other < plots.size(); other++) {
+            Position there = plots.get(other).position;
+            if (Math.abs(there.latE7 - at.latE7) < LONGEST_LAT_E7
+                    && Math.abs((long) there.lonE7 - at.lonE7) < lonE7
+                    && other != row) {
+                near.add(other);
+            }
+        }
+    }
+
     private boolean isUnclaimed(int row) {
         int chosen = assignment.chosenEdge(row);
-        return chosen == Assignment.NONE || !columns.isLive(assignment.column(chosen));
+        if (chosen == Assignment.NONE) {
+            return true;
+        }
+        int column = assignment.column(chosen);
+        return !columns.isLive(column) && !room.wasCrowded(columns.track(column));
     }
 
     private @Nullable Track winner(int row) {
@@ -100,12 +119,12 @@ final class Straddles {
         Track between = null;
         if (mates != null && mates.isLive()) {
             between = liesBetween(mates, plot, own, mates) ? mates : null;
-        } else {
+        } else if (near.size() <= MOST_NEAR && row < mateRow && isUnclaimed(mateRow)) {
             IntArrayList slots = gate.candidates(plot);
             for (int i = 0; i < slots.size() && between == null; i++) {
                 Track track = tracks.at(slots.getInt(i));
-                boolean isFree = found.stream().noneMatch(one -> one.track == track);
-                between = track != null && isFree && liesBetween(track, plot, own, mates) ? track : null;
+                boolean isBetween = track != null && liesBetween(track, plot, own, mates);
+                between = isBetween && found.stream().noneMatch(one -> one.track == track) ? track : null;
             }
         }
         if (between != null && room.allowsLong(between)) {
@@ -120,7 +139,7 @@ final class Straddles {
                 track != own && track != mates && track.column != Track.NONE && assignment.isTaken(track.column);
         if (hasAnotherPlot
                 || !Hull.mayBeShip(track)
-                || !Room.mayAllowLong(track)
+                || !room.mayAllowLong(track)
                 || track.isBeacon()
                 || !isBetterKnown(track, own)
                 || !isBetterKnown(track, mates)

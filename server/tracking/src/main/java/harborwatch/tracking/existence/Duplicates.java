@@ -5,6 +5,7 @@ import static harborwatch.tracking.geometry.Numbers.square;
 import harborwatch.model.Status;
 import harborwatch.tracking.edges.Edges;
 import harborwatch.tracking.existence.Sightings.Verdict;
+import harborwatch.tracking.gating.Search;
 import harborwatch.tracking.gating.Sweep;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Offset;
@@ -81,18 +82,18 @@ final class Duplicates {
 
     /** True if a track may be shown. If it carries on a track that lost its object, the two are merged instead. */
     boolean admit(Track track) {
-        Track lost = track.wasEverLive
-                ? null
-                : successions.lostPredecessor(track, neighbours(track, LOST_SEARCH_M + 8 * track.speedMps()));
+        boolean isNew = !track.wasEverLive;
+        IntArrayList around = neighbours(track, isNew ? LOST_SEARCH_M + 8 * track.speedMps() : Hull.HALF_LONGEST_M);
+        Track lost = isNew ? successions.lostPredecessor(track, around) : null;
         if (lost != null) {
             merge(track, lost);
             return false;
         }
-        IntArrayList around = neighbours(track, Math.max(0, 2 * Hull.HALF_LONGEST_M - reachM(track)));
         if (parts.bars(track, around)) {
             return false;
         }
-        around = neighbours(track, 0);
+        // A search that was cut short may lack the nearest.
+        around = around.size() < Search.MOST_FOUND ? within(track, around, reachM(track)) : neighbours(track, 0);
         for (int i = 0; i < around.size(); i++) {
             Track other = tracks.at(around.getInt(i));
             if (other != null && isLiveRival(track, other) && !sightings.isProvenApart(track, other, around)) {
@@ -227,7 +228,9 @@ final class Duplicates {
         boolean mayBePart = (track.neighbours.length > 0 || !track.isAtEase) && track.crowding < Hull.MOST_CROWDING;
         double hullM = Hull.isStatedLong(track)
                 ? Hull.reachM(track)
-                : mayBePart && track.mooring == null ? Hull.HALF_LONGEST_M : 0;
+                : mayBePart && track.mooring == null && clock.awakeMs() >= track.crowdedUntilAwakeMs
+                        ? Hull.HALF_LONGEST_M
+                        : 0;
         return Math.max(sightings.reachM(track), hullM);
     }
 

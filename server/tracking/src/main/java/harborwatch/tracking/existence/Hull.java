@@ -1,8 +1,11 @@
 package harborwatch.tracking.existence;
 
+import static harborwatch.tracking.geometry.Numbers.square;
+
 import harborwatch.model.Kind;
 import harborwatch.model.Outline;
 import harborwatch.tracking.geometry.Measurement;
+import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.state.Track;
 
 /** Where, around a ship's track, other echoes of that ship can lie. */
@@ -45,6 +48,15 @@ public final class Hull {
             return HALF_LONGEST_M;
         }
         return isStatedLong(ship) ? Outline.lengthM(ship.outline) : 0;
+    }
+
+    /** A quick test of whether a track may be on a ship's hull, going by a peer that is on it. */
+    static boolean mayReach(Track ship, Track peer, Track track, Offset scratch) {
+        double seconds = (track.timeMs - peer.timeMs) * 1e-3;
+        scratch.between(peer.latE7, peer.lonE7, track.latE7, track.lonE7);
+        double reachM = reachM(ship) + ERRORS * LARGEST_ERROR_M;
+        return square(scratch.east - seconds * peer.eastMps) + square(scratch.north - seconds * peer.northMps)
+                < square(reachM);
     }
 
     /** True if the direction of the keel is known. */

@@ -9,6 +9,7 @@ import harborwatch.tracking.Tuning;
 import harborwatch.tracking.edges.Edges;
 import harborwatch.tracking.filtering.Motion;
 import harborwatch.tracking.geometry.Measurement;
+import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.sensor.Sensors;
 import harborwatch.tracking.state.AwakeClock;
@@ -34,6 +35,10 @@ final class Parts {
     private static final long STRAY_MS = 2_000;
     private static final int WINDOW_MS = 12_000;
     private static final int WINDOW_SCANS = 16;
+    private static final double UNSEEN_SHARE = 0.4;
+    /** A part that has strayed may come back, as a ship finishes its turn. */
+    private static final long DOUBTED_MS = 6_000;
+
     private static final int WATCHED_MS = 4_000;
     private static final int SCANS_TO_HIDE = 4;
     private static final double TOGETHER_SHARE = 0.15;
@@ -64,6 +69,7 @@ final class Parts {
     private final Pair pair;
     private final Room room;
     private final IntArrayList nobody = new IntArrayList();
+    private final Offset offset = new Offset();
     private final Position place = new Position();
 
     enum Match {
@@ -100,6 +106,9 @@ final class Parts {
             part.strayedAwakeMs = clock.awakeMs();
         } else if (clock.awakeMs() - part.strayedAwakeMs > STRAY_MS) {
             track.part = null;
+            if (Hull.isStatedLong(whole)) {
+                track.doubtedAwakeMs = clock.awakeMs() + DOUBTED_MS;
+            }
         }
         return track.part != null;
     }
@@ -115,6 +124,7 @@ final class Parts {
 
     /** Hides a track that is a part of a neighbour's object, and returns true. It needs less evidence than a live one. */
     boolean bars(Track track, IntArrayList around) {
+        room.note(track, around);
         for (int i = 0; i < around.size(); i++) {
             Track peer = tracks.at(around.getInt(i));
             Match match = peer == null ? Match.NONE : test(track, peer, around);
@@ -132,6 +142,7 @@ final class Parts {
 
     /** Hides a live track, or a live neighbour, that is a part of the other's object. Returns true if one may be. */
     boolean review(Track track, IntArrayList around) {
+        room.note(track, around);
         boolean isInQuestion = false;
         for (int i = 0; i < around.size() && track.isLive(); i++) {
             Track other = tracks.at(around.getInt(i));
@@ -158,15 +169,25 @@ final class Parts {
         if (whole == null || whole == track || !yields(track, whole)) {
             return Match.NONE;
         }
-        if (!track.hasIdentity() && !Room.mayAllowLong(whole)) {
+        boolean isSized = track.hasIdentity() || Hull.isStatedLong(whole);
+        if (!isSized && !Room.mayBeLong(whole)) {
+            return Match.NONE;
+        }
+        // In a crowd, only a named ship that the scans plainly miss can have its echo elsewhere.
+        boolean isUnseen = peer == whole
+                && whole.hasIdentity()
+                && Pace.recentPlots(whole, clock.awakeMs()) < UNSEEN_SHARE * track.plots;
+        if (!isSized && !isUnseen && (room.wasCrowded(whole) || room.wasCrowded(track))) {
+            return Match.NONE;
+        }
+        if (!track.hasIdentity() && !Hull.mayReach(whole, peer, track, offset)) {
             return Match.NONE;
         }
         Match match = match(track, peer, whole, 1, around);
-        return match == Match.NONE
-                        || !(track.hasIdentity() || room.allowsLong(whole))
-                        || isBesideAnEcho(track, peer, whole, around)
-                ? Match.NONE
-                : match;
+        if (match != Match.NONE && !isSized && !room.allowsLong(whole)) {
+            match = isUnseen && match == Match.SURE ? Match.DOUBTFUL : Match.NONE;
+        }
+        return match == Match.NONE || isBesideAnEcho(track, peer, whole, around) ? Match.NONE : match;
     }
 
     /** The shown track of a track's object, if there is one. */
@@ -239,7 +260,9 @@ final class Parts {
      * had few scans gets no benefit of the doubt.
      */
     private boolean seemsSplit(Track track, Track peer, Detections.Overlap overlap, IntArrayList around) {
-        int alone = overlap.alone() + plotsBetween(track, peer, around);
+        // A third track would have taken the plots of scans that missed both.
+        boolean mayHaveThird = !(track.isAtEase && peer.isAtEase && overlap.either() >= WINDOW_SCANS);
+        int alone = overlap.alone() + (mayHaveThird ? plotsBetween(track, peer, around) : 0);
         double logOdds = SPLIT_IF_ALONE * alone - SPLIT_IF_TOGETHER * overlap.both();
         double bar =
                 track.isUnconfirmed ? 0 : Math.min(SPLIT_TO_DOUBT, BAR_PER_SCAN * (overlap.either() - SCANS_OF_DOUBT));

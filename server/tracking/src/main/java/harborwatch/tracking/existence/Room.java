@@ -5,6 +5,7 @@ import static harborwatch.tracking.geometry.Numbers.square;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
+import harborwatch.tracking.state.AwakeClock;
 import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -12,9 +13,11 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 /** Small craft in a crowd can look like any hull, so a ship that does not say so is taken to be long only in clear water. */
 public final class Room {
     private static final double RADIUS_M = 300;
+    private static final long CROWD_LASTS_MS = 10_000;
     private static final int MOST_NEAR = 2;
 
     private final Tracks tracks;
+    private final AwakeClock clock;
     private final Measurement reach = new Measurement();
     private final Position centre = new Position();
     private final Offset offset = new Offset();
@@ -22,17 +25,41 @@ public final class Room {
     private final int[] ends = new int[2];
 
     public Room(Tracks tracks) {
+        clock = tracks.clock;
         this.tracks = tracks;
     }
 
     /** A quick test, which rules out most ships in a crowd. */
-    public static boolean mayAllowLong(Track ship) {
-        return Hull.isStatedLong(ship) || (Hull.reachM(ship) > 0 && ship.mooring == null);
+    public boolean mayAllowLong(Track ship) {
+        return Hull.isStatedLong(ship) || (mayBeLong(ship) && !wasCrowded(ship));
+    }
+
+    static boolean mayBeLong(Track ship) {
+        return Hull.reachM(ship) > 0 && ship.mooring == null;
     }
 
     /** It leaves the result of the index's last search as it is. */
     public boolean allowsLong(Track ship) {
-        return Hull.isStatedLong(ship) || isClearAround(ship, RADIUS_M, MOST_NEAR);
+        if (Hull.isStatedLong(ship)) {
+            return true;
+        }
+        if (!wasCrowded(ship) && !isClearAround(ship, RADIUS_M, MOST_NEAR)) {
+            ship.crowdedUntilAwakeMs = clock.awakeMs() + CROWD_LASTS_MS;
+        }
+        return !wasCrowded(ship);
+    }
+
+    public boolean wasCrowded(Track ship) {
+        return clock.awakeMs() < ship.crowdedUntilAwakeMs;
+    }
+
+    /** Takes what a search for some other purpose has found. */
+    void note(Track ship, IntArrayList around) {
+        if (around.size() > MOST_NEAR + 1
+                && !wasCrowded(ship)
+                && count(ship, around, RADIUS_M, MOST_NEAR) > MOST_NEAR) {
+            ship.crowdedUntilAwakeMs = clock.awakeMs() + CROWD_LASTS_MS;
+        }
     }
 
     /** True if no more than a few other tracks lie within a distance. */
@@ -40,6 +67,10 @@ public final class Room {
         reach.spread(square(radiusM), 0, square(radiusM));
         tracks.index.aim(centre.set(ship.latE7, ship.lonE7), ship.timeMs, reach, 1);
         tracks.index.run(1, slots, ends);
+        return count(ship, slots, radiusM, mostNear) <= mostNear;
+    }
+
+    private int count(Track ship, IntArrayList slots, double radiusM, int mostNear) {
         int near = 0;
         for (int i = 0; i < slots.size() && near <= mostNear; i++) {
             Track other = tracks.at(slots.getInt(i));
@@ -51,6 +82,6 @@ public final class Room {
                         : 0;
             }
         }
-        return near <= mostNear;
+        return near;
     }
 }

@@ -180,6 +180,8 @@ public final class Track extends Estimate {
 
     /** Set while it is hidden as a part of an object that another track shows. */
     public @Nullable Part part;
+    /** Until when it is taken to lie among too many others to be long; see {@code Room}. */
+    public long crowdedUntilAwakeMs;
     /** Its hull, as {@link harborwatch.model.Outline} packs it. */
     public int outline;
 

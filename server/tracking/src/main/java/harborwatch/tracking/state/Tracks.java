@@ -24,6 +24,7 @@ public final class Tracks {
     public final Holders holders = new Holders();
     public final Relays relays = new Relays();
 
+    public final AwakeClock clock;
     public final RadarCover radarCover;
     public final Census census;
     public final Alarms alarms;
@@ -35,6 +36,7 @@ public final class Tracks {
     private int slots;
 
     public Tracks(AwakeClock clock) {
+        this.clock = clock;
         index = new TrackIndex(this, clock);
         index.reserve(bySlot.length);
         alarms = new Alarms(clock);
