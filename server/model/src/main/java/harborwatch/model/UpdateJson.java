@@ -1,47 +1,46 @@
 package harborwatch.model;
 
-import static harborwatch.model.JsonBytes.literal;
-
+import harborwatch.model.JsonBytes.Words;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Updates as JSON. It runs for every update of every track, so it formats straight into bytes. */
 public final class UpdateJson {
-    private static final byte[] TRACK = literal("{\"track\":");
-    private static final byte[] VERSION = key("version");
-    private static final byte[][] STATUS = Arrays.stream(Status.values())
-            .map(status -> literal(",\"status\":\"" + status.label() + '"'))
-            .toArray(byte[][]::new);
-    private static final byte[][] KIND = Arrays.stream(Kind.values())
-            .map(kind -> literal(kind == Kind.UNKNOWN ? "" : ",\"kind\":\"" + kind.label() + '"'))
-            .toArray(byte[][]::new);
-    private static final byte[] UNCONFIRMED = literal(",\"unconfirmed\":true");
-    private static final byte[] INTO = key("into");
-    private static final byte[] TIME = key("time");
-    private static final byte[] LAT = key("lat");
-    private static final byte[] LON = key("lon");
-    private static final byte[] ALTITUDE = key("alt_m");
-    private static final byte[] SPEED = key("speed_mps");
-    private static final byte[] COURSE = key("course_deg");
-    private static final byte[] ERROR = key("err_m");
-    private static final byte[] IDENTITY = key("identity");
+    private static final Words TRACK = Words.of("{\"track\":");
+    private static final Words VERSION = key("version");
+    private static final Words[] STATUS = Arrays.stream(Status.values())
+            .map(status -> Words.of(",\"status\":\"" + status.label() + '"'))
+            .toArray(Words[]::new);
+    private static final Words[] KIND = Arrays.stream(Kind.values())
+            .map(kind -> Words.of(kind == Kind.UNKNOWN ? "" : ",\"kind\":\"" + kind.label() + '"'))
+            .toArray(Words[]::new);
+    private static final Words UNCONFIRMED = Words.of(",\"unconfirmed\":true");
+    private static final Words INTO = key("into");
+    private static final Words TIME = key("time");
+    private static final Words LAT = key("lat");
+    private static final Words LON = key("lon");
+    private static final Words ALTITUDE = key("alt_m");
+    private static final Words SPEED = key("speed_mps");
+    private static final Words COURSE = key("course_deg");
+    private static final Words ERROR = key("err_m");
+    private static final Words IDENTITY = key("identity");
     /** The commonest identity is spelled without making a string of it. */
-    private static final byte[] MMSI = literal(",\"identity\":\"mmsi:");
+    private static final Words MMSI = Words.of(",\"identity\":\"mmsi:");
 
-    private static final byte[] NAME = key("name");
-    private static final byte[] CALLSIGN = key("callsign");
-    private static final byte[] SHIP_TYPE = key("ship_type");
-    private static final byte[] LENGTH = key("length_m");
-    private static final byte[] BEAM = key("beam_m");
-    private static final byte[] HEADING = key("heading_deg");
-    private static final byte[] NAV_STATUS = key("nav_status");
-    private static final byte[] EMERGENCY = key("emergency");
-    private static final byte[] COASTING = literal(",\"coasting\":true");
-    private static final byte[] CONFLICT = literal(",\"identity_conflict\":true");
-    private static final byte[] CORRECTED = literal(",\"identity_corrected\":true");
-    private static final byte[] SHARD = key("shard");
-    private static final byte[] EPOCH = key("epoch");
-    private static final byte[] APPLIED = literal(",\"applied\":{");
+    private static final Words NAME = key("name");
+    private static final Words CALLSIGN = key("callsign");
+    private static final Words SHIP_TYPE = key("ship_type");
+    private static final Words LENGTH = key("length_m");
+    private static final Words BEAM = key("beam_m");
+    private static final Words HEADING = key("heading_deg");
+    private static final Words NAV_STATUS = key("nav_status");
+    private static final Words EMERGENCY = key("emergency");
+    private static final Words COASTING = Words.of(",\"coasting\":true");
+    private static final Words CONFLICT = Words.of(",\"identity_conflict\":true");
+    private static final Words CORRECTED = Words.of(",\"identity_corrected\":true");
+    private static final Words SHARD = key("shard");
+    private static final Words EPOCH = key("epoch");
+    private static final Words APPLIED = Words.of(",\"applied\":{");
     private static final int DEGREE_DECIMALS = 7;
     private static final int TENTHS_IN_A_CIRCLE = 3600;
     private static final int END = -1;
@@ -77,7 +76,7 @@ public final class UpdateJson {
         writeMotion(out, rows, row);
         out.put(KIND[rows.kind(row).ordinal()]);
         if (Identity.isMmsi(rows.identity(row))) {
-            out.put(MMSI).putDigits((int) rows.identity(row), 9).put('"');
+            out.put(MMSI).putNineDigits((int) rows.identity(row)).put('"');
         } else {
             writeIfPresent(out, IDENTITY, Identity.text(rows.identity(row), rows.identityText(row)));
         }
@@ -130,26 +129,26 @@ public final class UpdateJson {
         }
     }
 
-    private static void writeTenths(JsonBytes out, byte[] key, float value) {
+    private static void writeTenths(JsonBytes out, Words key, float value) {
         if (Float.isFinite(value)) {
             out.put(key).putFixed(Math.round(value * 10), 1);
         }
     }
 
-    private static void writeIfKnown(JsonBytes out, byte[] key, int value) {
+    private static void writeIfKnown(JsonBytes out, Words key, int value) {
         if (value != 0) {
             out.put(key).putNumber(value);
         }
     }
 
-    private static void writeIfPresent(JsonBytes out, byte[] key, @Nullable String text) {
+    private static void writeIfPresent(JsonBytes out, Words key, @Nullable String text) {
         if (text != null) {
             out.put(key).putString(text);
         }
     }
 
-    private static byte[] key(String name) {
-        return literal(",\"" + name + "\":");
+    private static Words key(String name) {
+        return Words.of(",\"" + name + "\":");
     }
 
     /** A lineage as one linked list for each row. */

@@ -34,6 +34,22 @@ class UpdateFormatsTest {
     }
 
     @Test
+    void numbersAndIdsAreSpelledAsTheLibrarySpellsThem() {
+        var random = new Random(6);
+        var out = new JsonBytes();
+        for (int i = 0; i < 200_000; i++) {
+            long value = i < 57 ? Math.powExact(10L, i / 3) + i % 3 - 1 : random.nextLong() >> random.nextInt(1, 64);
+            int decimals = 1 + i % 7;
+            int mmsi = (int) Math.abs(value % 1_000_000_000);
+            out.putNumber(value).put(' ').putFixed(value, decimals).putId(value).putNineDigits(mmsi);
+            assertThat(new String(out.take(), UTF_8))
+                    .isEqualTo(
+                            "%d %s\"%x\"%09d",
+                            value, BigDecimal.valueOf(value, decimals).toPlainString(), value, mmsi);
+        }
+    }
+
+    @Test
     void writesUpdatesAsTheInterfaceSpellsThem() {
         var out = new JsonBytes();
 
