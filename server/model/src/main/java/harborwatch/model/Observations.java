@@ -175,7 +175,7 @@ public final class Observations {
         return size++;
     }
 
-    private void reserve(int rows) {
+    public void reserve(int rows) {
         if (rows > seq.length) {
             grow(Math.max(rows, seq.length * 2));
         }

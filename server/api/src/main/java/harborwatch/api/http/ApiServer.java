@@ -110,10 +110,12 @@ public final class ApiServer implements AutoCloseable {
                         config.tls() != null && OpenSSLEngineOptions.isAvailable()
                                 ? new OpenSSLEngineOptions()
                                 : new JdkSSLEngineOptions())
-                // HTTP/2 would save connections, but pin a large sender to one event loop. It would suit only many
-                // small
-                // senders behind one proxy (journal/gateway.md).
+                // HTTP/2 would save connections, but pin a large sender to one event loop. It would suit only
+                // many small senders behind one proxy (journal/gateway.md).
                 .setHttp2ClearTextEnabled(false)
+                // There are no WebSockets. Their handler would look at every request and reply.
+                .setPerFrameWebSocketCompressionSupported(false)
+                .setPerMessageWebSocketCompressionSupported(false)
                 .setHandle100ContinueAutomatically(true)
                 .setIdleTimeout(IDLE_TIMEOUT_S)
                 .setMaxInitialLineLength(MAX_URL_BYTES)

@@ -22,6 +22,11 @@ final class BinaryBody implements Body {
     }
 
     @Override
+    public int length() {
+        return bytes.remaining();
+    }
+
+    @Override
     public Submission read() {
         return check(decode());
     }

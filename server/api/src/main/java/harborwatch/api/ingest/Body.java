@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns a request's bytes into valid observations and refused lines. */
 sealed interface Body permits BinaryBody, JsonBody {
+    int length();
+
     Submission read();
 
     /** For a body that there is no time to read. Null if it has no distress; else other lines may be refused unread. */

@@ -36,6 +36,9 @@ public final class IngestEndpoints implements Endpoints {
     /** The memory of a row in a batch that grows by doubling, with its copy on the way to a worker. */
     private static final int BYTES_PER_ROW = 256;
 
+    /** An event loop that is further behind than this has no time to read bodies itself. */
+    private static final long PROMPT_LOOP_LAG_MS = 5;
+
     /** An event loop that is this far behind takes only distress, which leaves it the time to catch up. */
     private static final long LONGEST_LOOP_LAG_MS = 250;
 
@@ -49,7 +52,7 @@ public final class IngestEndpoints implements Endpoints {
     private final SensorLedger sensors;
     private final MemoryBudget budget;
     private final IngestMetrics metrics;
-    private final ReadingQueue unread = new ReadingQueue(READERS, IngestEndpoints::monotonicMs);
+    private final ReadingQueue unread = new ReadingQueue(READERS, System::nanoTime);
     private final LoadingCache<Integer, DistressLane> distressBySender = CacheBuilder.newBuilder()
             .expireAfterAccess(Duration.ofSeconds(2))
             .build(CacheLoader.from(DistressLane::new));
@@ -108,11 +111,12 @@ public final class IngestEndpoints implements Endpoints {
             return new Submitted(
                     submission, workers.submit(sender, submission.batch(), monotonicMs() - arrivedAtMs), arrivedAtMs);
         });
+        Runnable read = () -> reading.complete(body::read);
         Runnable refuse = () -> reading.complete(() -> onlyDistress(sender, body));
         if (lagMs > LONGEST_LOOP_LAG_MS || memory.isOverBudget()) {
             refuse.run();
-        } else {
-            unread.add(sender, () -> reading.complete(body::read), refuse);
+        } else if (lagMs > PROMPT_LOOP_LAG_MS || !unread.readOnTheSpot(body.length(), read)) {
+            unread.add(sender, read, refuse);
         }
         return submitted;
     }

@@ -2,6 +2,7 @@ package harborwatch.api.ingest;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import harborwatch.model.ObservationFormat;
 import harborwatch.model.ObservationLines;
 import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
@@ -25,6 +26,7 @@ final class JsonBody implements Body, ObservationLines.Listener {
     private static final int BEFORE_A_SIGN = 2;
     private static final int LONGEST_SIGN = 20;
 
+    private static final int SHORT_LINE_BYTES = 120;
     private static final byte[] BLANK_LINE = {'\n'};
 
     private final byte[] bytes;
@@ -38,7 +40,13 @@ final class JsonBody implements Body, ObservationLines.Listener {
     }
 
     @Override
+    public int length() {
+        return bytes.length;
+    }
+
+    @Override
     public Submission read() {
+        batch.reserve(Math.min(bytes.length / SHORT_LINE_BYTES, ObservationFormat.MAX_PER_REQUEST));
         lines.feed(bytes, 0, bytes.length);
         lines.finish();
         return new Submission(batch, lineOfRow, refused);

@@ -7,10 +7,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
- * The bodies that wait to be read, in a queue for each sender, served in turn. Reading is kept off the event loops, so that they
+ * The bodies that wait to be read, in a queue for each sender, served in turn. Most reading is kept off the event loops, so that they
  * always have time to publish and to refuse. As in CoDel, a burst may wait, but a queue that stays long is kept short.
  * Thread-safe.
  */
@@ -19,20 +20,45 @@ final class ReadingQueue {
     private static final long STANDING_MS = 100;
     private static final long STANDING_FOR_MS = 1_000;
 
+    // Waking a reader costs as much as reading a usual body. So the caller reads one itself, for up to a quarter of the
+    // time.
+    private static final int MOST_BYTES_ON_THE_SPOT = 512 << 10;
+    private static final int TIME_OVER_READING = 4;
+    private static final long SAVED_UP_NANOS = 40_000_000;
+
     /** Exactly one of the two is run. */
     private record Job(long sinceMs, Runnable read, Runnable refuse) {}
 
     private final Executor readers;
-    private final LongSupplier monotonicMs;
+    private final LongSupplier nanoTime;
+    private long nextOnTheSpotNanos;
     private final LinkedHashMap<Integer, Deque<Job>> bySender = new LinkedHashMap<>();
     private long standingUntilMs = Long.MIN_VALUE;
     private long lastAddedAtMs;
     /** Leaves out the pauses of this process, in which nothing came. */
     private long awakeMs;
 
-    ReadingQueue(Executor readers, LongSupplier monotonicMs) {
+    ReadingQueue(Executor readers, LongSupplier nanoTime) {
         this.readers = readers;
-        this.monotonicMs = monotonicMs;
+        this.nanoTime = nanoTime;
+        nextOnTheSpotNanos = nanoTime.getAsLong();
+    }
+
+    /** False, with nothing done, if the body must be {@link #add}ed. */
+    boolean readOnTheSpot(int bytes, Runnable read) {
+        long fromNanos = nanoTime.getAsLong();
+        synchronized (this) {
+            if (bytes > MOST_BYTES_ON_THE_SPOT || !bySender.isEmpty() || fromNanos - nextOnTheSpotNanos < 0) {
+                return false;
+            }
+        }
+        read.run();
+        long tookNanos = nanoTime.getAsLong() - fromNanos;
+        synchronized (this) {
+            nextOnTheSpotNanos =
+                    Math.max(nextOnTheSpotNanos, fromNanos - SAVED_UP_NANOS) + TIME_OVER_READING * tookNanos;
+        }
+        return true;
     }
 
     /** The caller's thread refuses what this sender has had waiting for too long. */
@@ -46,7 +72,7 @@ final class ReadingQueue {
     }
 
     private synchronized List<Job> enqueue(int sender, Runnable read, Runnable refuse) {
-        long nowMs = monotonicMs.getAsLong();
+        long nowMs = TimeUnit.NANOSECONDS.toMillis(nanoTime.getAsLong());
         awakeMs += Math.clamp(nowMs - lastAddedAtMs, 0, STANDING_MS);
         lastAddedAtMs = nowMs;
         Deque<Job> queue = bySender.computeIfAbsent(sender, _ -> new ArrayDeque<>());

@@ -16,7 +16,25 @@ class ReadingQueueTest {
     private final List<Long> waitsMs = new ArrayList<>();
     private final List<Integer> refused = new ArrayList<>();
     private long nowMs;
-    private final ReadingQueue queue = new ReadingQueue(reader::add, () -> nowMs);
+    private final ReadingQueue queue = new ReadingQueue(reader::add, () -> nowMs * 1_000_000);
+
+    @Test
+    void theCallerReadsSmallBodiesItselfForAQuarterOfTheTimeAndNeverAheadOfTheQueue() {
+        assertThat(queue.readOnTheSpot(1 << 20, () -> nowMs++)).isFalse();
+        int readMs = 0;
+        while (nowMs < 4_000) {
+            if (queue.readOnTheSpot(1_000, () -> nowMs++)) {
+                readMs++;
+            } else {
+                nowMs++;
+            }
+        }
+        assertThat(readMs).isBetween(990, 1_010);
+
+        nowMs += 1_000;
+        add(FLOOD);
+        assertThat(queue.readOnTheSpot(1_000, () -> {})).isFalse();
+    }
 
     @Test
     void aFloodIsAnsweredPromptlyCostsOthersNothingAndIsTakenAgainWhenItEnds() {
