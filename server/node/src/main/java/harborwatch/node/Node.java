@@ -219,7 +219,11 @@ public final class Node implements Closeable {
 
     private void startTimers(RemoteWorkers workers) {
         timers.every(Gossip.BEAT_EVERY_MS, "heartbeat", this::beat);
-        data.router().onPollWanted(timers.onDemand(Router.POLL_INTERVAL_MS, "router", data.router()::poll));
+        data.router()
+                .onPollWanted(
+                        timers.onDemand(Router.POLL_INTERVAL_MS, "router", data.router()::poll),
+                        timers.onDemand(Router.CALM_POLL_INTERVAL_MS, "router", data.router()::poll));
+        gossip.directory().onNewLeader(timers.onDemand(0, "router", data.router()::poll));
         timers.every(data.picture()::pollIntervalMs, "picture", data.picture()::poll);
         timers.every(
                 REFRESH_REPORTS_EVERY_MS,

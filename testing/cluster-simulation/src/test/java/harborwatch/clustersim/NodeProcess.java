@@ -96,7 +96,7 @@ final class NodeProcess implements Directory, LocalShards {
             contact.review();
             replicas.reviewContact();
         });
-        router.onPollWanted(this::pollRouterSoon);
+        router.onPollWanted(this::pollRouterSoon, this::pollRouterSoon);
         every(Picture.POLL_INTERVAL_MS * 2, picture::poll);
     }
 

@@ -14,6 +14,7 @@ public final class ClusterDirectory implements Directory {
     private final StateCopy copy;
     private final Map<Integer, Leader> leaders = new ConcurrentHashMap<>();
     private final Map<Integer, StrainedAreas> strained = new ConcurrentHashMap<>();
+    private volatile Runnable onNewLeader = () -> {};
 
     public ClusterDirectory(StateCopy copy) {
         this.copy = copy;
@@ -22,9 +23,18 @@ public final class ClusterDirectory implements Directory {
     /** True if this is the group's newest leader yet. */
     boolean note(int group, int node, long epoch) {
         var heard = new Leader(node, epoch);
-        return epoch > leader(group).epoch()
+        boolean isNew = epoch > leader(group).epoch()
                 && leaders.merge(group, heard, (known, _) -> epoch > known.epoch() ? heard : known)
                         .equals(heard);
+        if (isNew) {
+            onNewLeader.run();
+        }
+        return isNew;
+    }
+
+    /** The listener runs on any thread, and must not block. */
+    public void onNewLeader(Runnable listener) {
+        onNewLeader = listener;
     }
 
     void note(GroupReport report) {

@@ -33,8 +33,11 @@ import java.util.function.LongSupplier;
  * Futures fail with {@link UnavailableException}, and complete on the thread of {@link #receive} or {@link #poll}.
  */
 public final class Router {
-    /** How often {@link #poll} should be called while a request is open. */
+    /** How soon {@link #poll} is needed while a part waits for a worker. */
     public static final long POLL_INTERVAL_MS = 10;
+
+    /** The same while all parts are with workers, if it is also called whenever a new worker is heard of. */
+    public static final long CALM_POLL_INTERVAL_MS = 100;
 
     private static final long DEADLINE_MS = 4_000;
     private static final long RETRY_DECLINED_AFTER_MS = 20;
@@ -54,6 +57,7 @@ public final class Router {
 
     private volatile long inquireAtMs = Long.MIN_VALUE;
     private volatile Runnable wantPoll = () -> {};
+    private volatile Runnable wantCalmPoll = () -> {};
 
     /** Takes a random {@code firstRequestId}, so that a reply to the process before this one matches nothing. */
     public Router(int node, Directory directory, Network network, LongSupplier nanoTime, long firstRequestId) {
@@ -64,8 +68,9 @@ public final class Router {
         requestIds = new AtomicLong(firstRequestId);
     }
 
-    /** For a caller that polls only on demand: {@code wantPoll} is run whenever one more poll is needed. */
-    public void onPollWanted(Runnable wantPoll) {
+    /** For a caller that polls only on demand: one of these is run whenever one more poll is needed. */
+    public void onPollWanted(Runnable wantPoll, Runnable wantCalmPoll) {
+        this.wantCalmPoll = wantCalmPoll;
         this.wantPoll = wantPoll;
         wantPoll.run();
     }
@@ -129,14 +134,13 @@ public final class Router {
                     || directory.leader(part.shard()).epoch() > attempt.epoch();
             if (due && attempts.remove(id) != null) {
                 send(attempt.sent() ? part.doubted() : part);
+            } else {
+                askForPoll(attempt);
             }
         });
         if (now >= inquireAtMs && !attempts.isEmpty()) {
             inquireAtMs = now + INQUIRE_EVERY_MS;
             inquire(now);
-        }
-        if (!attempts.isEmpty()) {
-            wantPoll.run();
         }
     }
 
@@ -191,7 +195,14 @@ public final class Router {
 
     private void track(long id, Attempt attempt) {
         attempts.put(id, attempt);
-        wantPoll.run();
+        askForPoll(attempt);
+    }
+
+    /** The poll for a new worker may have come just before the attempt was in the table. */
+    private void askForPoll(Attempt attempt) {
+        boolean isWithWorker =
+                attempt.sent() && directory.leader(attempt.part().shard()).epoch() == attempt.epoch();
+        (isWithWorker ? wantCalmPoll : wantPoll).run();
     }
 
     private void settle(Part part, Answered answered) {

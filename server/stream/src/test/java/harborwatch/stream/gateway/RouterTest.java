@@ -89,7 +89,7 @@ class RouterTest {
     @Test
     void asksForPollsExactlyWhileARequestIsOpen() {
         var asked = new AtomicInteger();
-        router.onPollWanted(asked::incrementAndGet);
+        router.onPollWanted(asked::incrementAndGet, asked::incrementAndGet);
         assertThat(asked).hasValue(1);
         router.poll();
         assertThat(asked).hasValue(2);
