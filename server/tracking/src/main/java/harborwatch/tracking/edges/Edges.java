@@ -35,7 +35,9 @@ import java.util.TreeMap;
  * </ul>
  */
 public final class Edges {
-    private static final int FORMAT = 1;
+    /** A log of 0.5.0 can hold parcels of format 1, whose notes are only the detections. */
+    private static final int FORMAT = 2;
+
     private static final int MOST_HOPS = 2;
     private static final long BLIND_MS = 1_800;
     /** A track that has just come is not sent straight back, in case the two trackers' maps differ. */
@@ -190,7 +192,8 @@ public final class Edges {
     }
 
     public void acceptParcel(Parcel parcel) {
-        var in = new ByteReader(parcel.detail()).expectVersion("the parcel", FORMAT);
+        var in = new ByteReader(parcel.detail());
+        int format = in.getVersion("the parcel", FORMAT);
         queue.addForwarded(ObservationCodec.read(in), in.getBlob());
         for (int row = 0; row < parcel.tracks().size(); row++) {
             Track track = codec.read(parcel.tracks(), row, clock);
@@ -199,7 +202,11 @@ public final class Edges {
             track.stayAwakeMs = clock.awakeMs() + SHORTEST_STAY_MS;
             track.heardAwakeMs -= in.getVarint();
             Track twin = tracks.withId(in.getVarint());
-            ghosts.readNote(track, in);
+            if (format == 1) {
+                tracks.detections.read(track, in);
+            } else {
+                ghosts.readNote(track, in);
+            }
             changes.touch(track);
             tracks.alarms.alert(track);
             ghosts.announce(track);

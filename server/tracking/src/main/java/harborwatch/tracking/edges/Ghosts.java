@@ -10,6 +10,7 @@ import harborwatch.tracking.Territory;
 import harborwatch.tracking.existence.Detections;
 import harborwatch.tracking.existence.Part;
 import harborwatch.tracking.existence.Vigilance;
+import harborwatch.tracking.filtering.StatedVelocity;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.sensor.Sensors;
@@ -34,7 +35,11 @@ public final class Ghosts {
     /** The ghost of a neighbour that is down takes no reports, but its track is still shown, so it bars a second. */
     static final long ORPHAN_LIFE_MS = 6_000;
 
-    private static final int FORMAT = 2;
+    private static final int FORMAT = 3;
+    // Flags in a note.
+    private static final int BELIED = 1;
+    private static final int HAS_RECEIVERS = 2;
+
     private static final long NAMESAKE_SEARCH_MS = 12_000;
     private static final double NAMESAKE_SEARCH_M = 8_000;
     private static final double ALERT_M = 60;
@@ -163,11 +168,22 @@ public final class Ghosts {
 
     /** What a neighbour needs of a track besides its row. */
     void writeNote(Track track, ByteWriter out) {
+        long vouchedForMs = Math.max(0, track.vouchedUntilAwakeMs - clock.awakeMs());
+        out.putVarint(vouchedForMs << 2
+                | (track.fixSensors == 0 ? 0 : HAS_RECEIVERS)
+                | (track.believesVelocities() ? 0 : BELIED));
+        if (track.fixSensors != 0) {
+            out.putLong(track.fixSensors);
+        }
         tracks.detections.write(
                 track, out.putVarint(track.outline).putVarint(track.part == null ? 0 : track.part.peerId));
     }
 
     void readNote(Track track, ByteReader in) {
+        long standing = in.getVarint();
+        track.vouchedUntilAwakeMs = clock.awakeMs() + (standing >> 2);
+        track.fixSensors = (standing & HAS_RECEIVERS) == 0 ? 0 : in.getLong();
+        track.statedVelocity = (standing & BELIED) == 0 ? null : StatedVelocity.belied(track);
         track.outline = in.getVarintAsInt();
         long peerId = in.getVarint();
         track.part = peerId == 0 ? null : new Part(peerId);
@@ -175,6 +191,9 @@ public final class Ghosts {
     }
 
     private static void skipNote(ByteReader in) {
+        if ((in.getVarint() & HAS_RECEIVERS) != 0) {
+            in.getLong();
+        }
         in.getVarint();
         in.getVarint();
         Detections.skip(in);

@@ -206,12 +206,18 @@ public final class Lifecycle {
             changes.finish(track, Status.ENDED, 0);
         } else if (track.isLive()) {
             reviewLive(track, quietMs, supportedByFixes);
-        } else if (track.isLoneFix() && quietMs > NAMESAKE_ANSWER_MS && quietMs < LONE_FIX_CHANCE_MS) {
+        } else if (track.isLoneFix() && isAnswered(track)) {
             propose(track);
         }
         if (tracks.holds(track) && !track.isGhost() && !track.isCandidate()) {
             classify(track);
         }
+    }
+
+    /** True for a moment, once the neighbours have had time to say whether they have a lone fix's identity. */
+    private boolean isAnswered(Track track) {
+        long askedMs = clock.awakeMs() - Math.max(track.heardAwakeMs, track.lateAwakeMs);
+        return askedMs > NAMESAKE_ANSWER_MS && askedMs < LONE_FIX_CHANCE_MS;
     }
 
     private void propose(Track track) {

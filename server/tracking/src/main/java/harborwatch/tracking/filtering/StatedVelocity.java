@@ -2,6 +2,7 @@ package harborwatch.tracking.filtering;
 
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.sensor.Report;
+import harborwatch.tracking.state.Track;
 
 /**
  * Holds the velocities that a track's reports state against the way that their positions make. A feed may give knots
@@ -30,6 +31,15 @@ public final class StatedVelocity {
     private float allowedM;
     private int excesses;
     private boolean isBelied;
+
+    /** For a track whose velocities another tracker has found false. */
+    public static StatedVelocity belied(Track track) {
+        var stated = new StatedVelocity();
+        stated.isBelied = true;
+        stated.excesses = 2;
+        stated.driftEast = (float) (4 * (SIGMAS * track.lastErrorM + MISTIMING_S * track.speedMps()));
+        return stated;
+    }
 
     public boolean isBelied() {
         return isBelied;

@@ -29,6 +29,9 @@ public final class Identities {
     /** Within this distance, a track that has stopped hearing its identity has lost it to a neighbour. */
     private static final double SWAP_M = 600;
 
+    /** To four decimals of a degree. */
+    private static final double ROUNDING_M = 9;
+
     private static final double FIRST_INTERVAL_S = 10;
     private static final double LONGEST_INTERVAL_S = 250;
 
@@ -104,8 +107,19 @@ public final class Identities {
                 && track.identityTimeMs - fix.timeMs < ECHO_MS;
         boolean echoesFixBefore = fix.fingerprint == track.fixBefore
                 && (track.lastFix == 0 || 1_000 * track.identityIntervalS < 2 * ECHO_MS || !isUpToDate(track, fix));
-        return (fix.fingerprint == track.lastFix || echoesFixBefore || mayBeForgotten)
+        return (fix.fingerprint == track.lastFix || echoesFixBefore || mayBeForgotten || isRounded(track, fix))
                 && fix.timeMs - Math.max(track.identityTimeMs, track.claimTimeMs) < ECHO_MS;
+    }
+
+    /** A ship reports every 2 s at most, so another receiver's fix of the same second and place is the last one, rounded. */
+    private static boolean isRounded(Track track, Report fix) {
+        Course last = track.fixCourse;
+        return last != null
+                && fix.kind == Kind.VESSEL
+                && track.identity == fix.identity
+                && track.lastSensorKey != fix.sensor.key
+                && Math.abs(fix.timeMs - last.timeMs()) < 1_000
+                && last.distanceTo(last.timeMs(), fix.position.latE7, fix.position.lonE7) < ROUNDING_M;
     }
 
     /** False for a fix that says itself that it is older than the track's last. */
