@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.checker.worlds.Verdict.Symptom;
 import harborwatch.simulator.small.Recipe;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** {@code harbor-watch worlds --worlds 300 --shrink 10} tells what has gone wrong. */
 class SmallWorldsTest {
@@ -15,9 +18,35 @@ class SmallWorldsTest {
         var survey = new Survey(1, 300, Recipe::of, Variant.PLAIN, THREADS);
 
         assertThat(survey.worldsThatShow(Symptom.CRASH)).as("%s", survey).isZero();
-        assertThat(survey.brokenWorlds()).as("%s", survey).isLessThanOrEqualTo(140);
+        assertThat(survey.brokenWorlds()).as("%s", survey).isLessThanOrEqualTo(27);
         // Showing every plot, and vouching for none, would keep the invariants too.
-        assertThat(survey.liveShare()).as("%s", survey).isGreaterThan(0.9);
-        assertThat(survey.surplusShare()).as("%s", survey).isLessThan(0.15);
+        assertThat(survey.liveShare()).as("%s", survey).isGreaterThan(0.96);
+        assertThat(survey.surplusShare()).as("%s", survey).isLessThan(0.055);
+    }
+
+    /** Tiles and cells lie otherwise in another place, and steps end otherwise in a cluster, which can tip a close call. */
+    @ParameterizedTest
+    @CsvSource({"LATER,0", "RENAMED,0", "STRANGERS,0", "MOVED,2", "CLUSTER,3"})
+    void whatShouldMakeNoDifferenceMakesNextToNone(Variant variant, int mostThatDiffer) {
+        var survey = new Survey(1, 40, Recipe::of, variant, THREADS);
+
+        assertThat(survey.worldsThatShow(Symptom.CRASH)).as("%s", survey).isZero();
+        assertThat(survey.worldsThatShow(Symptom.DIFFERS)).as("%s", survey).isLessThanOrEqualTo(mostThatDiffer);
+    }
+
+    @Test
+    void leavingOutOneCraftChangesNoReportOfAnother() {
+        var whole = new WorldRun(Recipe.without(1, List.of("merged-plots")), Variant.PLAIN);
+        var less = new WorldRun(Recipe.without(1, List.of("merged-plots", "craft-0")), Variant.PLAIN);
+
+        assertThat(placesOf("craft-1", less)).isNotEmpty().isEqualTo(placesOf("craft-1", whole));
+        assertThat(placesOf("craft-0", less)).isEmpty();
+    }
+
+    private static List<Integer> placesOf(String craft, WorldRun run) {
+        return run.world().sightings().stream()
+                .filter(one -> one.body() != null && one.body().name().equals(craft))
+                .map(one -> run.world().rows().latE7[one.row()])
+                .toList();
     }
 }
