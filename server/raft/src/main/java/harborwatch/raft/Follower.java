@@ -104,7 +104,7 @@ final class Follower implements Role {
         commitIfStored = Math.max(commitIfStored, append.commitIfStored());
         if (!log.knowsTermAt(previous.index()) || !log.at(previous.index()).equals(previous)) {
             // Where the checkpoint hides its term, the entry is of the last committed one's term at most.
-            if (previous.index() <= log.commitIndex()
+            if (previous.index() <= Math.min(log.commitIndex(), leaderCommit)
                     && (log.knowsTermAt(previous.index())
                             || previous.term() > log.at(log.commitIndex()).term())) {
                 throw new DivergedException(previous.index());
@@ -114,24 +114,32 @@ final class Follower implements Role {
             return;
         }
         List<Entry> entries = raft.node.room() == Room.FULL ? List.of() : append.entries();
+        matched = Math.max(matched, previous.index());
         for (Entry entry : entries) {
-            take(entry);
+            if (!take(entry)) {
+                break;
+            }
+            matched = Math.max(matched, entry.index());
         }
-        matched = Math.max(matched, previous.index() + entries.size());
         answerAtMs = Math.min(answerAtMs, raft.nowMs + (entries.isEmpty() ? 0 : ANSWER_WITHIN_MS));
     }
 
-    private void take(Entry entry) {
+    /** False if it conflicts with a commit here, and the leader, which may have been deposed, has not committed it. */
+    private boolean take(Entry entry) {
         check(entry.term() <= raft.term(), "the leader sent a later term's entry", entry.index());
         if (entry.index() <= log.end().index()) {
             if (log.at(entry.index()).term() == entry.term()) {
-                return;
+                return true;
+            }
+            if (entry.index() <= log.commitIndex() && entry.index() > leaderCommit) {
+                return false;
             }
             check(entry.index() > matched, "the leader changed its entry", entry.index());
             log.truncateFrom(entry.index());
             raft.writer.onTruncated(entry.index());
         }
         log.append(entry);
+        return true;
     }
 
     private void reject(long previousIndex, long hint) {

@@ -18,8 +18,8 @@ import org.slf4j.LoggerFactory;
  *   <li>The last membership entry is committed first. The leader's term begins with one, so no change comes before a
  *       commit in that term, which the thesis's erratum requires.
  *   <li>A newcomer is a learner until it has caught up and its vote gate is open. Only the leader knows of learners.
- *   <li>A leader never removes itself, and never sends a voter the entry that removes it. So a replica whose log an
- *       election needs is always a voter by that log, and can stand.
+ *   <li>A leader never removes itself, and never sends a voter the entry that removes it. So no replica has to
+ *       stand or lead while its own log leaves it out.
  * </ul>
  */
 final class MemberChange {

@@ -84,13 +84,22 @@ final class Replication {
     void onReject(Message.Reject reject) {
         heardMs = raft.nowMs;
         if (!probing || reject.previousIndex() == nextIndex - 1) {
-            long next = Math.max(-1, log.lastPossibleMatch(reject.hint())) + 1;
+            long next = Math.max(-1, placeToTry(reject)) + 1;
             if (next != nextIndex || !probing) {
                 probe();
             }
             stored = Math.min(stored, next - 1);
             moveTo(next);
         }
+    }
+
+    /** A hint that points forward is what the follower has committed. If this log differs there, it must find that out. */
+    private long placeToTry(Message.Reject reject) {
+        long hint = reject.hint().index();
+        if (hint < reject.previousIndex()) {
+            return log.lastPossibleMatch(reject.hint());
+        }
+        return hint <= log.end().index() ? hint : log.commitIndex();
     }
 
     void onLinkClosed() {

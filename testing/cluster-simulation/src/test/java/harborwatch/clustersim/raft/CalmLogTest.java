@@ -1,14 +1,18 @@
 package harborwatch.clustersim.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import harborwatch.raft.DivergedException;
 import harborwatch.raft.Raft;
 import harborwatch.raft.Status;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a log does on quick links and disks, with one fault at a time. */
@@ -100,6 +104,44 @@ class CalmLogTest {
 
         log.server(2).tell(Raft::vouch);
         assertThat(log.runUntil(() -> log.leader() != null, 1000)).isTrue();
+    }
+
+    /** Its checkpoint and its end lie before, within or beyond what the others have written since. */
+    @ParameterizedTest
+    @CsvSource({"3, 0", "3, 200", "200, 0", "200, 100", "200, 400"})
+    void aReplicaThatWasWronglyVouchedAwayNeverOutranksTheOthersAndLearnsThatItDiffers(int lost, int since) {
+        RaftSimulation log = RaftSimulation.calm(1, 3);
+        log.invariants.excuse();
+        Disk old = Objects.requireNonNull(log.server(2).disk).copy();
+        for (int term = 0; term < 6; term++) {
+            Objects.requireNonNull(log.leader())
+                    .tell(raft -> raft.resign(raft.status().term(), "to spend a term"));
+            log.scheduler.runFor(500);
+        }
+        write(log, lost);
+        log.server(1).pause();
+        for (Server server : List.of(log.server(2), log.server(3))) {
+            server.cutPower();
+            server.setDisk(old.copy());
+            log.network.cut(server.node, 1, false);
+            server.start();
+            server.tell(Raft::vouch);
+        }
+        log.scheduler.runFor(3000);
+        log.forgetWhatWasApplied();
+        write(log, since);
+        log.network.heal();
+        log.server(1).resume();
+
+        assertThatThrownBy(() -> log.scheduler.runFor(3000)).isInstanceOf(DivergedException.class);
+        assertThat(Objects.requireNonNull(log.leader()).node).isNotEqualTo(1);
+    }
+
+    private static void write(RaftSimulation log, int entries) {
+        for (int entry = 0; entry < entries; entry++) {
+            propose(Objects.requireNonNull(log.leader()));
+            log.scheduler.runFor(20);
+        }
     }
 
     @Test

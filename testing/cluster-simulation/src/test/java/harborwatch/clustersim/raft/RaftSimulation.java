@@ -59,7 +59,9 @@ public final class RaftSimulation {
         this.calm = calm;
         random = new SplittableRandom(seed);
         network = new Network(scheduler, random.split(), NODES, drawsSlow(4) ? 40 : 3);
-        retention = new Driver.Retention(5 << random.nextInt(6), random.nextInt(40));
+        retention = calm
+                ? new Driver.Retention(50, 1000)
+                : new Driver.Retention(5 << random.nextInt(6), random.nextInt(40));
         longestProposalGapMs = 40 << random.nextInt(5);
         // Large entries split appends. At the highest rates, slow links could never catch up with them.
         largestPayload = random.nextInt(4) == 0 || longestProposalGapMs < 160 ? 100 : BYTES.capacity();
@@ -181,6 +183,10 @@ public final class RaftSimulation {
             }
         }
         scheduler.after(random.nextInt(longestProposalGapMs), this::propose);
+    }
+
+    void forgetWhatWasApplied() {
+        hashes.clear();
     }
 
     void onApplied(Entry.Data entry, long hash) {
