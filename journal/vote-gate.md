@@ -27,8 +27,9 @@ started in the floor's term, with its vote marked as spent. That also makes a fl
 and stop the very restart that the mark is for. So a follower raises it after the fsync and before its reply. A leader
 raises it before a commit is applied or sent.
 
-**Evidence.** `VoteGateTest` runs a small model of Raft with wiped and rolled-back disks: over 200 seeds each for three and
-five replicas, with any minority hurt at once, no commit is lost with the gate, and it requires losses without.
+**Evidence.** Up to 0.5.0, a test ran a small model of Raft with wiped and rolled-back disks: over 200 seeds each for three and
+five replicas, with any minority hurt at once, no commit was lost with the gate, and some were without. The gate is now inside
+[our own Raft](own-raft.md), whose simulation found two holes that the model had missed.
 `BadDiskTest` repeats the spike on real sockets and disks, for one disk of three and for two of five.
 
 **What went wrong.**
