@@ -177,19 +177,31 @@ final class FastStarter {
 
     /** Lists the newest strays from which an aircraft could have reached the plot. */
     private void gather(Report plot, double horizonMs) {
-        double radiusM = Math.min(
-                Motion.FASTEST_AIRCRAFT_MPS * horizonMs * 1e-3 + Strays.REACH_ERRORS * plot.errorM, WIDEST_SEARCH_M);
         count = 0;
+        long ownTile = TILING.tileAt(plot.position.latE7, plot.position.lonE7);
+        // In a crowd this fills the list, and then only newer strays can get on it, which must be near.
+        gatherIn(ownTile, plot, horizonMs);
+        double radiusM = Math.min(
+                Motion.FASTEST_AIRCRAFT_MPS * usefulMs(horizonMs) * 1e-3 + Strays.REACH_ERRORS * plot.errorM,
+                WIDEST_SEARCH_M);
         TILING.cover(plot.position.latE7, plot.position.lonE7, radiusM, radiusM, tiles);
         for (int i = 0; i < tiles.size(); i++) {
-            Strays strays = byTile.get(tiles.getLong(i));
-            if (strays != null) {
-                int found = strays.select(plot, (int) horizonMs, chosen);
-                for (int j = 0; j < found; j++) {
-                    consider(strays, chosen[j], plot);
-                }
+            if (tiles.getLong(i) != ownTile) {
+                gatherIn(tiles.getLong(i), plot, horizonMs);
             }
         }
+    }
+
+    private void gatherIn(long tile, Report plot, double horizonMs) {
+        Strays strays = byTile.get(tile);
+        int found = strays == null ? 0 : strays.select(plot, (int) usefulMs(horizonMs), chosen);
+        for (int i = 0; strays != null && i < found; i++) {
+            consider(strays, chosen[i], plot);
+        }
+    }
+
+    private double usefulMs(double horizonMs) {
+        return count == MOST_COMPARED ? Math.min(horizonMs, 1000 * ageS[toReplace]) : horizonMs;
     }
 
     private void consider(Strays strays, int stray, Report plot) {

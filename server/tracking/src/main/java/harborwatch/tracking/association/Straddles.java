@@ -58,6 +58,10 @@ final class Straddles {
     /** Call it once the scan is assigned. The plots that it returns are marked as fused, and their winners go without. */
     List<Straddle> find(List<Report> plots) {
         List<Straddle> found = List.of();
+        // In a busy radar's first turn, every plot is unclaimed.
+        if (plots.size() > ROWS_APART && plots.getFirst().sensor.rhythm.periodMs() == 0) {
+            return found;
+        }
         for (int row = 0; row < plots.size(); row++) {
             Report plot = plots.get(row);
             if (!isUnclaimed(row) || plot.clutter != null || plot.isCoarse()) {

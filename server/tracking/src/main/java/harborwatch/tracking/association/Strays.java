@@ -34,6 +34,13 @@ final class Strays {
     /** The time of the last that came. */
     long lastMs;
 
+    // These bound all that have come.
+    private long firstMs = Long.MAX_VALUE;
+    private int southE7 = Integer.MAX_VALUE;
+    private int northE7 = Integer.MIN_VALUE;
+    private int westE7 = Integer.MAX_VALUE;
+    private int eastE7 = Integer.MIN_VALUE;
+
     void add(Report plot, double variance, Track track, @Nullable Run run) {
         if (size == MOST) {
             remove(0, MOST / 4);
@@ -43,6 +50,11 @@ final class Strays {
             words = Arrays.copyOf(words, tracks.length * STRIDE);
         }
         lastMs = plot.timeMs;
+        firstMs = Math.min(firstMs, plot.timeMs);
+        southE7 = Math.min(southE7, plot.position.latE7);
+        northE7 = Math.max(northE7, plot.position.latE7);
+        westE7 = Math.min(westE7, plot.position.lonE7);
+        eastE7 = Math.max(eastE7, plot.position.lonE7);
         words[size * STRIDE + LAT] = plot.position.latE7;
         words[size * STRIDE + LON] = plot.position.lonE7;
         words[size * STRIDE + TIME] = (int) plot.timeMs;
@@ -58,6 +70,13 @@ final class Strays {
         int lonE7 = plot.position.lonE7;
         float eastScale = Earth.isFlatAround(latE7, lonE7) ? 0.9f * (float) Earth.metresPerLonE7(latE7) : 0;
         float northScale = (float) Earth.metresPerLatE7(latE7);
+        float eastM = (Math.clamp(lonE7, westE7, eastE7) - lonE7) * eastScale;
+        float northM = (Math.clamp(latE7, southE7, northE7) - latE7) * northScale;
+        float furthestM = REACH_M_PER_MS * Math.min(horizonMs, plot.timeMs - firstMs) + REACH_ERRORS * plot.errorM;
+        // Such a long silence could also wrap the times, which are kept in 32 bits.
+        if (eastM * eastM + northM * northM > furthestM * furthestM || plot.timeMs - lastMs > horizonMs + DISORDER_MS) {
+            return 0;
+        }
         int count = 0;
         for (int stray = size - 1; stray >= 0 && ageMs(stray, plot) <= horizonMs + DISORDER_MS; stray--) {
             int ageMs = ageMs(stray, plot);

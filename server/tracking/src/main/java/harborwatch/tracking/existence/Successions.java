@@ -55,6 +55,8 @@ final class Successions {
         for (int i = 0; i < around.size(); i++) {
             Track other = tracks.at(around.getInt(i));
             if (other != null
+                    && other.wasEverLive
+                    && (track.timeMs - other.timeMs >= OVERLAP_MS || other.leap != null)
                     && !Identities.reportsItself(other, track.timeMs)
                     && !Pair.areKnownApart(track, other)
                     && Identities.mayCarryOn(track, other)) {

@@ -46,6 +46,8 @@ public final class Vigilance {
     private static final long AFTER_OUTAGE_MS = 30_000;
     private static final int NOTABLE_SEARCH_MS = 4_000;
     private static final int ROUTINE_SEARCH_MS = 16_000;
+    private static final int ALONE_SEARCH_MS = 120_000;
+    private static final double ALONE = 0.15;
     /** The chance that a neighbour comes within a track's error grows with the area of that. */
     private static final double SEARCH_M2_MS = 300_000;
 
@@ -167,7 +169,11 @@ public final class Vigilance {
         tracks.alarms.set(track, Math.min(track.restsUntilAwakeMs, Math.min(overdueAwakeMs, searchAwakeMs)));
     }
 
+    /** A double of a track that is alone is a newcomer, which searches for itself, or else it takes that track's plots. */
     private static long searchRestMs(Track track) {
+        if (track.searchRestMs == ROUTINE_SEARCH_MS && track.crowding < ALONE && !track.isFlying()) {
+            return ALONE_SEARCH_MS;
+        }
         return Math.min(
                 track.searchRestMs, Math.max(UNEASY_SEARCH_MS, (int) (SEARCH_M2_MS / (track.errM * track.errM))));
     }

@@ -24,6 +24,7 @@ public final class ClutterMap {
     private long suspectedMs = Long.MIN_VALUE;
     private long believedMs = Long.MIN_VALUE;
     private long revokesUntilMs;
+    private long sweptMs;
     private boolean isInherited;
 
     /** The unexplained plots in one cell. */
@@ -109,7 +110,8 @@ public final class ClutterMap {
 
     /** Takes the time of the sensor's newest report. */
     void upkeep(long timeMs) {
-        if (!cells.isEmpty()) {
+        if (!cells.isEmpty() && Math.abs(timeMs - sweptMs) > MEMORY_MS / 10) {
+            sweptMs = timeMs;
             cells.values().removeIf(cell -> timeMs - cell.scanStartMs > MEMORY_MS);
         }
     }
