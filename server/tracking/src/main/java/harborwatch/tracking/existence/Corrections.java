@@ -207,7 +207,7 @@ public final class Corrections {
         }
         track.removal = null;
         track.status = Status.LIVE;
-        track.wasEverLive = track.isProvenDistinct = true;
+        track.wasEverLive = true;
         track.score = (float) Math.max(track.score, Score.TO_SHOW);
         changes.touch(track);
         edges.ghosts.announce(track);

@@ -52,13 +52,6 @@ final class Duplicates {
     private final Offset offset = new Offset();
     private final IntArrayList inReach = new IntArrayList();
 
-    enum Finding {
-        DISTINCT,
-        IN_QUESTION,
-        /** It should be hidden. */
-        UNTESTED
-    }
-
     Duplicates(Tracks tracks, Sensors sensors, Changes changes, Edges edges, AwakeClock clock) {
         this.tracks = tracks;
         this.changes = changes;
@@ -116,11 +109,10 @@ final class Duplicates {
         return true;
     }
 
-    /** Merges a live track with a live neighbour that is the same object. */
-    Finding review(Track track, IntArrayList aroundNow) {
+    /** Merges a live track with a live neighbour that is the same object. Returns true if one may be. */
+    boolean review(Track track, IntArrayList aroundNow) {
         boolean overdue =
                 track.isOverdue(clock.awakeMs()) || clock.nowMs() - track.timeMs > track.overdueMs() + BACKLOG_MS;
-        boolean untested = false;
         boolean inQuestion = false;
         boolean waiting = false;
         IntArrayList around = overdue ? neighbours(track, LOST_SEARCH_M / 2) : within(track, aroundNow, reachM(track));
@@ -147,7 +139,7 @@ final class Duplicates {
             if ((doubled && (junior || track.reviewsDoubled >= PATIENCE_REVIEWS))
                     || (overdue && successions.tookOver(other, track))) {
                 merge(track, other);
-                return Finding.IN_QUESTION;
+                return true;
             }
             if ((shares || verdict == Verdict.SELDOM_SEEN_TOGETHER) && (junior || other.isGhost())) {
                 inQuestion = true;
@@ -158,17 +150,11 @@ final class Duplicates {
                 inQuestion = true;
                 (junior ? track : other).doubtedAwakeMs = clock.awakeMs();
                 tracks.alarms.wake(other);
-                continue;
             }
-            boolean isTested = verdict == Verdict.APART || (verdict == Verdict.SEEN_TOGETHER && track.isProvenDistinct);
-            untested |= junior
-                    && !isTested
-                    && track.spanMs() < Sightings.PROBATION_MS
-                    && sightings.isUntested(track, other, around);
         }
         track.reviewsDoubled = waiting ? track.reviewsDoubled + 1 : 0;
         inQuestion |= parts.review(track, around);
-        return untested ? Finding.UNTESTED : inQuestion ? Finding.IN_QUESTION : Finding.DISTINCT;
+        return inQuestion;
     }
 
     /** A nameless track that keeps with a beacon is most likely the raft or boat that carries it. */
@@ -191,15 +177,6 @@ final class Duplicates {
         double errors = carrier.isUnconfirmed ? 2 * CARRIER_ERRORS : CARRIER_ERRORS;
         return pair.gap.length() < Pair.MARGIN_M + errors * carrier.lastErrorM
                 && (carrier.isUnconfirmed || pair.partingSquared() < square(Pair.MARGIN_MPS));
-    }
-
-    boolean hasSharpTrackWithinError(Track track) {
-        double variance = square(ERRORS_OF_REACH * track.errM);
-        IntArrayList slots = tracks.index.near(
-                centre.set(track.latE7, track.lonE7), track.timeMs, reach.spread(variance, 0, variance), 1);
-        return slots.intStream()
-                .mapToObj(tracks::at)
-                .anyMatch(other -> other != null && other.isLive() && track.isFarCoarserThan(other));
     }
 
     /** Ships do not run each other down, so a track that does not move may be taking a convoy's ships in turn. */

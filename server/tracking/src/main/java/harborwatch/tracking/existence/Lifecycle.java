@@ -281,7 +281,6 @@ public final class Lifecycle {
                     !track.isLive() || isSecondSignal(track) || (!track.isBeacon() && isPastFinding(track, quietMs));
         } else if (track.isLive()) {
             unconfirmed = suspicion.doubts(track)
-                    || Pace.isDoubtfulFlight(track, clock.awakeMs())
                     || wildFixes.mayHaveLedClutter(track)
                     || WildFixes.isBeliedByScans(track)
                     || Namesakes.doubt(track, tracks, clock.awakeMs())
@@ -333,9 +332,9 @@ public final class Lifecycle {
         return cell == null ? null : cell.alarm;
     }
 
-    /** Coarse plots cannot tell a track from a sharp one within their reach, nor from any if that exceeds a search. */
-    private boolean isTooCoarseToTell(Track track) {
-        return track.isCoarse() && (track.lastErrorM > Search.WIDEST_M || duplicates.hasSharpTrackWithinError(track));
+    /** Plots whose errors exceed a search cannot tell a track from any other. */
+    private static boolean isTooCoarseToTell(Track track) {
+        return track.isCoarse() && track.lastErrorM > Search.WIDEST_M;
     }
 
     private boolean isVague(Track track) {
@@ -380,16 +379,15 @@ public final class Lifecycle {
 
     private void searchForDoubles(Track track) {
         IntArrayList around = surroundings.of(track);
-        Duplicates.Finding finding =
-                vigilance.hasNoNews(track) ? Duplicates.Finding.DISTINCT : duplicates.review(track, around);
+        boolean isInQuestion = !vigilance.hasNoNews(track) && duplicates.review(track, around);
         // A merge may have ended it, or sent it away.
         if (!tracks.holds(track) || track.isGhost() || !track.isLive()) {
             return;
         }
-        if (finding == Duplicates.Finding.UNTESTED || suspicion.hides(track, around)) {
+        if (suspicion.hides(track, around)) {
             setStatus(track, Status.TENTATIVE);
         } else {
-            vigilance.noteSearch(track, finding == Duplicates.Finding.IN_QUESTION);
+            vigilance.noteSearch(track, isInQuestion);
         }
     }
 
@@ -435,11 +433,10 @@ public final class Lifecycle {
     }
 
     /** A young track that falls silent was probably never real, so it is not carried through a silence. */
-    private boolean hasLostItsObject(Track track, long quietMs) {
+    private static boolean hasLostItsObject(Track track, long quietMs) {
         boolean stillborn = track.hits < Tuning.SETTLED_HITS && quietMs > track.overdueMs() + track.usualGapMs / 2;
         return track.score <= Score.toHide(track.isFlying())
-                || (quietMs > QUIET_TO_HIDE_MS && (stillborn || track.missesInARow >= MISSES_TO_HIDE))
-                || (Pace.isStarved(track, clock.awakeMs()) && edges.hearsReportsOf(track));
+                || (quietMs > QUIET_TO_HIDE_MS && (stillborn || track.missesInARow >= MISSES_TO_HIDE));
     }
 
     private boolean isOver(Track track, long quietMs) {

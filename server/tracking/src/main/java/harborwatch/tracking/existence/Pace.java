@@ -17,13 +17,6 @@ public final class Pace {
     private static final double FALL = 0.15;
     private static final double USUAL_SHARE = 0.85;
     private static final double LEAN_SHARE = 0.66;
-    private static final double STARVED_SHARE = 0.3;
-    /** Over a harbor, a phantom flies from one ship's plot to another's. Radars see a real aircraft as often as a ship. */
-    private static final double STARVED_FLIGHT_SHARE = 0.55;
-
-    private static final long YOUTH_MS = 20_000;
-    private static final double STARVED_PLOTS = 0.6;
-    private static final double DOUBTFUL_PLOTS = 1;
 
     private Pace() {}
 
@@ -50,35 +43,18 @@ public final class Pace {
 
     /** How many plots it lacks, of those that its neighbours have had. */
     static double shortfall(Track track, long awakeMs) {
-        return Math.max(0, lacking(track, USUAL_SHARE, awakeMs));
-    }
-
-    static boolean isStarved(Track track, long awakeMs) {
-        double share = track.isFlying() && track.spanMs() < YOUTH_MS ? STARVED_FLIGHT_SHARE : STARVED_SHARE;
-        return !track.isMoored() && lacking(track, share, awakeMs) > STARVED_PLOTS;
-    }
-
-    /** True for a new flight that gets clearly fewer plots than the ships below it, as one made of clutter does. */
-    static boolean isDoubtfulFlight(Track track, long awakeMs) {
-        return track.isFlying()
-                && !track.hasIdentity()
-                && track.spanMs() < YOUTH_MS
-                && shortfall(track, awakeMs) > DOUBTFUL_PLOTS;
+        Patch patch = track.patch;
+        if (patch == null) {
+            return 0;
+        }
+        double usual = patch.plots * fading(awakeMs - patch.plotAwakeMs) * (1 - fading(awakeMs - track.countedAwakeMs));
+        return Math.max(0, USUAL_SHARE * usual - recentPlots(track, awakeMs));
     }
 
     /** How many plots its neighbours have had since its last. */
     static double missedPlots(Track track) {
         Patch patch = track.patch;
         return patch == null ? 0 : patch.plots * (patch.plotAwakeMs - track.plotAwakeMs) / MEMORY_MS;
-    }
-
-    private static double lacking(Track track, double share, long awakeMs) {
-        Patch patch = track.patch;
-        if (patch == null) {
-            return 0;
-        }
-        double usual = patch.plots * fading(awakeMs - patch.plotAwakeMs) * (1 - fading(awakeMs - track.countedAwakeMs));
-        return share * usual - recentPlots(track, awakeMs);
     }
 
     /** Close to an exponential decay, and cheaper. */

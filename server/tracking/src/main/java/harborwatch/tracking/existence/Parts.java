@@ -39,6 +39,7 @@ final class Parts {
     /** A part that has strayed may come back, as a ship finishes its turn. */
     private static final long DOUBTED_MS = 6_000;
 
+    private static final int NEWCOMER_MS = 25_000;
     private static final int WATCHED_MS = 4_000;
     private static final int SCANS_TO_HIDE = 4;
     private static final double TOGETHER_SHARE = 0.15;
@@ -252,7 +253,7 @@ final class Parts {
         return Hull.isStatedLong(whole)
                 && Hull.hasAxis(whole)
                 && pair.moveAsOne()
-                && (!track.wasEverLive || track.spanMs() < Sightings.PROBATION_MS);
+                && (!track.wasEverLive || track.spanMs() < NEWCOMER_MS);
     }
 
     /**

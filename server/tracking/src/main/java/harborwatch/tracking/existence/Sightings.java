@@ -18,7 +18,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 final class Sightings {
     static final int WINDOW_MS = 5_500;
     static final int SCANS_TO_PROVE = 2;
-    static final int PROBATION_MS = 25_000;
     /** Tracks this near can split an object's plots by sensor, each plot being off in its own sensor's way. */
     static final double NEAR_SQUARED = 90;
 
@@ -50,8 +49,6 @@ final class Sightings {
 
     enum Verdict {
         APART,
-        NEAR,
-        SEEN_TOGETHER,
         /** A few more scans could show them to be one object. */
         SELDOM_SEEN_TOGETHER,
         /** The last scans took them for one object, but earlier ones, or a sharper sensor, told them apart. */
@@ -92,7 +89,7 @@ final class Sightings {
         if (overlap.both() + (pair.isClose() ? 0 : 2) < QUESTIONED_SHARE * (overlap.either() + 1)) {
             return Verdict.SELDOM_SEEN_TOGETHER;
         }
-        return overlap.both() > 1 ? Verdict.SEEN_TOGETHER : Verdict.NEAR;
+        return Verdict.APART;
     }
 
     boolean isProvenApart(Track track, Track other, IntArrayList around) {
@@ -112,20 +109,6 @@ final class Sightings {
         return overlap.both() >= SCANS_TO_PROVE
                 && overlap.both() >= (pair.isTouching() ? TOUCHING_PROOF_SHARE : PROOF_SHARE) * overlap.either()
                 && (track.wasEverLive || track.isFlying() || !pair.isTouching() || track.hits >= HITS_BEYOND_A_WAKE);
-    }
-
-    /** A young track may have been shown while a failover hid its neighbour, and so never been tested against it. */
-    boolean isUntested(Track track, Track other, IntArrayList around) {
-        pair.of(track, other);
-        if (!isNear(track, other, around) || (!pair.isClose() && eitherReportsItself(track, other))) {
-            return false;
-        }
-        Detections.Overlap overlap = tracks.detections.overlap(track, other, sensors, PROBATION_MS, Tuning.LEAST_SCANS);
-        if (overlap.both() > 0 || (!pair.isClose() && areSeenBySensorsOfTheirOwn(overlap))) {
-            track.isProvenDistinct |= overlap.both() != 1;
-            return false;
-        }
-        return !track.isProvenDistinct || overlap.either() >= SCANS_TO_MERGE;
     }
 
     /** Two close hulls can give one plot. In clear water, though, two plots that come together again and again are two. */

@@ -3,7 +3,6 @@ package harborwatch.tracking.identity;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.model.Kind;
-import harborwatch.model.Status;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.association.Births;
 import harborwatch.tracking.association.Contest;
@@ -106,7 +105,6 @@ public final class FixAssociator {
             if (!isPlain && tracks.relays.isRepeat(holder, fix) && !carriesOn(holder, fix)) {
                 holder.relayedFix = Course.of(fix, holder);
                 holder.relayKey = fix.sensor.key;
-                endShadows(holder, fix);
                 isRelayed = true;
                 return holder;
             }
@@ -143,16 +141,6 @@ public final class FixAssociator {
         return !fix.hasVelocity()
                 || square(fix.velocity.east - track.eastMps) + square(fix.velocity.north - track.northMps)
                         < 2 * fix.velocity.ee;
-    }
-
-    /** Ends the tracks that a relay drew before it was known for one. */
-    private void endShadows(Track holder, Report repeat) {
-        for (Track other = tracks.holders.first(repeat.identity), next; other != null; other = next) {
-            next = other.nextWithIdentity;
-            if (other != holder && !other.isGhost() && Identities.followsItsLastFix(other, repeat)) {
-                changes.finish(other, Status.ENDED, 0);
-            }
-        }
     }
 
     private @Nullable Track bestNearby(Report fix, @Nullable Track bestSoFar, double costToBeat) {

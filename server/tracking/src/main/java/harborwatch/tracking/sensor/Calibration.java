@@ -20,7 +20,6 @@ public final class Calibration {
     private static final double WILD_SQUARED = 25;
     private static final double MOVING_SIGMAS = 4;
     private static final double SURE = 0.9;
-    private static final double SAME_SIDE = 0.9;
     private static final double STRAY_REACH_M = 400;
     private static final double LEAST_JUMP_REACH_M = 50;
     /** Where tracks lie so thick that any shift finds one, a plot says nothing. */
@@ -47,10 +46,7 @@ public final class Calibration {
     public void learn(Track track, Report report, Contest contest, Gate gate) {
         if (track.isLive() && track.hits >= Tuning.CONVERGED_HITS && gate.distanceSquared < WILD_SQUARED) {
             learnFromSettled(track, report, gate.residual);
-        } else if (hasUnknownScatter(report)
-                && track.hits > 1
-                && contest.certainty > SURE
-                && !lags(track, gate.residual)) {
+        } else if (hasUnknownScatter(report) && track.hits > 1 && contest.certainty > SURE) {
             report.patch.learnScatter(report, gate.residual);
         }
     }
@@ -75,9 +71,7 @@ public final class Calibration {
         }
         if (nearest != null && nearest.column == Track.NONE && !tracks.detections.isTaken(nearest, plot)) {
             strayGate.compare(nearest, plot);
-            if (!lags(nearest, strayGate.residual)) {
-                plot.patch.learnScatter(plot, strayGate.residual);
-            }
+            plot.patch.learnScatter(plot, strayGate.residual);
         }
     }
 
@@ -142,12 +136,6 @@ public final class Calibration {
             }
         }
         return residuals;
-    }
-
-    /** Plots that fall on one side of a young track, time after time, show a fast object and not a noisy sensor. */
-    private static boolean lags(Track track, Measurement residual) {
-        double along = residual.east * track.pullEast + residual.north * track.pullNorth;
-        return along > SAME_SIDE * residual.length() * Math.hypot(track.pullEast, track.pullNorth);
     }
 
     private static boolean hasUnknownScatter(Report report) {

@@ -21,7 +21,7 @@ import it.unimi.dsi.fastutil.HashCommon;
  * memo 0  factor xx, yx, yy, ux
  *      1  factor uy, uu, vx, vy
  *      2  factor vu, vv; birth time (32 bits)
- *      3  bytes: format and stillness, agility, score, hits and usual gap, misses and four flags, identity interval; identity age (16)
+ *      3  bytes: format and stillness, agility, score, hits and usual gap, misses and flags, identity interval; identity age (16)
  * </pre>
  *
  * A track that a supervisor has corrected has more to keep, and so keeps a round covariance:
@@ -57,7 +57,7 @@ public final class RowCodec {
     /** A kind that was only read off the speed must not come back as one that a sensor stated. */
     private static final int KIND_INFERRED = 0x20;
 
-    private static final int PROVEN_DISTINCT = 0x40;
+    // Releases before 0.6.0 also set 0x40.
     private static final int EVER_LIVE = 0x80;
     /** No vessel is this fast, whatever its track's velocity error. */
     private static final double SURELY_FLYING_MPS = 55;
@@ -82,7 +82,6 @@ public final class RowCodec {
         long standing = (long) rows.labels(row) << 8
                 | Math.min(track.hits, 15) << 3
                 | (track.isLive() ? 4 : 0)
-                | (track.isProvenDistinct ? 2 : 0)
                 | (track.wasEverLive ? 1 : 0);
         long stamp = HashCommon.murmurHash3(
                 HashCommon.murmurHash3(track.id + track.identity * 31) + (period << 32 | standing));
@@ -169,7 +168,6 @@ public final class RowCodec {
                         | octet(Math.min(track.missesInARow, DEMOTED - 1)
                                         | (rows.isUnconfirmed(row) && track.isLive() ? DEMOTED : 0)
                                         | (flies(track) ? KIND_INFERRED : 0)
-                                        | (track.isProvenDistinct ? PROVEN_DISTINCT : 0)
                                         | (track.wasEverLive ? EVER_LIVE : 0))
                                 << 32
                         | octet(Math.ceil(track.identityIntervalS)) << 40
@@ -215,7 +213,6 @@ public final class RowCodec {
         track.hits = octet(counts, 3) & 0xf;
         track.usualGapMs = (float) (SHORTEST_GAP_MS * Math.pow(2, (octet(counts, 3) >> 4) / 2.0));
         track.missesInARow = octet(counts, 4) & (DEMOTED - 1);
-        track.isProvenDistinct = (octet(counts, 4) & PROVEN_DISTINCT) != 0;
         // The track of a lone fix lies exactly on it.
         track.fixBefore = Report.fingerprint(track.latE7, track.lonE7);
         track.wasEverLive = (octet(counts, 4) & EVER_LIVE) != 0;
