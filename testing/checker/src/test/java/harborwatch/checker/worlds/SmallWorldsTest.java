@@ -2,9 +2,12 @@ package harborwatch.checker.worlds;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
 import harborwatch.checker.worlds.Verdict.Symptom;
 import harborwatch.simulator.small.Recipe;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,6 +25,17 @@ class SmallWorldsTest {
         // Showing every plot, and vouching for none, would keep the invariants too.
         assertThat(survey.liveShare()).as("%s", survey).isGreaterThan(0.96);
         assertThat(survey.surplusShare()).as("%s", survey).isLessThan(0.055);
+        for (Failure failure : survey.failures(1, EnumSet.allOf(Symptom.class))) {
+            Recipe least = failure.recipe();
+            assertThat(least.names())
+                    .allMatch(
+                            name -> !new WorldRun(
+                                            Recipe.only(least.seed(), Sets.difference(least.names(), Set.of(name))),
+                                            Variant.PLAIN)
+                                    .judge()
+                                    .shows(failure.breach().symptom()),
+                            "needed for " + failure);
+        }
     }
 
     /** Tiles and cells lie otherwise in another place, and steps end otherwise in a cluster, which can tip a close call. */
