@@ -88,6 +88,10 @@ public final class Census {
 
     /** Call it for each plot, with the track that has won it. */
     public void note(Report plot, @Nullable Track winner) {
+        if (winner != null && winner.isAtEase && winner.mooring == null) {
+            // Its last review found it in open water.
+            return;
+        }
         CrowdedArea area =
                 byTile.isEmpty() ? null : byTile.get(TILING.tileAt(plot.position.latE7, plot.position.lonE7));
         Rhythm rhythm = plot.sensor.rhythm;

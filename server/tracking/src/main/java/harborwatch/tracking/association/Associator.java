@@ -3,14 +3,12 @@ package harborwatch.tracking.association;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.edges.Edges;
 import harborwatch.tracking.existence.Score;
-import harborwatch.tracking.filtering.Trails;
 import harborwatch.tracking.filtering.Updater;
 import harborwatch.tracking.gating.Gate;
 import harborwatch.tracking.gating.TrackIndex;
 import harborwatch.tracking.geometry.Numbers;
 import harborwatch.tracking.identity.FixAssociator;
 import harborwatch.tracking.sensor.Calibration;
-import harborwatch.tracking.sensor.ClutterAlarm;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.state.Changes;
 import harborwatch.tracking.state.Track;
@@ -22,8 +20,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which track each report of one scan belongs to. Plots are assigned jointly, at most one to a track. A
- * report with an identity goes to the {@link FixAssociator}.
+ * Decides which track each report of one scan belongs to. A plot that fits one settled track, and no other, goes
+ * straight to it. The rest are assigned jointly, at most one to a track. A report with an identity goes to the {@link FixAssociator}.
  */
 public final class Associator {
     private static final double NEW_TRACK_COST = 12.5;
@@ -50,13 +48,17 @@ public final class Associator {
 
     /** One still neighbour does not make an anchorage. */
     private static final double OPEN_WATER_RIVALS = 0.55;
-    /** A track that moves through an anchorage is most likely taking its ships' plots in turn. */
-    private static final double WEAVING_COST = 1;
 
-    private static final double WEAVING_EVIDENCE = 0.6;
     private static final int LONGEST_CHAIN = 5;
     private static final double SPARED_MISS_SHARE = 0.7;
     private static final double LEAST_CERTAINTY = 0.33;
+
+    /** A plot is searched for further off only if no track that is at ease lies this near. */
+    private static final double NEAR_SIGMAS = 3.2;
+    /** A plot that fits worse than this may be a false one, beside the track's own. */
+    private static final double UNCONTESTED_SQUARED = 6;
+    /** In place of a column, for a track that has an uncontested plot. */
+    private static final int WON = -2;
 
     private final Tracks tracks;
     private final Changes changes;
@@ -70,11 +72,10 @@ public final class Associator {
     private final Recovery recovery;
     private final Columns columns;
     private final Straddles straddles;
+    private final Wins wins;
     private final Contest contest = new Contest();
     private final Assignment assignment = new Assignment();
-    private final IntArrayList updated = new IntArrayList();
     private final IntArrayList strays = new IntArrayList();
-    private final IntArrayList trailed = new IntArrayList();
     private final double[] nearestCosts = new double[MOST_EDGES];
     private final IntArrayList contested = new IntArrayList();
     private final IntArrayList candidates = new IntArrayList();
@@ -93,6 +94,7 @@ public final class Associator {
         this.births = births;
         gate = new Gate(tracks);
         columns = new Columns(tracks.filters);
+        wins = new Wins(tracks);
         recovery = new Recovery(tracks);
         straddles = new Straddles(tracks, assignment, columns);
         coarsePlots = new CoarsePlots(tracks, edges);
@@ -101,10 +103,18 @@ public final class Associator {
 
     public void associate(List<Report> scan) {
         // New lists are in G1's young generation, where storing a reference needs no memory fence.
-        plots = new ArrayList<>(scan.size());
+        var all = new ArrayList<Report>(scan.size());
+        plots = new ArrayList<>();
         nearest = new Track[MOST_EDGES];
+        wins.open(scan.size());
         for (int from = 0; from < scan.size(); from += REPORTS_AT_ONCE) {
-            takeFixes(scan, from, Math.min(from + REPORTS_AT_ONCE, scan.size()));
+            takeFixes(scan, from, Math.min(from + REPORTS_AT_ONCE, scan.size()), all);
+        }
+        assignment.clear();
+        columns.open(all.size());
+        for (int from = 0; from < all.size(); from += REPORTS_AT_ONCE) {
+            gatePlots(all, from, Math.min(from + REPORTS_AT_ONCE, all.size()));
+            applyUncontested();
         }
         if (!plots.isEmpty()) {
             assignPlots();
@@ -112,35 +122,32 @@ public final class Associator {
     }
 
     /** Applies the fixes among some reports, and sets the plots aside. */
-    private void takeFixes(List<Report> scan, int from, int to) {
-        forgetUpdates();
+    private void takeFixes(List<Report> scan, int from, int to, List<Report> aside) {
+        int before = aside.size();
         for (int i = from; i < to; i++) {
             Report report = scan.get(i);
             Track holder = report.hasIdentity() ? tracks.holders.first(report.identity) : null;
             if (holder != null) {
-                updated.add(holder.slot);
+                wins.add(holder, report);
+            } else if (!report.hasIdentity()) {
+                aside.add(report);
             }
         }
-        fetchUpdates();
-        // Most fixes are far enough apart in time to leave a waypoint each.
-        tracks.prefetch.forTrails(updated, true);
+        if (aside.size() - before == to - from) {
+            return;
+        }
+        wins.fetch();
+        wins.clear();
         for (int i = from; i < to; i++) {
             Report report = scan.get(i);
             if (report.hasIdentity()) {
                 fixes.associate(report, newTrackCost(report));
-            } else {
-                plots.add(report);
             }
         }
         changes.writeRows();
     }
 
     private void assignPlots() {
-        assignment.clear();
-        columns.open(plots.size());
-        for (int from = 0; from < plots.size(); from += REPORTS_AT_ONCE) {
-            addRows(from, Math.min(from + REPORTS_AT_ONCE, plots.size()));
-        }
         assignment.solve(columns.size());
         learnOfSensor();
         plots.forEach(Report::findClutter);
@@ -163,35 +170,37 @@ public final class Associator {
     }
 
     private void applyRows(int from, int to) {
-        forgetUpdates();
         for (int row = from; row < to; row++) {
             Track winner = winner(row);
             if (winner != null) {
-                updated.add(winner.slot);
+                wins.add(winner, plots.get(row));
             }
         }
-        fetchUpdates();
-        for (int row = from; row < to; row++) {
-            Track winner = winner(row);
-            if (winner != null && Trails.isChangedAt(winner, plots.get(row).timeMs)) {
-                trailed.add(winner.slot);
-            }
-        }
-        tracks.prefetch.forTrails(trailed, true);
+        wins.fetch();
+        wins.clear();
         for (int row = from; row < to; row++) {
             applyRow(row);
         }
         changes.writeRows();
     }
 
-    private void forgetUpdates() {
-        updated.clear();
-        trailed.clear();
-    }
-
-    private void fetchUpdates() {
-        tracks.prefetch.forGating(updated);
-        tracks.prefetch.forUpdate(updated);
+    /** A plot that fits one settled track, and no other, needs no assignment. */
+    private void applyUncontested() {
+        wins.fetch();
+        for (int i = 0; i < wins.size(); i++) {
+            Track track = wins.track(i);
+            Report plot = wins.report(i);
+            track.column = Track.NONE;
+            learnOfSensor(plot, true, true);
+            tracks.census.note(plot, track);
+            contest.unopposed(asClutter(plot) - plot.fit.cost + Score.doubt(track));
+            if (edges.wasForwarded(plot)) {
+                contest.allowForForwarding();
+            }
+            updater.apply(track, plot, contest);
+        }
+        wins.clear();
+        changes.writeRows();
     }
 
     private @Nullable Track winner(int row) {
@@ -230,42 +239,59 @@ public final class Associator {
             Report plot = plots.get(row);
             int chosen = assignment.chosenEdge(row);
             boolean isTaken = chosen != Assignment.NONE;
-            tracks.radarCover.notePlot(plot);
-            if (!plot.isCoarse() && !plot.isLate()) {
-                plot.sensor.clutterMap.count(plot, isTaken && columns.isLive(assignment.column(chosen)));
-            }
-            calibration.watchForJump(
+            learnOfSensor(
                     plot,
+                    isTaken && columns.isLive(assignment.column(chosen)),
                     isTaken
                             && columns.wasEverLive(assignment.column(chosen))
                             && assignment.cost(chosen) < plot.costAt(GOOD_FIT_SQUARED));
         }
     }
 
+    private void learnOfSensor(Report plot, boolean isOfLiveTrack, boolean fitsWell) {
+        tracks.radarCover.notePlot(plot);
+        if (!plot.isCoarse() && !plot.isLate()) {
+            plot.sensor.clutterMap.count(plot, isOfLiveTrack);
+        }
+        calibration.watchForJump(plot, fitsWell);
+    }
+
     /** Each stage fetches for many plots at once, so that their waits for memory overlap. */
-    private void addRows(int from, int to) {
-        tracks.index.nearEach(plots, from, to, Gate.SEARCH_SIGMAS, candidates, firstCandidate);
+    private void gatePlots(List<Report> all, int from, int to) {
+        tracks.index.nearEach(all, from, to, NEAR_SIGMAS, candidates, firstCandidate);
         tracks.prefetch.forGating(candidates);
-        if (plots.get(from).isLate()) {
+        if (all.get(from).isLate()) {
             tracks.prefetch.forTrails(candidates, false);
         }
-        for (int row = from; row < to; row++) {
-            addRow(plots.get(row), firstCandidate[row - from], firstCandidate[row - from + 1]);
+        for (int i = 0; i < to - from; i++) {
+            Report plot = all.get(from + i);
+            double newTrackCost =
+                    Math.min(newTrackCost(plot), coarsePlots.explain(plot, Tuning.GATE_SQUARED) + COARSE_MARGIN);
+            int edgeCount = findNearest(plot, newTrackCost, candidates, firstCandidate[i], firstCandidate[i + 1]);
+            if (edgeCount == 0 || !plot.fit.isAtEase || plot.fit.distanceSquared > NEAR_SIGMAS * NEAR_SIGMAS) {
+                IntArrayList further = gate.candidates(plot);
+                edgeCount = findNearest(plot, newTrackCost, further, 0, further.size());
+            }
+            if (edgeCount == 1 && isUncontested(nearest[0], plot)) {
+                nearest[0].column = WON;
+                wins.add(nearest[0], plot);
+            } else {
+                addRow(plot, newTrackCost, edgeCount);
+            }
         }
     }
 
-    private void addRow(Report plot, int from, int to) {
+    /** Sets {@link #nearest} to those of some tracks that may take a plot, and returns how many they are. */
+    private int findNearest(Report plot, double newTrackCost, IntArrayList slots, int from, int to) {
         int count = 0;
         int fitting = 0;
-        double newTrackCost =
-                Math.min(newTrackCost(plot), coarsePlots.explain(plot, Tuning.GATE_SQUARED) + COARSE_MARGIN);
+        plot.fit.cost = Gate.NO_FIT;
         for (int i = from; i < to; i++) {
-            Track track = tracks.at(candidates.getInt(i));
-            if (track == null || plot.addsNothingTo(track)) {
+            Track track = tracks.at(slots.getInt(i));
+            if (track == null || track.column == WON || plot.addsNothingTo(track)) {
                 continue;
             }
-            double cost =
-                    gate.cost(track, plot, Tuning.GATE_SQUARED) + Score.doubt(track) + WEAVING_COST * track.weaving();
+            double cost = gate.cost(track, plot, Tuning.GATE_SQUARED) + Score.doubt(track);
             if (cost < newTrackCost && ++fitting >= MOST_ON_ONE_SPOT && !track.isGhost()) {
                 plot.explainedBy = track;
             }
@@ -273,28 +299,33 @@ public final class Associator {
                     && edges.mayTake(track, plot)
                     && (mayTakeAnother(track, plot) || !tracks.detections.isTaken(track, plot))) {
                 count = keepIfAmongNearest(count, track, cost);
+                if (cost < plot.fit.cost) {
+                    gate.keep(track, cost, plot.fit);
+                }
             }
         }
-        if (plot.clutter != null) {
-            count = keepSeniorsIfAny(plot.clutter.alarm, plot.timeMs, count);
-        }
+        return count;
+    }
+
+    private void addRow(Report plot, double newTrackCost, int count) {
+        plots.add(plot);
         assignment.addRow(newTrackCost);
         for (int i = 0; i < count; i++) {
             assignment.addEdge(columns.numberOf(nearest[i]), nearestCosts[i]);
         }
     }
 
-    /** In rain there are more false tracks than real ones, and they must not push those off their plots. */
-    private int keepSeniorsIfAny(ClutterAlarm alarm, long timeMs, int count) {
-        int kept = 0;
-        for (int i = 0; i < count; i++) {
-            Track track = nearest[i];
-            if (track.isLive() && !alarm.doubts(track, timeMs)) {
-                nearest[kept] = track;
-                nearestCosts[kept++] = nearestCosts[i];
-            }
-        }
-        return kept > 0 ? kept : count;
+    private static boolean isUncontested(Track track, Report plot) {
+        return track.isAtEase
+                && track.column == Track.NONE
+                && track.isLive()
+                && !track.isGhost()
+                && plot.clutter == null
+                && plot.fit.distanceSquared < UNCONTESTED_SQUARED;
+    }
+
+    private static double asClutter(Report plot) {
+        return Math.max(plot.clutterCost(), plot.isInHeavyClutter() ? 0 : plot.costAt(GOOD_FIT_SQUARED));
     }
 
     /** However vague a report is, one that lies on a track must cost less there than as a new track. */
@@ -335,10 +366,7 @@ public final class Associator {
         for (int row = 0; row < plots.size(); row++) {
             int chosen = assignment.chosenEdge(row);
             if (chosen != Assignment.NONE) {
-                Report plot = plots.get(row);
-                double asClutter =
-                        Math.max(plot.clutterCost(), plot.isInHeavyClutter() ? 0 : plot.costAt(GOOD_FIT_SQUARED));
-                worth[assignment.column(chosen)] = asClutter - assignment.cost(chosen);
+                worth[assignment.column(chosen)] = asClutter(plots.get(row)) - assignment.cost(chosen);
                 if (assignment.firstEdge(row + 1) - assignment.firstEdge(row) > 1) {
                     contested.add(row);
                 }
@@ -393,7 +421,7 @@ public final class Associator {
                 tracks.detections.recordCover(columns.track(assignment.column(edge)), plot);
             }
         }
-        contest.evidence = worth[assignment.column(chosen)] + Score.doubt(track) - WEAVING_EVIDENCE * track.weaving();
+        contest.evidence = worth[assignment.column(chosen)] + Score.doubt(track);
         contest.certainty = Math.max(1 / odds, LEAST_CERTAINTY);
         if (rainPerM2 > 0) {
             contest.certainty /= 1 + WRONG_PLOT_ODDS * rainPerM2 * Math.exp(assignment.cost(chosen));

@@ -75,6 +75,7 @@ final class Straddles {
                     found = found.isEmpty() ? new ArrayList<>() : found;
                     found.add(new Straddle(track, plot, mate));
                     plot.isFused = mate.isFused = true;
+                    plot.fit.slot = Track.NONE;
                 }
             }
         }

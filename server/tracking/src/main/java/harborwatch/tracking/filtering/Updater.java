@@ -36,6 +36,8 @@ public final class Updater {
     private static final double FITTING_M = 25;
     private static final double OFF_COURSE_M = 60;
     private static final double SURPRISE_SQUARED = 4;
+    private static final double SURE = 0.8;
+    private static final double JOINING_SQUARED = 14;
 
     private final Tracks tracks;
     private final Changes changes;
@@ -80,7 +82,9 @@ public final class Updater {
         }
         changes.apply(track, report);
         Rhythm rhythm = report.sensor.rhythm;
-        rhythm.learn(intervalMs);
+        if (report.teaches) {
+            rhythm.learn(intervalMs);
+        }
         if (!report.hasIdentity() && rhythm.isOffBeat(report.sensorTimeMs, intervalMs, report.sensor.progressMs())) {
             return;
         }
@@ -95,7 +99,7 @@ public final class Updater {
         }
         if (track.timeMs - report.timeMs >= Trails.PAST_MS) {
             lateReports.addToTrail(track, report, contest);
-        } else if (!isPremature(track, report)) {
+        } else if (!tally(track, report, contest) && !isPremature(track, report)) {
             advance(track, report, contest);
         }
     }
@@ -103,6 +107,31 @@ public final class Updater {
     /** True if the last report to move a track on lay well off where that was expected. */
     public boolean wasSurprised() {
         return wasSurprised;
+    }
+
+    /** The common report: a plot that a settled track has won surely, and that lies on its course. */
+    private boolean tally(Track track, Report plot, Contest contest) {
+        if (contest.certainty < SURE || !Tallies.mayTake(track, plot)) {
+            return false;
+        }
+        if (plot.teaches) {
+            gate.compare(track, plot);
+        }
+        double doubt = 1 / contest.certainty;
+        place.spread(plot.error.ee * doubt, plot.error.en * doubt, plot.error.nn * doubt)
+                .widenAlong(track.eastMps, track.northMps, plot.timeVariance);
+        if (!tracks.tallies.add(track, plot.fit, place)) {
+            return false;
+        }
+        if (plot.teaches) {
+            calibration.learn(track, plot, contest, gate);
+        }
+        learnGap(track, plot);
+        contest.noteOn(track);
+        lifecycle.countHit(track, plot);
+        Pace.count(track, plot, clock.awakeMs());
+        Score.credit(track, contest.evidence);
+        return true;
     }
 
     private void advance(Track track, Report report, Contest contest) {
@@ -210,13 +239,21 @@ public final class Updater {
     }
 
     private void filter(Track track, Report report, Contest contest) {
+        boolean hasTally = tracks.tallies.rewind(track);
         Offset offset = gate.compare(track, report);
-        calibration.learn(track, report, contest, gate);
+        if (report.teaches) {
+            calibration.learn(track, report, contest, gate);
+        }
         Measurement error = report.error;
         double doubt = report.hasIdentity() ? weighFix(track, report) : 1 / contest.certainty;
         place.at(offset.east, offset.north)
                 .spread(error.ee * doubt, error.en * doubt, error.nn * doubt)
                 .widenAlong(track.eastMps, track.northMps, track.timeVariance(report));
+        // Beside a far report, the track's last few plots would only hide that it has turned.
+        if (hasTally && gate.distanceSquared < JOINING_SQUARED) {
+            tracks.tallies.join(track, gate.predicted, place);
+        }
+        tracks.tallies.clear(track);
         boolean inClutter = track.isLive() && report.isInDenseClutter();
         if (inClutter) {
             tracks.filters.presumeSteady(track);

@@ -46,6 +46,8 @@ public final class Gate {
     private final Measurement velocityResidual = new Measurement();
     private final Offset offset = new Offset();
     private boolean onTrail;
+    /** The last distance, before any manoeuvre was allowed for. */
+    private double plainSquared;
 
     public Gate(Tracks tracks) {
         this.tracks = tracks;
@@ -87,6 +89,7 @@ public final class Gate {
             return NO_FIT;
         }
         double cost = costWithin(track, report, widestSquared);
+        plainSquared = distanceSquared;
         if (!onTrail
                 && distanceSquared > TAIL_START
                 && distanceSquared < MANOEUVRE_SQUARED
@@ -96,6 +99,19 @@ public final class Gate {
             cost = Math.min(cost, costWithin(track, report, widestSquared) + MANOEUVRE_COST);
         }
         return cost + natureCost(track, report);
+    }
+
+    /** Call it after a cost that was finite. */
+    public void keep(Track track, double cost, Fit fit) {
+        fit.slot = track.slot;
+        fit.isAtEase = track.isAtEase;
+        fit.cost = cost;
+        fit.distanceSquared = (float) plainSquared;
+        fit.east = (float) residual.east;
+        fit.north = (float) residual.north;
+        fit.xx = (float) predicted.xx;
+        fit.xy = (float) predicted.xy;
+        fit.yy = (float) predicted.yy;
     }
 
     /** After a long silence an aircraft's gate is full of ships and clutter. It is found afresh, and then merged. */

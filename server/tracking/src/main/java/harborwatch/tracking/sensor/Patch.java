@@ -66,6 +66,9 @@ public final class Patch implements ErrorModel {
     long usedAwakeMs;
     private double strays;
     private long straysWatchedMs;
+    private long reckonedMs = -1;
+    private double clutterPerM2;
+    private double clutterCost;
     private Sensor sensor;
 
     Patch(Sensor sensor, long awakeMs) {
@@ -181,7 +184,8 @@ public final class Patch implements ErrorModel {
 
     /** The density of false plots in one scan, by which a plot is given to a track or withheld. */
     double clutterPerM2() {
-        return density(CLUTTER_MEMORY_MS);
+        reckon();
+        return clutterPerM2;
     }
 
     /**
@@ -189,7 +193,17 @@ public final class Patch implements ErrorModel {
      * {@link #clutterPerM2}, which must not: a biased radar's plots are strays at first, and tracks must still take them.
      */
     double clutterCost() {
-        return -Numbers.roughLog(density(countedMs()));
+        reckon();
+        return clutterCost;
+    }
+
+    /** Both change only from scan to scan, and every plot asks for them. */
+    private void reckon() {
+        if (reckonedMs != sensor.watchedMs) {
+            reckonedMs = sensor.watchedMs;
+            clutterPerM2 = density(CLUTTER_MEMORY_MS);
+            clutterCost = -Numbers.roughLog(density(countedMs()));
+        }
     }
 
     private double density(double overMs) {

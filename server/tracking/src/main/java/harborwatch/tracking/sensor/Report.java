@@ -2,10 +2,12 @@ package harborwatch.tracking.sensor;
 
 import static harborwatch.tracking.geometry.Numbers.square;
 
+import harborwatch.model.Condition;
 import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
+import harborwatch.tracking.gating.Fit;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Numbers;
 import harborwatch.tracking.geometry.Offset;
@@ -54,8 +56,12 @@ public final class Report {
     public long dueAwakeMs;
 
     private boolean late;
+    private boolean statesCondition;
     /** In s2. */
     public double timeVariance;
+
+    /** False for most plots of a large scan, since a sample of them says as much of their sensor. */
+    public boolean teaches;
 
     public long scan;
     public final Position position = new Position();
@@ -69,6 +75,8 @@ public final class Report {
     public @Nullable Track explainedBy;
     /** True for a plot of one end of a hull, which is applied together with the other. */
     public boolean isFused;
+
+    public final Fit fit = new Fit();
     /** Its variance is zero if none was measured. */
     public final Measurement velocity = new Measurement();
 
@@ -100,11 +108,14 @@ public final class Report {
 
     void read(Observations batch, int batchRow, Sensor source, Patch sourcePatch, AwakeClock clock) {
         row = batchRow;
+        fit.slot = Track.NONE;
         // Storing a reference in an old object costs G1 a memory fence.
         if (sensor != source) {
             sensor = source;
         }
-        patch = sourcePatch;
+        if (patch != sourcePatch) {
+            patch = sourcePatch;
+        }
         sensorTimeMs = batch.time[row];
         timeMs = sensorTimeMs - (long) (sensor.clockS.value() * 1000);
         timeVariance = sensor.clockVariance() + (sensorTimeMs % 1000 == 0 ? WHOLE_SECOND_VARIANCE : 0);
@@ -113,6 +124,7 @@ public final class Report {
         dueAwakeMs = clock.awakeMs() - latenessMs;
         scan = batch.scan[row];
         altM = batch.altM[row];
+        statesCondition = batch.condition[row] != Condition.NONE;
         if (kind.code() != batch.kind[row]) {
             kind = Kind.of(batch.kind[row]);
         }
@@ -208,6 +220,14 @@ public final class Report {
 
     public boolean hasVelocity() {
         return velocity.ee > 0;
+    }
+
+    /** True if it tells a track anything but a place. */
+    public boolean saysMoreOf(Track track) {
+        return hasVelocity()
+                || !Float.isNaN(altM)
+                || statesCondition
+                || (kind != Kind.UNKNOWN && track.kind == Kind.UNKNOWN);
     }
 
     public boolean isAirborne() {

@@ -4,6 +4,7 @@ import harborwatch.model.Identity;
 import harborwatch.model.Observations;
 import harborwatch.tracking.state.AwakeClock;
 import harborwatch.tracking.state.Track;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -18,6 +19,12 @@ public final class ScanQueue {
     private static final int TIME_BITS = 23;
     private static final int RANK_SHIFT = TIME_BITS + INDEX_BITS;
     private static final int MOST_PER_SORT = 1 << INDEX_BITS;
+
+    /** After this many, what is known of a sensor changes slowly, and a sample of a large scan will do. */
+    private static final long LEARNT_RESIDUALS = 10_000;
+
+    private static final int LARGE_SCAN = 64;
+    private static final int ONE_IN_FOUR = 3;
 
     /** All of the step's, including those that have been drained. */
     public final Observations observations = new Observations();
@@ -144,6 +151,7 @@ public final class ScanQueue {
     private List<Report> read(int base, int from, int to) {
         Sensor sensor = sensorOf(from);
         sensor.settle();
+        int untaught = sensor.residuals < LEARNT_RESIDUALS || to - from < LARGE_SCAN ? 0 : ONE_IN_FOUR;
         for (int i = 0; i < to - from; i++) {
             int row = base + index(rowKeys.getLong(from + i));
             Patch patch = observations.identity[row] == Identity.NONE
@@ -153,6 +161,7 @@ public final class ScanQueue {
                 spareReports.add(new Report(sensor, patch));
             }
             spareReports.get(i).read(observations, row, sensor, patch, clock);
+            spareReports.get(i).teaches = (HashCommon.mix(row) & untaught) == 0;
         }
         sensor.advance(spareReports.get(to - from - 1).sensorTimeMs, clock.nowMs());
         return spareReports.subList(0, to - from);

@@ -8,9 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a {@link Track} that a search's caller reads to rule it in or out. The JVM keeps a superclass's fields
- * together, so these take two or three cache lines of the track's seven.
+ * together, so these take two or three cache lines of the track's eight.
  */
-public abstract sealed class Estimate permits Track {
+public abstract sealed class Estimate permits Vitals {
     public static final int NONE = -1;
 
     public long timeMs;
@@ -40,6 +40,11 @@ public abstract sealed class Estimate permits Track {
     public int ghostOf = NONE;
     /** Its column in this scan's assignment. */
     public int column = NONE;
+
+    public boolean isAtEase;
+
+    /** The error of the last report that it took in. */
+    public float lastErrorM;
 
     public boolean wasEverLive;
     /** True if its newest report came late. */

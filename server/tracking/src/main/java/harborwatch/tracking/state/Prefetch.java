@@ -51,20 +51,30 @@ public final class Prefetch {
         checksum += sum;
     }
 
-    /** What {@link #forGating} leaves out. */
-    public void forUpdate(IntArrayList slots) {
+    /** What any report changes. */
+    public void forTally(IntArrayList slots) {
         int sum = 0;
         for (int i = 0; i < slots.size(); i++) {
             Track track = tracks.at(slots.getInt(i));
-            sum += track == null ? 0 : track.fetch();
+            sum += track == null ? 0 : track.fetchVitals();
         }
         for (int i = 0; i < slots.size(); i++) {
             int slot = slots.getInt(i);
-            sum += tracks.filters.fetchModels(slot) + tracks.index.fetchListings(slot) + tracks.alarms.fetch(slot);
+            sum += tracks.detections.fetch(slot) + tracks.tallies.fetch(slot) + tracks.alarms.fetch(slot);
         }
+        checksum += sum;
+    }
+
+    /** What {@link #forTally} leaves out. */
+    public void forFiltering(IntArrayList slots) {
+        int sum = 0;
         for (int i = 0; i < slots.size(); i++) {
-            Track track = tracks.at(slots.getInt(i));
-            sum += track != null && track.isMoored() ? 1 : 0;
+            int slot = slots.getInt(i);
+            Track track = tracks.at(slot);
+            sum += track == null ? 0 : track.fetch();
+            sum += tracks.filters.fetchMixture(slot)
+                    + tracks.filters.fetchModels(slot)
+                    + tracks.index.fetchListings(slot);
         }
         checksum += sum;
     }

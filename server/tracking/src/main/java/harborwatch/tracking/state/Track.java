@@ -5,16 +5,12 @@ import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Status;
-import harborwatch.tracking.anchorage.Mooring;
 import harborwatch.tracking.edges.Borders;
 import harborwatch.tracking.existence.Part;
-import harborwatch.tracking.existence.Removal;
-import harborwatch.tracking.filtering.Leap;
 import harborwatch.tracking.filtering.Motion;
 import harborwatch.tracking.filtering.StatedVelocity;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.identity.Dissent;
-import harborwatch.tracking.sensor.Patch;
 import harborwatch.tracking.sensor.Report;
 import org.jspecify.annotations.Nullable;
 
@@ -22,22 +18,13 @@ import org.jspecify.annotations.Nullable;
  * The bookkeeping of one track, ours or a neighbour's. Its filter, its scans and its place in the index are in flat
  * arrays, at its slot. Times that end in {@code AwakeMs} are by the {@link AwakeClock}; others are event times.
  */
-public final class Track extends Estimate {
+public final class Track extends Vitals {
     private static final float COARSE_M = 250;
     private static final float COARSER = 5;
     /** A row cannot tell ages much above these 40 days apart. */
     private static final long OLDEST_RANKED_MS = 40 * 86_400_000L;
 
     static final int LONGEST_RUN = 4;
-
-    /** Zero for a candidate that no observation has met yet. */
-    public long id;
-
-    public long version;
-    /** It is published as unconfirmed. The tracker's own rules go by the status, which may be live all the same. */
-    public boolean isUnconfirmed;
-
-    public int flags;
 
     /** The trackers in whose cells its reports could fall, and when they were found. */
     public int[] neighbours = Borders.NOBODY;
@@ -54,21 +41,12 @@ public final class Track extends Estimate {
     public int surveyedHits;
     /** For how long after its last review its reports cannot fall in a neighbour's cell. */
     public int inlandMs;
-    /** While it is at ease, its reports put its review off, but not beyond this; see {@code Vigilance}. */
-    public long restsUntilAwakeMs;
 
-    public boolean isAtEase;
-    /** When its doubles were last searched for, and how long that holds. */
-    public long searchedAwakeMs;
-
-    public int searchRestMs;
     /** The period in which the {@code Census} last counted it. */
     public int countedPeriod = NONE;
     /** For how many reviews in a row a neighbour has shown a junior double of it. */
     public int reviewsDoubled;
 
-    /** The time of its trail's newest waypoint. */
-    public int waypointMs;
     /** When a late report last came, and how much they have added to its trail since that was refiltered. */
     public long lateAwakeMs = Long.MIN_VALUE;
 
@@ -76,26 +54,7 @@ public final class Track extends Estimate {
     /** What late reports say for its object having been there, as log odds. */
     public float lateEvidence;
 
-    /** Where one of its last plots fell, and when. */
-    public @Nullable Patch patch;
-
-    public long patchAwakeMs;
-
-    /** Set while it is in a crowded anchorage. */
-    public @Nullable Mooring mooring;
-
-    /** Set while a leap of it is in doubt. */
-    public @Nullable Leap leap;
-
-    /** The fading count of its plots, as of the last, and since when they have been counted; see {@code Pace}. */
-    public float plots;
-
-    public boolean isLean;
-    public long plotAwakeMs;
     public long countedAwakeMs;
-
-    /** What its last plot added to its score. */
-    public float lastGain;
 
     /** The recent mean of its plots' squared distances, which is 2 if the filter is right. */
     public float misfit = 2;
@@ -105,13 +64,6 @@ public final class Track extends Estimate {
 
     public float pullNorth;
     public float pullAgreement;
-
-    // Running means over its plots; see Contest.
-    public int contests;
-    public float evidence = 5;
-    public float lastingEvidence = 5;
-    public float certainty = 1;
-    public float crowding;
 
     /** Its last odds of being a double, and their running mean. */
     public float odds;
@@ -129,22 +81,12 @@ public final class Track extends Estimate {
     public int repeats;
 
     public int repeatedMs;
-    public int missesInARow;
     public boolean mayLieInConvoy = true;
-    /** Live or unconfirmed, so that history has it. */
-    public boolean wasEverShown;
-    /** True once scans have told it from a near neighbour. It outlives a failover, which the scans do not. */
-    public boolean isProvenDistinct;
     /** The low bits of the time from which its scans are known: its birth, or the last failover. */
     public int watchedSinceMs;
-    /** When an observation last came, or for a ghost a word from its owner. */
-    public long heardAwakeMs;
 
-    public int lastSensorKey;
     /** How many reports in a row that sensor has given it, up to a few. */
     public int sensorRun;
-    /** The error of the last report that it took in. */
-    public float lastErrorM;
 
     /** Until when its reports keep it on the screen; see {@code Steadiness}. */
     public long vouchedUntilAwakeMs;
@@ -158,25 +100,14 @@ public final class Track extends Estimate {
     /** Until when it is not handed on. */
     public long stayAwakeMs;
 
-    public @Nullable String identityText;
-
     public @Nullable Track nextWithIdentity;
     /** False if no other track has its identity. */
     public boolean mayHaveNamesake;
-
-    /** Its {@link Condition}, and when that was stated. */
-    char condition;
 
     long conditionTimeMs;
 
     /** The times of its first fix and of its newest. */
     public long namedMs;
-
-    /** What a supervisor has said that it is. This is published, while the tracker goes by what it hears. */
-    public @Nullable Label label;
-
-    /** Set while a supervisor has its object removed from the picture. */
-    public @Nullable Removal removal;
 
     /** Set while it is hidden as a part of an object that another track shows. */
     public @Nullable Part part;
@@ -208,19 +139,11 @@ public final class Track extends Estimate {
     /** Its time was in whole seconds. */
     public boolean lastFixTimeWasCut;
 
-    public boolean lastFixWasFarOff;
     public boolean lastFixFitted = true;
     /** How far from its object the last fix may have been. */
     public float fixReachM;
     /** When its fixes last put it on an object that may have a track already. */
     public long correctedMs;
-
-    /** The number of its newest row, and whether it has changed since that was written; see {@link Changes}. */
-    long row = NONE;
-
-    boolean isUnwritten;
-    /** A hash of what decides on a new memo, plus the version, as of the last change. */
-    long memoStamp;
 
     /** The identity is {@link Identity#NONE} if it has been cleared. */
     public record Label(long identity, @Nullable String text) {}
@@ -231,11 +154,10 @@ public final class Track extends Estimate {
 
     /** Reads fields from all over the object. The JVM lays them out by size, and in this order within a size. */
     int fetch() {
-        return fetchEstimate()
-                + (int) (id + searchedAwakeMs + doubtedAwakeMs + identityTimeMs + row)
-                + Float.floatToRawIntBits(trailGain + evidence)
-                + missesInARow
-                + (isUnwritten ? 1 : 0);
+        return fetchVitals()
+                + (int) (renewalAwakeMs + identityTimeMs)
+                + Float.floatToRawIntBits(trailGain + fixReachM)
+                + (fixCourse == null ? 0 : 1);
     }
 
     /** Starts its clocks. */
@@ -269,7 +191,7 @@ public final class Track extends Estimate {
         return statedVelocity == null || !statedVelocity.isBelied();
     }
 
-    boolean isPublishedLive() {
+    public boolean isPublishedLive() {
         return isLive() && !isUnconfirmed;
     }
 

@@ -4,6 +4,7 @@ import harborwatch.tracking.anchorage.Census;
 import harborwatch.tracking.existence.Detections;
 import harborwatch.tracking.filtering.Filters;
 import harborwatch.tracking.filtering.Gaussian;
+import harborwatch.tracking.filtering.Tallies;
 import harborwatch.tracking.filtering.Trails;
 import harborwatch.tracking.gating.TrackIndex;
 import harborwatch.tracking.identity.Holders;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** All tracks and ghosts, by slot and by id, with the flat arrays that hold the rest of their state. */
 public final class Tracks {
     public final Filters filters = new Filters();
+    public final Tallies tallies = new Tallies();
     public final Detections detections = new Detections();
     public final Trails trails = new Trails(filters);
     public final TrackIndex index;
@@ -54,6 +56,7 @@ public final class Tracks {
         var track = new Track(slot);
         bySlot[slot] = track;
         detections.clear(track);
+        tallies.clear(track);
         alarms.wake(track);
         return track;
     }

@@ -1,0 +1,109 @@
+package harborwatch.tracking.state;
+
+import harborwatch.model.Condition;
+import harborwatch.tracking.anchorage.Mooring;
+import harborwatch.tracking.existence.Removal;
+import harborwatch.tracking.filtering.Leap;
+import harborwatch.tracking.sensor.Patch;
+import org.jspecify.annotations.Nullable;
+
+/** The part of a {@link Track} that the common plot changes, or that its row is written from. See {@link Estimate}. */
+public abstract sealed class Vitals extends Estimate permits Track {
+    /** Zero for a candidate that no observation has met yet. */
+    public long id;
+
+    public long version;
+
+    /** The number of its newest row, and whether it has changed since that was written; see {@link Changes}. */
+    long row = NONE;
+
+    boolean isUnwritten;
+
+    /** A hash of what decides on a new memo, plus the version, as of the last change. */
+    long memoStamp;
+
+    /** It is published as unconfirmed. The tracker's own rules go by the status, which may be live all the same. */
+    public boolean isUnconfirmed;
+
+    /** Live or unconfirmed, so that history has it. */
+    public boolean wasEverShown;
+
+    /** True once scans have told it from a near neighbour. It outlives a failover, which the scans do not. */
+    public boolean isProvenDistinct;
+
+    public int flags;
+
+    /** Its {@link Condition}, and when that was stated. */
+    char condition;
+
+    public @Nullable String identityText;
+
+    /** What a supervisor has said that it is. This is published, while the tracker goes by what it hears. */
+    public Track.@Nullable Label label;
+
+    /** Set while a supervisor has its object removed from the picture. */
+    public @Nullable Removal removal;
+
+    /** When an observation last came, or for a ghost a word from its owner. */
+    public long heardAwakeMs;
+
+    public int missesInARow;
+    public int lastSensorKey;
+
+    /** What its last plot added to its score. */
+    public float lastGain;
+
+    /** While it is at ease, its reports put its review off, but not beyond this; see {@code Vigilance}. */
+    public long restsUntilAwakeMs;
+
+    /** When its doubles were last searched for, and how long that holds. */
+    public long searchedAwakeMs;
+
+    public int searchRestMs;
+
+    /** Set while a leap of it is in doubt. */
+    public @Nullable Leap leap;
+
+    public boolean lastFixWasFarOff;
+
+    /** Where one of its last plots fell, and when. */
+    public @Nullable Patch patch;
+
+    public long patchAwakeMs;
+
+    /** The fading count of its plots, as of the last, and since when they have been counted; see {@code Pace}. */
+    public float plots;
+
+    public boolean isLean;
+
+    public long plotAwakeMs;
+
+    /** Set while it is in a crowded anchorage. */
+    public @Nullable Mooring mooring;
+
+    // Running means over its plots; see Contest.
+    public int contests;
+
+    public float evidence = 5;
+
+    public float lastingEvidence = 5;
+
+    public float certainty = 1;
+
+    public float crowding;
+
+    /** The time of its trail's newest waypoint. */
+    public int waypointMs;
+
+    Vitals(int slot) {
+        super(slot);
+    }
+
+    /** See {@link Prefetch}. */
+    final int fetchVitals() {
+        return fetchEstimate()
+                + (int) (id + plotAwakeMs)
+                + Float.floatToRawIntBits(crowding)
+                + (mooring == null ? 0 : 1);
+    }
+}
