@@ -3,6 +3,7 @@
 
 import argparse
 import collections
+import os
 import platform
 import re
 import subprocess
@@ -21,8 +22,8 @@ PARTS = [
     ("Collector, compilers, timers", "collector", r"^\[(GC Thread|G1 |VM Thread)"),
     ("Tracker", "tracker", r"tracking/Tracker\."),
     ("History, the table, checkpoints", "checkpoints", r"\.checkpoint;|[cC]heckpointIfDue|Checkpoint"),
-    ("History, the table, checkpoints", "history", r"ShardHistory\.onCommit|history/ShardReader"),
-    ("History, the table, checkpoints", "table", r"CommittedTracks\.|PromiseWatch"),
+    ("History, the table, checkpoints", "history", r"ShardHistory\.onCommit|history/(ShardReader|Recording)"),
+    ("History, the table, checkpoints", "table", r"CommittedTracks\.|TrackChanges|Summariser|PromiseWatch"),
     ("History, the table, checkpoints", "RocksDB", r"^\[rocksdb"),
     ("Encoding, and the stream", "observations", r"SegmentEncoder\."),
     ("Encoding, and the stream", "record", r"Composer\.encode"),
@@ -40,6 +41,9 @@ PARTS = [
 
 
 def profiler(into: Path) -> str:
+    """The library that ASYNC_PROFILER names, on a machine that cannot reach Maven's repository, or else a fresh copy."""
+    if library := os.environ.get("ASYNC_PROFILER"):
+        return library
     jar = f"tools.profiler:async-profiler:{PROFILER_VERSION}"
     fetch = ["mvn", "-q", "dependency:copy", f"-Dartifact={jar}", f"-DoutputDirectory={into}"]
     subprocess.run(fetch, cwd=into, check=True, capture_output=True)
