@@ -121,9 +121,52 @@ final class Contributors {
         return all;
     }
 
-    void write(ByteWriter out, int slots) {
+    /** How another replica's entries become these. */
+    record Source(int[] numbers, long laterMs) {}
+
+    void writeNames(ByteWriter out) {
         out.putLong(startTime).putVarint(names.size());
         names.forEach(out::putString);
+    }
+
+    Source readNames(ByteReader in) {
+        settle();
+        long theirStart = in.getLong();
+        startTime = names.isEmpty() ? theirStart : startTime;
+        int[] ours = new int[in.getCount() + 1];
+        for (int theirs = 1; theirs < ours.length; theirs++) {
+            ours[theirs] = numberOf(in.getString());
+        }
+        return new Source(ours, theirStart - startTime);
+    }
+
+    void writeSlot(ByteWriter out, int slot) {
+        long[] found = entriesOf(slot);
+        out.putVarint(found.length);
+        for (long entry : found) {
+            out.putVarint((entry >> SENSOR_SHIFT) << FIELD_BITS | (entry & FIELD));
+            out.putVarint((entry >> FIELD_BITS) & FIELD);
+        }
+    }
+
+    /** Replaces the slot's entries. */
+    void readSlot(ByteReader in, int slot, Source source) {
+        if (slot * SENSORS_PER_SLOT < entries.length) {
+            Arrays.fill(entries, slot * SENSORS_PER_SLOT, (slot + 1) * SENSORS_PER_SLOT, 0);
+            further.remove(slot);
+        }
+        for (int left = in.getCount(); left > 0; left--) {
+            long sensorAndTime = in.getVarint();
+            add(
+                    slot,
+                    (long) source.numbers[(int) (sensorAndTime >> FIELD_BITS)] << SENSOR_SHIFT
+                            | in.getVarint() << FIELD_BITS
+                            | Math.clamp((sensorAndTime & FIELD) + source.laterMs, 0, FIELD));
+        }
+    }
+
+    void write(ByteWriter out, int slots) {
+        writeNames(out);
         for (int slot = 0; slot < slots; slot++) {
             for (long entry : entriesOf(slot)) {
                 out.putVarint(entry);
@@ -133,10 +176,7 @@ final class Contributors {
     }
 
     void read(ByteReader in, int slots) {
-        startTime = in.getLong();
-        for (int left = in.getCount(); left > 0; left--) {
-            numberOf(in.getString());
-        }
+        var _ = readNames(in);
         for (int slot = 0; slot < slots; slot++) {
             for (long entry = in.getVarint(); entry != 0; entry = in.getVarint()) {
                 add(slot, entry);

@@ -47,7 +47,9 @@ final class EarlyReports {
         });
     }
 
+    /** Replaces all that was counted. */
     void read(ByteReader in) {
+        byTrack.clear();
         for (int left = in.getCount(); left > 0; left--) {
             long track = in.getLong();
             var sensors = new Contribution[in.getCount()];

@@ -50,19 +50,32 @@ final class FormerIdentities {
 
     void write(ByteWriter out) {
         out.putVarint(bySlot.size());
-        bySlot.forEach((slot, spells) -> {
-            out.putVarint(slot).putVarint(spells.size());
-            spells.forEach(
-                    spell -> out.putString(Strings.nullToEmpty(spell.identity)).putLong(spell.until));
-        });
+        bySlot.keySet().forEach((int slot) -> writeSlot(out.putVarint(slot), slot));
+    }
+
+    void writeSlot(ByteWriter out, int slot) {
+        List<Spell> spells = bySlot.getOrDefault(slot, List.of());
+        out.putVarint(spells.size());
+        for (Spell spell : spells) {
+            out.putString(Strings.nullToEmpty(spell.identity)).putLong(spell.until);
+        }
     }
 
     void read(ByteReader in) {
         for (int slots = in.getCount(); slots > 0; slots--) {
-            List<Spell> spells = bySlot.computeIfAbsent(in.getVarintAsInt(), _ -> new ArrayList<>());
-            for (int left = in.getCount(); left > 0; left--) {
+            readSlot(in, in.getVarintAsInt());
+        }
+    }
+
+    /** Replaces the slot's, of which there are never fewer than before. */
+    void readSlot(ByteReader in, int slot) {
+        int count = in.getCount();
+        if (count > 0) {
+            var spells = new ArrayList<Spell>();
+            while (spells.size() < count) {
                 spells.add(new Spell(Strings.emptyToNull(in.getString()), in.getLong()));
             }
+            bySlot.put(slot, spells);
         }
     }
 }

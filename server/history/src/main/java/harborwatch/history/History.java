@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
@@ -81,8 +82,9 @@ public final class History implements AutoCloseable {
         peers.respond(Shards.CHANNEL, (node, request) -> answer(Shards.Request.decode(request)));
     }
 
-    public ShardHistory open(int shard, KeyValueStore store) {
-        var history = new ShardHistory(shard, store, this::oldestEraToKeep, this::observationsFitFrom);
+    /** {@code background} runs, in order, what would hold up the replica's thread. */
+    public ShardHistory open(int shard, KeyValueStore store, Executor background) {
+        var history = new ShardHistory(shard, store, this::oldestEraToKeep, this::observationsFitFrom, background);
         hosted.put(shard, history);
         return history;
     }

@@ -3,6 +3,7 @@ package harborwatch.history;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Identity;
+import harborwatch.model.PackedRows;
 import harborwatch.model.RowBlock;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
@@ -10,12 +11,13 @@ import harborwatch.model.TrackTable;
 import harborwatch.stream.commit.Commit;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 
 /**
  * One minute of event time on one shard, while it is still in memory: each track's newest update, and its points,
- * thinned. Every replica runs {@link #skim} for every update, so all of it lies in a few flat arrays. A track's
+ * thinned. A worker runs {@link #skim} for every update, so all of it lies in a few flat arrays. A track's
  * place in them is its slot.
  */
 final class Minute {
@@ -58,6 +60,12 @@ final class Minute {
     // That of a revision has its bits inverted.
     private final IntArrayList points = new IntArrayList();
 
+    // For a summary: the slots that have changed, and where the new points begin.
+    private final BitSet changed = new BitSet();
+    private int newPointsFrom;
+
+    private volatile boolean isClosed;
+
     @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the early reads.
     private long prefetched;
 
@@ -73,6 +81,18 @@ final class Minute {
         return Math.floorDiv(time, LENGTH_MS);
     }
 
+    /** Afterwards nothing changes it, not even a read. */
+    void close() {
+        if (!isClosed) {
+            contributors.settle();
+            isClosed = true;
+        }
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
     /** The newest updates, by slot. */
     TrackRows rows() {
         return newest.rows();
@@ -81,6 +101,18 @@ final class Minute {
     /** Or {@link TrackTable#ABSENT}. */
     int slotOf(long id) {
         return newest.rowOf(id);
+    }
+
+    /** The same for the first {@code count} of many, whose state for {@link #skim} it brings into the cache. */
+    void slotsOf(long[] ids, int count, int[] found) {
+        newest.rowsOf(ids, count, found);
+        int[] state = slots.elements();
+        long sum = 0;
+        for (int i = 0; i < count && !slots.isEmpty(); i++) {
+            int at = Math.max(0, found[i]) * EMPTY_SLOT.length;
+            sum += state[at] + state[at + SKIMMED_AT];
+        }
+        prefetched = sum;
     }
 
     /**
@@ -120,6 +152,7 @@ final class Minute {
             int doubled = doubledSlots[first + wanted.getInt(i)];
             if ((doubled & (Integer.MIN_VALUE | 1)) == 0) {
                 sum += rows.version(doubled >> 1) + rows.identity(doubled >> 1);
+                sum += slots.getInt((doubled >> 1) * EMPTY_SLOT.length + EPOCH);
             }
         }
         prefetched = sum;
@@ -129,9 +162,7 @@ final class Minute {
     int record(int slot, TrackRows updates, int row, Commit commit) {
         boolean isMeasured = isMeasured(updates, row);
         if (slot == TrackTable.ABSENT) {
-            newest.put(updates, row);
-            slot = slotOf(updates.id(row));
-            slots.addElements(slots.size(), EMPTY_SLOT, 0, rows().size() * EMPTY_SLOT.length - slots.size());
+            slot = addSlot(updates, row);
         } else {
             // A track that falls silent keeps its last reported position, though that was not due. Earlier releases
             // did not do so, and a replay of their records must give the minute that they may have stored.
@@ -144,9 +175,7 @@ final class Minute {
             rows().update(slot, updates, row);
         }
         int at = slot * EMPTY_SLOT.length;
-        slots.elements()[at + EPOCH] = Math.toIntExact(commit.epoch());
-        slots.elements()[at + USUAL_IDENTITY] = isMeasured ? shortened(updates.identity(row)) : UNUSUAL;
-        slots.elements()[at + SKIMMED_AT] = NONE;
+        noteRecorded(slot, Math.toIntExact(commit.epoch()), isMeasured, updates.identity(row));
         if (isMeasured && isDue(at, updates.time(row), updates.latE7(row), updates.lonE7(row))) {
             keep(at, Point.of(updates, row));
         }
@@ -160,6 +189,77 @@ final class Minute {
             slot = record(slot, updates, row, commit);
         }
         append(slot * EMPTY_SLOT.length, ~offset(point.time()), point);
+        changed.set(slot);
+    }
+
+    void forgetChanges() {
+        changed.clear();
+        newPointsFrom = points.size();
+    }
+
+    /** For each track that has changed since {@link #forgetChanges}: its new points, and all else of it whole. */
+    void writeChanges(ByteWriter out) {
+        int[] changedSlots = changed.stream().toArray();
+        var changes = new TrackRows(changedSlots.length);
+        for (int slot : changedSlots) {
+            addWithoutMemo(changes, slot);
+        }
+        PackedRows.write(out, changes);
+        contributors.writeNames(out);
+        var newPoints = new IntArrayList();
+        int[] all = points.elements();
+        for (int slot : changedSlots) {
+            int at = slot * EMPTY_SLOT.length;
+            newPoints.clear();
+            for (int p = slots.getInt(at + NEWEST_POINT); p >= newPointsFrom; p = all[p]) {
+                newPoints.add(p);
+            }
+            out.putVarint(slots.getInt(at + EPOCH)).putVarint(newPoints.size());
+            for (int i = newPoints.size() - 1; i >= 0; i--) {
+                int p = newPoints.getInt(i);
+                out.putSignedVarint(all[p + 1]);
+                out.putSignedVarint(all[p + 2] - rows().latE7(slot) / 10);
+                out.putSignedVarint(all[p + 3] - rows().lonE7(slot) / 10);
+                out.putSignedVarint(all[p + 4]).putSignedVarint(all[p + 5]);
+                // Mostly absent, which this makes zero.
+                out.putSignedVarint(all[p + 6] ^ Point.NO_ALTITUDE);
+            }
+            contributors.writeSlot(out, slot);
+            formerIdentities.writeSlot(out, slot);
+        }
+    }
+
+    /** Some of the points may be here already. A revision that is here twice counts once. */
+    void readChanges(ByteReader in) {
+        TrackRows changes = PackedRows.read(in);
+        Contributors.Source source = contributors.readNames(in);
+        for (int row = 0; row < changes.size(); row++) {
+            int slot = slotOf(changes.id(row));
+            if (slot == TrackTable.ABSENT) {
+                slot = addSlot(changes, row);
+            } else {
+                rows().set(slot, changes, row);
+            }
+            noteRecorded(slot, in.getVarintAsInt(), isMeasured(changes, row), changes.identity(row));
+            int at = slot * EMPTY_SLOT.length;
+            for (int left = in.getCount(); left > 0; left--) {
+                int offset = (int) in.getSignedVarint();
+                var point = new Point(
+                        number * LENGTH_MS + offset,
+                        (int) in.getSignedVarint() + changes.latE7(row) / 10,
+                        (int) in.getSignedVarint() + changes.lonE7(row) / 10,
+                        (int) in.getSignedVarint(),
+                        (int) in.getSignedVarint(),
+                        (int) in.getSignedVarint() ^ Point.NO_ALTITUDE);
+                if (offset < 0) {
+                    append(at, offset, point);
+                } else if (offset > slots.getInt(at + KEPT_OFFSET)) {
+                    keep(at, point);
+                }
+            }
+            contributors.readSlot(in, slot, source);
+            formerIdentities.readSlot(in, slot);
+        }
     }
 
     /** A track's points are linked, and long out of the cache. Walking many tracks' side by side overlaps the misses. */
@@ -209,7 +309,9 @@ final class Minute {
         Collections.reverse(trail);
         List<Point> whole = revised.isEmpty() ? trail : RevisedTrail.of(trail, revised);
         formerIdentities.label(whole, slot);
-        return new Chunk(shard, slots.getInt(at + EPOCH), withoutMemo(slot), whole, contributors.of(slot));
+        var last = new TrackRows(1);
+        addWithoutMemo(last, slot);
+        return new Chunk(shard, slots.getInt(at + EPOCH), last, whole, contributors.of(slot));
     }
 
     void write(ByteWriter out) {
@@ -245,6 +347,21 @@ final class Minute {
             minute.formerIdentities.read(in);
         }
         return minute;
+    }
+
+    private int addSlot(TrackRows updates, int row) {
+        newest.put(updates, row);
+        slots.addElements(slots.size(), EMPTY_SLOT);
+        return rows().size() - 1;
+    }
+
+    private void noteRecorded(int slot, int epoch, boolean isMeasured, long identity) {
+        int[] state = slots.elements();
+        int at = slot * EMPTY_SLOT.length;
+        state[at + EPOCH] = epoch;
+        state[at + USUAL_IDENTITY] = isMeasured ? shortened(identity) : UNUSUAL;
+        state[at + SKIMMED_AT] = NONE;
+        changed.set(slot);
     }
 
     /** Predictions are not history, and an update from a minute that is already final adds nothing to it. */
@@ -302,15 +419,10 @@ final class Minute {
     }
 
     /** The tracker's memo is of no use later, and zeros compress away. */
-    private TrackRows withoutMemo(int slot) {
-        var one = new TrackRows(1);
-        one.add(rows(), slot);
-        for (int word = 0; word < TrackRows.MEMO_WORDS; word++) {
-            one.setMemo(0, word, 0);
+    private void addWithoutMemo(TrackRows copies, int slot) {
+        int row = copies.add(rows(), slot);
+        for (int word = rows().status(slot) == Status.MERGED ? 1 : 0; word < TrackRows.MEMO_WORDS; word++) {
+            copies.setMemo(row, word, 0);
         }
-        if (one.status(0) == Status.MERGED) {
-            one.setMergedInto(0, rows().mergedInto(slot));
-        }
-        return one;
     }
 }

@@ -3,27 +3,40 @@ package harborwatch.history;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Verdict;
+import harborwatch.stream.commit.Backlog;
 import harborwatch.stream.commit.Commit;
+import harborwatch.stream.commit.Summary;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The history of one shard that is not yet in its store, and so belongs in its checkpoint. It follows from the
- * commits alone. A minute is open until the watermark has passed it, and at most two are open at a time.
+ * commits alone. A minute is open until the watermark has passed it, and at most two are open at a time. It is then
+ * closed, and no longer changes. Only {@link #oldestIfClosed} and {@link #removeOldest} need no lock.
  */
-final class OpenMinutes {
+final class OpenMinutes implements Backlog.Table {
     /** A report can wait this long between its admission and its update, as when it is forwarded across a takeover. */
     private static final long GRACE_MS = 5_000;
 
     private final int shard;
-    private final NavigableMap<Long, Minute> minutes = new TreeMap<>();
+    private final NavigableMap<Long, Minute> minutes = new ConcurrentSkipListMap<>();
 
     private final EarlyReports unshown = new EarlyReports();
     private final Recorder recorder = new Recorder(this::minute, unshown);
     private long sequence;
     private long logTime;
+
+    /** On a worker: those that have been open since the last summary, which was through that sequence. */
+    private @Nullable Set<Minute> unsummarised;
+
+    private long summarised;
+    private int summaryBytes;
 
     OpenMinutes(int shard) {
         this.shard = shard;
@@ -60,21 +73,64 @@ final class OpenMinutes {
         minutes.pollFirstEntry();
     }
 
-    /** Afterwards no read changes it. */
     @Nullable
-    Minute oldestIfFinal(long atLogTime) {
-        if (minutes.isEmpty() || atLogTime < finalAt(minutes.firstKey())) {
-            return null;
-        }
-        Minute oldest = minutes.firstEntry().getValue();
-        oldest.contributors.settle();
-        return oldest;
+    Minute oldestIfClosed() {
+        Map.Entry<Long, Minute> oldest = minutes.firstEntry();
+        return oldest != null && oldest.getValue().isClosed() ? oldest.getValue() : null;
     }
 
-    void record(List<Commit> commits) {
+    void closeThrough(long number) {
+        minutes.headMap(number, true).values().forEach(Minute::close);
+    }
+
+    @Override
+    public void apply(List<Commit> commits) {
         recorder.record(commits);
-        sequence = commits.getLast().position().sequence();
-        logTime = commits.getLast().logTime();
+        advanceTo(commits.getLast());
+    }
+
+    /** The next summary covers the commits from here on. */
+    void beginSummary() {
+        unsummarised = new LinkedHashSet<>();
+        summarised = sequence;
+    }
+
+    void stopSummarising() {
+        unsummarised = null;
+    }
+
+    Summary takeSummary() {
+        Set<Minute> changed = Objects.requireNonNull(unsummarised);
+        var out = new ByteWriter(summaryBytes + summaryBytes / 4).putVarint(changed.size());
+        for (Minute minute : changed) {
+            int section = out.putLong(minute.number).beginSection();
+            minute.writeChanges(out);
+            out.endSection(section);
+        }
+        unshown.write(out);
+        summaryBytes = out.size();
+        var summary = new Summary(Summary.Kind.TRAILS, summarised, sequence, out.view());
+        beginSummary();
+        return summary;
+    }
+
+    @Override
+    public void applySummary(ByteReader changes, Commit last) {
+        for (int left = changes.getCount(); left > 0; left--) {
+            long number = changes.getLong();
+            var ofMinute = new ByteReader(changes.take(changes.getInt()));
+            if (number > lastFinalAt(logTime)) {
+                minute(number).readChanges(ofMinute);
+            }
+        }
+        unshown.read(changes);
+        advanceTo(last);
+    }
+
+    private void advanceTo(Commit commit) {
+        sequence = commit.position().sequence();
+        logTime = commit.logTime();
+        closeThrough(lastFinalAt(logTime));
     }
 
     void write(ByteWriter out) {
@@ -98,10 +154,15 @@ final class OpenMinutes {
         if (version > 1) {
             open.unshown.read(in);
         }
+        open.closeThrough(lastFinalAt(open.logTime));
         return open;
     }
 
     private Minute minute(long number) {
-        return minutes.computeIfAbsent(number, _ -> new Minute(shard, number));
+        Minute minute = minutes.computeIfAbsent(number, _ -> new Minute(shard, number));
+        if (unsummarised != null && unsummarised.add(minute)) {
+            minute.forgetChanges();
+        }
+        return minute;
     }
 }

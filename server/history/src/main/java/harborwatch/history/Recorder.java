@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.function.LongFunction;
 
 /**
- * Puts batches of commits into their minutes. Every replica does this for every row, so a first pass over the batch takes
+ * Puts batches of commits into their minutes. A worker does this for every row, so a first pass over the batch takes
  * the ordinary rows from a few columns, with {@link Minute#skim}. Only the others, and each track's last, are unpacked and
  * recorded whole. The outcome does not depend on where the batches end.
  */
@@ -28,6 +28,7 @@ final class Recorder {
     private final LongFunction<Minute> minutes;
     private final EarlyReports unshown;
     private final RowPicker picker = new RowPicker();
+    private final int[] usualSlots = new int[RowBlock.ROWS];
 
     /** By the picker's place: twice the row's slot, plus one if it is in the older minute. */
     private int[] slots = {};
@@ -73,16 +74,20 @@ final class Recorder {
         return filing;
     }
 
+    @SuppressWarnings("ReferenceEquality")
     private void skim(Filing filing, RowBlock block) {
         long[] ids = block.ids();
         long[] times = block.times();
         int first = filing.firstPlace + block.first();
         long newerFrom = filing.newerFrom();
         picker.pick(first, -1L >>> -block.size());
-        // Looking all up first lets the processor wait for many cache misses at once.
+        // Nearly all of a block's rows are in one minute.
+        Minute usual = times[0] < newerFrom ? filing.older : filing.newer;
+        usual.slotsOf(ids, block.size(), usualSlots);
         for (int i = 0; i < block.size(); i++) {
-            slots[first + i] =
-                    times[i] < newerFrom ? 2 * filing.older.slotOf(ids[i]) + 1 : 2 * filing.newer.slotOf(ids[i]);
+            boolean isOlder = times[i] < newerFrom;
+            Minute minute = isOlder ? filing.older : filing.newer;
+            slots[first + i] = 2 * (minute == usual ? usualSlots[i] : minute.slotOf(ids[i])) + (isOlder ? 1 : 0);
         }
         var glance =
                 new Minute.Glance(block, times, block.labels(), block.identities(), block.latsE7(), block.lonsE7());

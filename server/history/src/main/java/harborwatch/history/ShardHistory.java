@@ -4,15 +4,14 @@ import harborwatch.history.observations.ObservationStore;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.stream.commit.Commit;
-import harborwatch.stream.commit.CommitBatch;
+import harborwatch.stream.commit.Summary;
 import harborwatch.stream.log.KeyValueStore;
 import harborwatch.stream.log.LogMachine;
 import harborwatch.stream.segment.SegmentPart;
 import harborwatch.stream.shard.CommitListener;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
@@ -20,16 +19,13 @@ import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Records one replica's history, on that replica's thread: commits go into open minutes, and minutes go into the
- * store in order as the watermark passes them. Readers on other threads hold {@link #lock} to record the commits that
- * were held back, and then for one track at a time.
+ * Records one replica's history: commits go into open minutes, and the replica's thread puts those into the store in order
+ * as the watermark passes them. Readers on other threads hold {@link #lock} for one track at a time.
  */
 public final class ShardHistory implements CommitListener {
-    private static final int VERSION = 3;
+    private static final int VERSION = 4;
     /** Writing a minute is spread over this much log time. */
-    private static final double WRITING_MS = 10_000;
-
-    private static final Duration COMMIT_WAIT = Duration.ofMillis(300);
+    private static final long WRITING_MS = 10_000;
 
     final Object lock = new Object();
     final Archive archive;
@@ -38,32 +34,40 @@ public final class ShardHistory implements CommitListener {
     final int shard;
     private final ToIntFunction<Timeline> oldestEraToKeep;
     private final LongSupplier observationsFitFrom;
-    private final CommitBatch unrecorded = new CommitBatch(this::record, 0.5);
-    private OpenMinutes open;
+    private final Executor background;
+    private volatile Recording recording;
     private Timeline timeline = new Timeline(0);
+    private volatile long lastMinuteLeft;
     private volatile long newestSequence;
     private long lastMinute;
     private @Nullable MinuteWriter writer;
+    private long writingFrom;
     private boolean archiveLoaded;
 
-    /** {@link History#open} makes one that also answers questions. */
+    /** A worker's, with no standbys and no other thread. {@link History#open} makes one that also answers questions. */
     public ShardHistory(int shard, KeyValueStore store, ToIntFunction<Timeline> oldestEraToKeep) {
-        this(shard, store, oldestEraToKeep, () -> 0);
+        this(shard, store, oldestEraToKeep, () -> 0, Runnable::run);
+        recording.lead(_ -> {});
     }
 
     ShardHistory(
-            int shard, KeyValueStore store, ToIntFunction<Timeline> oldestEraToKeep, LongSupplier observationsFitFrom) {
+            int shard,
+            KeyValueStore store,
+            ToIntFunction<Timeline> oldestEraToKeep,
+            LongSupplier observationsFitFrom,
+            Executor background) {
+        this.background = background;
         this.observationsFitFrom = observationsFitFrom;
         observations = new ObservationStore(store.series());
         this.shard = shard;
         this.oldestEraToKeep = oldestEraToKeep;
         archive = new Archive(store);
-        open = new OpenMinutes(shard);
+        recording = new Recording(new OpenMinutes(shard), lock, background);
     }
 
     /** The machine for the shard's log: {@code replica}, with this history added to its checkpoints. */
-    public LogMachine around(LogMachine replica) {
-        return new Machine(replica);
+    public LogMachine around(LogMachine replica, Consumer<Summary> standbys) {
+        return new Machine(replica, standbys);
     }
 
     @Override
@@ -86,14 +90,9 @@ public final class ShardHistory implements CommitListener {
             }
         }
         observations.carryOnWriting();
-        synchronized (lock) {
-            timeline.advanceTo(commit.logTime());
-            unrecorded.add(commit);
-            if (OpenMinutes.lastFinalAt(commit.logTime()) != OpenMinutes.lastFinalAt(open.logTime())) {
-                unrecorded.flush();
-            }
-            lock.notifyAll();
-        }
+        timeline.advanceTo(commit.logTime());
+        lastMinuteLeft = timeline.lastMinuteLeft();
+        recording.add(commit);
         writeFinalMinutes(commit.logTime());
         if (Minute.of(commit.logTime()) != lastMinute) {
             lastMinute = Minute.of(commit.logTime());
@@ -112,23 +111,14 @@ public final class ShardHistory implements CommitListener {
         }
     }
 
-    /** Waits briefly for a commit: a worker answers a barrier just before its listeners hear of it. */
     View viewFrom(long sequence) {
-        long deadline = System.nanoTime() + COMMIT_WAIT.toNanos();
+        Recording current = recording;
+        if (!current.awaits(sequence)) {
+            throw new IllegalStateException("this replica of shard " + shard + " is behind");
+        }
         synchronized (lock) {
-            try {
-                unrecorded.flush();
-                while (open.sequence() < sequence && System.nanoTime() < deadline) {
-                    TimeUnit.NANOSECONDS.timedWait(lock, deadline - System.nanoTime());
-                    unrecorded.flush();
-                }
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-            }
-            if (open.sequence() < sequence) {
-                throw new IllegalStateException("this replica of shard " + shard + " is behind");
-            }
-            return view();
+            current.flush();
+            return new View(current.open.logTime(), current.open.all(), lastMinuteLeft, archive.lastRestoredMinute());
         }
     }
 
@@ -154,55 +144,41 @@ public final class ShardHistory implements CommitListener {
         return newestSequence;
     }
 
-    private void record(List<Commit> commits) {
-        open.record(commits);
-    }
-
-    /** Afterwards no reader changes the open minutes, until the next commit. */
-    private void flush() {
-        synchronized (lock) {
-            unrecorded.flush();
-        }
-    }
-
-    private View view() {
-        return new View(open.logTime(), open.all(), timeline.lastMinuteLeft(), archive.lastRestoredMinute());
-    }
-
     /** Before time steps back. A minute that comes round again is then written beside what it had. */
     private void writeAllMinutes() {
-        flush();
+        synchronized (lock) {
+            recording.flush();
+            recording.open.closeThrough(Long.MAX_VALUE);
+        }
         writeFinalMinutes(Long.MAX_VALUE);
     }
 
     private void writeFinalMinutes(long logTime) {
-        for (Minute minute = oldestIfFinal(logTime); minute != null; minute = oldestIfFinal(logTime)) {
-            long sinceFinal = logTime - OpenMinutes.finalAt(minute.number);
-            writer = writer == null ? archive.writerFor(minute, timeline.stepsBack()) : writer;
-            if (!writer.writeUpTo(sinceFinal / WRITING_MS)) {
+        OpenMinutes open = recording.open;
+        for (Minute minute = open.oldestIfClosed(); minute != null; minute = open.oldestIfClosed()) {
+            if (writer == null) {
+                writer = archive.writerFor(minute, timeline.stepsBack());
+                // A standby begins some seconds late. After a longer wait, it is all written at once.
+                long finalAt = OpenMinutes.finalAt(minute.number);
+                writingFrom = logTime - finalAt < WRITING_MS ? logTime : finalAt;
+            }
+            if (!writer.writeUpTo((logTime - writingFrom) / (double) WRITING_MS)) {
                 return;
             }
             if (minute.rows().size() > 0) {
                 archive.onWritten(minute.number, timeline.stepsBack(), writer.bytesWritten());
             }
             writer = null;
-            synchronized (lock) {
-                open.removeOldest();
-            }
-        }
-    }
-
-    private @Nullable Minute oldestIfFinal(long logTime) {
-        synchronized (lock) {
-            return open.oldestIfFinal(logTime);
+            open.removeOldest();
         }
     }
 
     private final class Machine implements LogMachine {
         private final LogMachine replica;
-        private int checkpointBytes = 1 << 10;
+        private final Consumer<Summary> standbys;
 
-        Machine(LogMachine replica) {
+        Machine(LogMachine replica, Consumer<Summary> standbys) {
+            this.standbys = standbys;
             this.replica = replica;
         }
 
@@ -213,11 +189,13 @@ public final class ShardHistory implements CommitListener {
 
         @Override
         public void onLeader(long term) {
+            recording.lead(standbys);
             replica.onLeader(term);
         }
 
         @Override
         public void onFollower() {
+            recording.follow();
             replica.onFollower();
         }
 
@@ -228,31 +206,38 @@ public final class ShardHistory implements CommitListener {
 
         @Override
         public byte[] checkpoint() {
-            flush();
-            var out = new ByteWriter(checkpointBytes + checkpointBytes / 4);
-            open.write(out.putByte(VERSION).putBlob(replica.checkpoint()));
-            observations.write(out);
-            timeline.write(out);
-            checkpointBytes = out.size();
-            return out.toBytes();
+            return ByteWriter.bytesOf(capture());
+        }
+
+        @Override
+        public Consumer<ByteWriter> capture() {
+            Consumer<ByteWriter> ofReplica = replica.capture();
+            Consumer<ByteWriter> ofHistory = recording.capture().andThen(observations.capture());
+            byte[] ofTimeline = ByteWriter.bytesOf(timeline::write);
+            return out -> {
+                int section = out.putByte(VERSION).beginSection();
+                ofReplica.accept(out);
+                out.endSection(section);
+                ofHistory.accept(out);
+                out.putBytes(ofTimeline, ofTimeline.length);
+            };
         }
 
         @Override
         public void restore(byte[] checkpoint) {
             var in = new ByteReader(checkpoint);
             int version = in.getVersion("a checkpoint with history", VERSION);
-            byte[] ofReplica = in.getBlob();
+            byte[] ofReplica = new byte[version < 4 ? in.getCount() : in.getInt()];
+            in.getBytes(ofReplica, ofReplica.length);
             OpenMinutes restored = OpenMinutes.read(shard, in, version);
             observations.restore(in, version, restored.logTime());
             archive.load();
             archiveLoaded = true;
             writer = null;
             lastMinute = Minute.of(restored.logTime());
-            flush();
-            synchronized (lock) {
-                open = restored;
-                timeline = Timeline.read(in, restored.logTime());
-            }
+            timeline = Timeline.read(in, restored.logTime());
+            lastMinuteLeft = timeline.lastMinuteLeft();
+            recording = new Recording(restored, lock, background);
             replica.restore(ofReplica);
         }
     }

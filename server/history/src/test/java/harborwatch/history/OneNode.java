@@ -45,15 +45,15 @@ final class OneNode implements Peers, Backups.Workers, AutoCloseable {
 
         Shard(int id) {
             this.id = id;
-            recorder = history.open(id, store);
-            machine = recorder.around(this);
+            recorder = history.open(id, store, Runnable::run);
+            machine = recorder.around(this, _ -> {});
             machine.onLeader(1);
         }
 
         /** Loses all but the store. */
         void restartFrom(byte[] checkpoint) {
-            recorder = history.open(id, store);
-            machine = recorder.around(this);
+            recorder = history.open(id, store, Runnable::run);
+            machine = recorder.around(this, _ -> {});
             machine.restore(checkpoint);
         }
 
@@ -83,6 +83,7 @@ final class OneNode implements Peers, Backups.Workers, AutoCloseable {
                             .putBytes(encoder.encode(observations, logTime, restored))
                             .toBytes()),
                     revised.view(),
+                    none,
                     none,
                     none));
             revisions = new Revisions();

@@ -11,12 +11,17 @@ import harborwatch.model.Revisions;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackTable;
+import harborwatch.stream.commit.Backlog;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.CommittedTracks;
 import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.commit.ShardCounters;
+import harborwatch.stream.commit.Summary;
+import harborwatch.stream.commit.SummaryPieces;
+import harborwatch.stream.commit.TrackChanges;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
@@ -39,14 +44,67 @@ class RecorderTest {
     @Test
     void minutesDoNotDependOnWhereBatchesEnd() {
         var oneByOne = new OpenMinutes(0);
-        commits.forEach(commit -> oneByOne.record(List.of(commit)));
+        commits.forEach(commit -> oneByOne.apply(List.of(commit)));
         var inBatches = new OpenMinutes(0);
         for (int from = 0, to; from < commits.size(); from = to) {
             to = Math.min(commits.size(), from + random.nextInt(1, 60));
-            inBatches.record(commits.subList(from, to));
+            inBatches.apply(commits.subList(from, to));
         }
 
         assertThat(chunks(inBatches)).hasSizeGreaterThan(2 * TRACKS).isEqualTo(chunks(oneByOne));
+    }
+
+    @Test
+    void summariesLeaveWhatTheCommitsWouldHaveLeft() {
+        var worker = new OpenMinutes(0);
+        var standby = new OpenMinutes(0);
+        var minutes = new Backlog(Summary.Kind.TRAILS, standby);
+        var plain = new TrackTable();
+        var tracks = new CommittedTracks();
+        var pieces = new SummaryPieces.Outgoing();
+        worker.beginSummary();
+        int from = 0;
+        for (int at = 0; at < commits.size(); at++) {
+            // Now and then a piece is lost with its record, or a reader makes the standby apply commits itself.
+            ByteBuffer piece = pieces.next();
+            Commit commit = withPiece(commits.get(at), rarely() ? ByteBuffer.allocate(0) : piece);
+            worker.apply(List.of(commit));
+            minutes.add(commit);
+            minutes.setAside();
+            plain.apply(commit.tracks());
+            Arrays.stream(commit.released()).forEach(plain::remove);
+            tracks.add(commit);
+            if (random.nextInt(25) == 0) {
+                pieces.add(worker.takeSummary());
+                pieces.add(TrackChanges.summarise(commits.subList(from, at + 1)));
+                from = at + 1;
+            }
+            if (rarely()) {
+                minutes.flush();
+                assertThat(sorted(tracks.rows())).isEqualTo(sorted(plain.rows()));
+            }
+        }
+        assertThat(standby.sequence()).as("the last commits were not applied").isLessThan(worker.sequence());
+        minutes.flush();
+        assertThat(chunks(standby)).hasSizeGreaterThan(2 * TRACKS).isEqualTo(chunks(worker));
+    }
+
+    private static Commit withPiece(Commit commit, ByteBuffer piece) {
+        return new Commit(
+                0,
+                commit.previous(),
+                commit.position(),
+                commit.epoch(),
+                commit.logTime(),
+                commit.dependencies(),
+                commit.rows(),
+                commit.released(),
+                commit.encodedLineage(),
+                commit.observations(),
+                commit.encodedRevisions(),
+                piece,
+                commit.encodedLedger(),
+                commit.entry());
     }
 
     @Test
@@ -98,6 +156,7 @@ class RecorderTest {
                 lineage.encode(),
                 none,
                 revised.view(),
+                none,
                 none,
                 none);
     }

@@ -7,6 +7,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.function.Consumer;
 
 /** A growing little-endian buffer. {@link ByteReader} reads what it writes. */
 public final class ByteWriter {
@@ -24,6 +25,12 @@ public final class ByteWriter {
 
     public ByteWriter(int expectedBytes) {
         bytes = new byte[expectedBytes];
+    }
+
+    public static byte[] bytesOf(Consumer<ByteWriter> content) {
+        var out = new ByteWriter();
+        content.accept(out);
+        return out.toBytes();
     }
 
     public ByteWriter putByte(int value) {

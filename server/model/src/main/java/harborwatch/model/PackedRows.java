@@ -78,6 +78,14 @@ public final class PackedRows {
         out.endSection(section);
     }
 
+    /** Writes the bytes as they are, for {@link #take}. */
+    public void write(ByteWriter out) {
+        out.putInt(published.remaining())
+                .putBytes(published)
+                .putInt(memos.remaining())
+                .putBytes(memos);
+    }
+
     public int size() {
         return size;
     }
@@ -119,6 +127,7 @@ public final class PackedRows {
 
     void skim(RowBlock block, Consumer<RowBlock> visitor) {
         var in = new ByteReader(published);
+        block.prefetch(in);
         in.getVarint();
         for (int from = 0; from < size; from += RowBlock.ROWS) {
             block.open(in, from, Math.min(RowBlock.ROWS, size - from), isRounded);

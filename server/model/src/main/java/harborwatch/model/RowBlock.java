@@ -16,6 +16,8 @@ public final class RowBlock {
     /** From this many on, it is quicker to unpack all rows than to pick some out. */
     private static final int MANY_ROWS = 40;
 
+    private static final int CACHE_LINE_BYTES = 64;
+
     private final BitColumn[] columns = new BitColumn[14];
     private final long[] scratch;
     private int added;
@@ -37,6 +39,9 @@ public final class RowBlock {
 
     private int first;
     private int size;
+
+    @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the early reads.
+    private int prefetched;
 
     /** For a batch of so many rows. Many are of one or two. */
     RowBlock(int rows) {
@@ -175,6 +180,16 @@ public final class RowBlock {
         for (BitColumn column : columns) {
             column.write(out, count, rounded);
         }
+    }
+
+    /** A column's place is known only from the one before, so cold bytes would be waited for one column at a time. */
+    void prefetch(ByteReader in) {
+        byte[] bytes = in.array();
+        int sum = 0;
+        for (int at = in.skip(0), end = at + in.remaining(); at < end; at += CACHE_LINE_BYTES) {
+            sum += bytes[at];
+        }
+        prefetched = sum;
     }
 
     void open(ByteReader in, int from, int count, boolean rounded) {

@@ -49,8 +49,18 @@ public final class RowPicker {
         batch.markMemos(picked.elements(), firstPlace >>> 6);
     }
 
+    /** The bits of the block that starts at a place. */
+    public long picked(int place) {
+        return picked.getLong(place >>> 6);
+    }
+
     public void drop(int place) {
         picked.elements()[place >>> 6] &= ~(1L << place);
+    }
+
+    /** The opposite of {@link #pick(int, long)}. */
+    public void drop(int place, long bits) {
+        picked.elements()[place >>> 6] &= ~bits;
     }
 
     /** A table of a batch's rows, in which only {@link #pickedRows} mean anything. Both last until the next call. */

@@ -1,20 +1,14 @@
 package harborwatch.model;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.Arrays;
 import java.util.function.LongConsumer;
-import java.util.stream.IntStream;
 
 /** The newest row of each track, by id. */
 public final class TrackTable {
-    public static final int ABSENT = -1;
+    public static final int ABSENT = Slots.ABSENT;
 
     private final TrackRows rows = new TrackRows();
-    private final Long2IntOpenHashMap rowById = new Long2IntOpenHashMap(16, 0.5f);
-
-    public TrackTable() {
-        rowById.defaultReturnValue(ABSENT);
-    }
+    private final Slots rowById = new Slots();
 
     /** The table itself, not a copy. A removal moves rows. */
     public TrackRows rows() {
@@ -22,14 +16,18 @@ public final class TrackTable {
     }
 
     public int rowOf(long id) {
-        return rowById.get(id);
+        return rowById.of(id);
+    }
+
+    /** The same for the first {@code count} of many. */
+    public void rowsOf(long[] ids, int count, int[] found) {
+        rowById.of(ids, count, found);
     }
 
     public void put(TrackRows source, int sourceRow) {
-        long id = source.id(sourceRow);
-        int row = rowById.get(id);
-        if (row == ABSENT) {
-            rowById.put(id, rows.add(source, sourceRow));
+        int row = rowById.add(source.id(sourceRow));
+        if (row == rows.size()) {
+            rows.add(source, sourceRow);
         } else {
             rows.update(row, source, sourceRow);
         }
@@ -37,25 +35,23 @@ public final class TrackTable {
 
     /** Takes in changed rows. A track that has ended or merged leaves the table. */
     public void apply(TrackRows changes) {
-        apply(changes, IntArrayList.wrap(IntStream.range(0, changes.size()).toArray()), _ -> {});
+        apply(changes, _ -> {});
     }
 
-    /** The same for some of the rows. It also tells the ids of those that leave. */
-    public void apply(TrackRows changes, IntArrayList changedRows, LongConsumer finished) {
-        int[] changed = changedRows.elements();
-        // Looking all up first lets the processor wait for many cache misses at once.
-        int[] known = new int[changedRows.size()];
-        for (int i = 0; i < known.length; i++) {
-            known[i] = rowById.get(changes.id(changed[i]));
-        }
+    /** The same, which also tells the ids of those that leave. */
+    public void apply(TrackRows changes, LongConsumer finished) {
+        long[] ids = new long[changes.size()];
+        Arrays.setAll(ids, changes::id);
+        int[] known = new int[ids.length];
+        rowsOf(ids, ids.length, known);
         int leaving = 0;
         for (int i = 0; i < known.length; i++) {
-            if (changes.status(changed[i]).isFinal()) {
-                known[leaving++] = changed[i];
+            if (changes.status(i).isFinal()) {
+                known[leaving++] = i;
             } else if (known[i] == ABSENT) {
-                put(changes, changed[i]);
+                put(changes, i);
             } else {
-                rows.update(known[i], changes, changed[i]);
+                rows.update(known[i], changes, i);
             }
         }
         for (int i = 0; i < leaving; i++) {
@@ -68,9 +64,6 @@ public final class TrackTable {
         int row = rowById.remove(id);
         if (row != ABSENT) {
             rows.removeBySwap(row);
-            if (row < rows.size()) {
-                rowById.put(rows.id(row), row);
-            }
         }
     }
 }

@@ -199,6 +199,7 @@ final class World {
                 lineage,
                 ByteBuffer.allocate(0),
                 new Revisions(),
+                ByteBuffer.allocate(0),
                 ledger);
     }
 

@@ -232,7 +232,7 @@ final class Keeper implements RunningLog.Owner {
         try {
             Checkpoint checkpoint = delivery.capture();
             folder.save(checkpoint);
-            checkpoints.onWritten(checkpoint.state().length);
+            checkpoints.onWritten(checkpoint.state().remaining());
         } catch (IOException e) {
             services.driver().onDiskTrouble();
             log.warn("checkpoint failed, so the log is kept group={} cause=\"{}\"", group, e.toString());

@@ -26,9 +26,9 @@ final class SimulatedShard implements SimulatedReplica.Driven {
 
     SimulatedShard(NodeProcess process, int shard, SimulatedReplica replica) {
         this.replica = replica;
-        ShardHistory history = process.history.open(shard, store);
+        ShardHistory history = process.history.open(shard, store, Runnable::run);
         machine = process.newShard(shard, replica, history);
-        withHistory = history.around(machine);
+        withHistory = history.around(machine, machine::offer);
     }
 
     void call(Consumer<ShardReplica> task) {

@@ -2,16 +2,20 @@ package harborwatch.api.monitoring;
 
 import harborwatch.model.RowBlock;
 import harborwatch.model.RowPicker;
+import harborwatch.model.Slots;
 import harborwatch.model.Status;
 import harborwatch.stream.commit.Commit;
-import harborwatch.stream.commit.CommitBatch;
 import harborwatch.stream.commit.LogPosition;
+import harborwatch.stream.commit.Turns;
 import harborwatch.stream.shard.CommitListener;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what the shards publish, apart from the code that wrote it, and counts signs of a broken promise. */
 public final class PromiseWatch {
@@ -29,9 +33,9 @@ public final class PromiseWatch {
         slowMerges = counter(metrics, "slow_merges", "Tracks merged away after they had been live for over 10 s.");
     }
 
-    /** A listener for one replica. Only the worker's looks at each update, so the work is done once. */
-    public CommitListener forReplica(BooleanSupplier isWorker) {
-        return new Replica(isWorker);
+    /** A listener for one replica. Only the worker's looks at each update, and on {@code background}, which keeps the order. */
+    public CommitListener forReplica(BooleanSupplier isWorker, Executor background) {
+        return new Replica(isWorker, background);
     }
 
     private static Counter counter(PrometheusRegistry metrics, String name, String help) {
@@ -43,16 +47,15 @@ public final class PromiseWatch {
 
     private final class Replica implements CommitListener {
         private final BooleanSupplier isWorker;
-        /** Twice the version, plus one if the track is live. */
-        private final Long2LongOpenHashMap lastSeen = new Long2LongOpenHashMap(16, 0.5f);
-
-        private final Long2LongOpenHashMap liveSince = new Long2LongOpenHashMap();
-        private final CommitBatch unchecked = new CommitBatch(this::check, 0.25);
-        private final RowPicker picker = new RowPicker();
+        private final Executor background;
+        private final Turns turns = new Turns(0.25);
+        private List<Commit> unchecked = new ArrayList<>();
+        private @Nullable Tracks tracks;
         private long epoch;
 
-        Replica(BooleanSupplier isWorker) {
+        Replica(BooleanSupplier isWorker, Executor background) {
             this.isWorker = isWorker;
+            this.background = background;
         }
 
         @Override
@@ -67,7 +70,38 @@ public final class PromiseWatch {
             }
             updates.inc(commit.rows().size());
             unchecked.add(commit);
+            if (turns.endsWith(commit)) {
+                checkSoon();
+            }
         }
+
+        @Override
+        public void onRestore(LogPosition position) {
+            if (!unchecked.isEmpty()) {
+                checkSoon();
+            }
+            tracks = null;
+        }
+
+        private void checkSoon() {
+            Tracks known = tracks == null ? new Tracks() : tracks;
+            List<Commit> commits = unchecked;
+            background.execute(() -> known.check(commits));
+            tracks = known;
+            unchecked = new ArrayList<>();
+        }
+    }
+
+    /** What one worker has published. */
+    private final class Tracks {
+        private final Slots slots = new Slots();
+        private final int[] found = new int[RowBlock.ROWS];
+
+        /** By slot: twice the version, plus one if the track is live. */
+        private long[] lastSeen = {};
+
+        private long[] liveSince = {};
+        private final RowPicker picker = new RowPicker();
 
         private void check(List<Commit> commits) {
             for (Commit commit : commits) {
@@ -82,38 +116,47 @@ public final class PromiseWatch {
             long[] ids = block.ids();
             long[] versions = block.versions();
             long[] labels = block.labels();
+            slots.of(ids, block.size(), found);
+            long ended = 0;
             for (int i = 0; i < block.size(); i++) {
-                check(ids[i], versions[i], RowBlock.status(labels[i]), logTime);
+                Status status = RowBlock.status(labels[i]);
+                check(found[i] == Slots.ABSENT ? add(ids[i]) : found[i], versions[i], status, logTime);
+                ended |= (status.isFinal() ? 1L : 0) << i;
+            }
+            for (; ended != 0; ended &= ended - 1) {
+                forget(ids[Long.numberOfTrailingZeros(ended)]);
             }
         }
 
-        @Override
-        public void onRestore(LogPosition position) {
-            unchecked.flush();
-            lastSeen.clear();
-            liveSince.clear();
-        }
-
-        private void check(long id, long version, Status status, long logTime) {
-            long before = lastSeen.put(id, 2 * version + (status == Status.LIVE ? 1 : 0));
-            boolean wasLive = before % 2 == 1;
-            if (before != 0 && version <= before / 2) {
+        private void check(int slot, long version, Status status, long logTime) {
+            long before = lastSeen[slot];
+            lastSeen[slot] = 2 * version + (status == Status.LIVE ? 1 : 0);
+            boolean wasLive = (before & 1) == 1;
+            if (before != 0 && version <= before >> 1) {
                 versionRegressions.inc();
             }
             if (status == Status.LIVE && !wasLive) {
-                liveSince.put(id, logTime);
+                liveSince[slot] = logTime;
             }
-            if (status == Status.MERGED && wasLive && logTime - liveSince.get(id) > LONGEST_DUPLICATE_MS) {
+            if (status == Status.MERGED && wasLive && logTime - liveSince[slot] > LONGEST_DUPLICATE_MS) {
                 slowMerges.inc();
-            }
-            if (status.isFinal()) {
-                forget(id);
             }
         }
 
+        private int add(long id) {
+            int slot = slots.add(id);
+            lastSeen = LongArrays.grow(lastSeen, slots.size());
+            liveSince = LongArrays.grow(liveSince, slots.size());
+            return slot;
+        }
+
         private void forget(long id) {
-            lastSeen.remove(id);
-            liveSince.remove(id);
+            int slot = slots.remove(id);
+            if (slot != Slots.ABSENT) {
+                lastSeen[slot] = lastSeen[slots.size()];
+                liveSince[slot] = liveSince[slots.size()];
+                lastSeen[slots.size()] = 0;
+            }
         }
     }
 }

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 
 class PromiseWatchTest {
     private final PrometheusRegistry metrics = new PrometheusRegistry();
-    private final CommitListener watch = new PromiseWatch(metrics).forReplica(() -> true);
+    private final CommitListener watch = new PromiseWatch(metrics).forReplica(() -> true, Runnable::run);
 
     @Test
     void aSoundHistoryRaisesNothing() {
@@ -51,6 +51,7 @@ class PromiseWatchTest {
                 ShardCounters.ZERO,
                 PackedRows.of(rows),
                 new long[0],
+                none,
                 none,
                 none,
                 none,

@@ -132,6 +132,7 @@ final class OneShard implements LocalShards, Peers, AutoCloseable {
                         lineage,
                         ByteBuffer.allocate(0),
                         new Revisions(),
+                        ByteBuffer.allocate(0),
                         ledger)
                 .toEntry(new ByteWriter());
         Commit commit = Objects.requireNonNull(Commit.accept(0, new LogPosition(0, sequence - 1), sequence, 1, entry));

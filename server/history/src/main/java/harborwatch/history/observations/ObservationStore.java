@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -191,14 +192,17 @@ public final class ObservationStore {
         }
     }
 
-    public synchronized void write(ByteWriter out) {
-        appendWaiting();
+    /** Writes the open segment as it is now, on any thread. */
+    public Consumer<ByteWriter> capture() {
         writeLanes(Lanes.COUNT);
-        open.write(out.putVarint((stored.isEmpty() ? open : stored.getFirst()).number()));
-        for (ByteWriter lane : openLanes) {
-            out.putVarint(lane.size()).putBytes(lane.view());
-        }
-        out.putVarint(keptFrom);
+        View now = view();
+        return out -> {
+            now.open.write(out.putVarint((now.stored.isEmpty() ? now.open : now.stored.getFirst()).number()));
+            for (ByteBuffer lane : now.openLanes) {
+                out.putVarint(lane.remaining()).putBytes(lane);
+            }
+            out.putVarint(now.keptFrom);
+        };
     }
 
     /**

@@ -1,5 +1,6 @@
 package harborwatch.node.hosting;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import harborwatch.api.monitoring.PromiseWatch;
 import harborwatch.control.Controller;
 import harborwatch.control.Request;
@@ -25,6 +26,8 @@ import harborwatch.tracking.Tracker;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +48,8 @@ public final class NodeMachines implements Hosting.Machines {
     private final LogServer logs;
     private final Controller.Context controllerContext;
     private final ShardParts parts;
+    private final Executor backgrounds = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("shard-background-", 1).daemon().factory());
     private volatile @Nullable Replica<Controller> controller;
 
     public NodeMachines(LogServer logs, Controller.Context controllerContext, ShardParts parts) {
@@ -62,11 +67,13 @@ public final class NodeMachines implements Hosting.Machines {
         }
         var shard = new CompletableFuture<ShardReplica>();
         Replica<?> replica = logs.host(group, members, (log, store) -> {
-            ShardHistory history = parts.history().open(group, store);
+            Executor background = MoreExecutors.newSequentialExecutor(backgrounds);
+            ShardHistory history = parts.history().open(group, store, background);
             CommitListener promises =
-                    parts.promises().forReplica(() -> parts.gossip().leads(group));
-            shard.complete(shard(group, log, new Listeners(List.of(parts.picture(), history, promises))));
-            return history.around(shard.resultNow());
+                    parts.promises().forReplica(() -> parts.gossip().leads(group), background);
+            var listeners = new Listeners(List.of(parts.picture(), history, promises));
+            shard.complete(shard(group, log, listeners, background));
+            return history.around(shard.resultNow(), shard.resultNow()::offer);
         });
         parts.shards().add(group, replica, shard.resultNow());
         return replica;
@@ -91,7 +98,7 @@ public final class NodeMachines implements Hosting.Machines {
                 : replica.ask(machine -> machine.submit(request)).thenCompose(version -> version);
     }
 
-    private ShardReplica shard(int shard, ReplicatedLog log, CommitListener listener) {
+    private ShardReplica shard(int shard, ReplicatedLog log, CommitListener listener, Executor background) {
         Directory directory = parts.gossip().directory();
         var founding =
                 new CellMap(directory.cells().baseLevel(), directory.cells().foundingShards());
@@ -102,7 +109,8 @@ public final class NodeMachines implements Hosting.Machines {
                 directory,
                 Tracker::new,
                 parts.evidence(),
-                parts.picture()::publishingLagMs);
+                parts.picture()::publishingLagMs,
+                background);
         return new ShardReplica(
                 new ShardConfig(
                         shard, founding, parts.tickMs(), parts.savesCpu().getAsBoolean()),

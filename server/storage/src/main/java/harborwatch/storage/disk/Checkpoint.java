@@ -15,19 +15,19 @@ import org.jspecify.annotations.Nullable;
  * @param members the log's last membership entry up to there; null only before the first entry
  * @param storeWrites how many writes the store had taken; a store with fewer is not this checkpoint's
  */
-public record Checkpoint(LogEnd end, Entry.@Nullable Members members, long storeWrites, byte[] state) {
+public record Checkpoint(LogEnd end, Entry.@Nullable Members members, long storeWrites, ByteBuffer state) {
     private static final int VERSION = 2;
 
     /** A file's bytes, in parts, so that the state is not copied. */
-    List<byte[]> encode() {
+    List<ByteBuffer> encode() {
         var out = new ByteWriter().putByte(VERSION).putLong(end.term()).putLong(end.index());
         out.putVarint(members == null ? 0 : members.voters().size());
         if (members != null) {
             members.voters().forEach(out::putVarint);
             out.putLong(members.term()).putLong(members.index());
         }
-        byte[] head = out.putLong(storeWrites).putVarint(state.length).toBytes();
-        return List.of(head, state, DurableFiles.seal(head, state));
+        ByteBuffer head = out.putLong(storeWrites).putVarint(state.remaining()).view();
+        return List.of(head, state, ByteBuffer.wrap(DurableFiles.seal(head, state)));
     }
 
     /** Throws {@link harborwatch.model.FormatException} for a checkpoint of a later version. */
@@ -35,7 +35,8 @@ public record Checkpoint(LogEnd end, Entry.@Nullable Members members, long store
         var in = new ByteReader(DurableFiles.unseal(bytes, "the checkpoint"));
         int version = in.getVersion("checkpoint", VERSION);
         var end = new LogEnd(in.getLong(), in.getLong());
-        return new Checkpoint(end, version == 1 ? membersOfRatis(in) : members(in), in.getLong(), in.getBlob());
+        return new Checkpoint(
+                end, version == 1 ? membersOfRatis(in) : members(in), in.getLong(), in.take(in.getCount()));
     }
 
     private static Entry.@Nullable Members members(ByteReader in) {

@@ -129,14 +129,14 @@ final class DirectFile {
     }
 
     /** Writes the parts durably into an empty file, through a buffer from {@link #newBuffer}. */
-    static void fill(Path file, List<byte[]> parts, ByteBuffer buffer) throws IOException {
+    static void fill(Path file, List<ByteBuffer> parts, ByteBuffer buffer) throws IOException {
         try (FileChannel channel = open(file, StandardOpenOption.WRITE)) {
             int position = 0;
             buffer.clear();
-            for (byte[] part : parts) {
-                for (int from = 0; from < part.length; ) {
-                    int length = Math.min(part.length - from, buffer.remaining());
-                    buffer.put(part, from, length);
+            for (ByteBuffer part : parts) {
+                for (int from = 0; from < part.remaining(); ) {
+                    int length = Math.min(part.remaining() - from, buffer.remaining());
+                    buffer.put(part.slice(part.position() + from, length));
                     from += length;
                     position = buffer.hasRemaining() ? position : write(channel, buffer, position);
                 }

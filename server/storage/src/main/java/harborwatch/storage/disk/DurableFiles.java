@@ -38,7 +38,7 @@ public final class DurableFiles {
      * The same for megabytes. They go past the file cache, a buffer at a time, and the logs' fsyncs get in between. From
      * the cache they would all go at once, and hold up every commit on the disk.
      */
-    static void write(Path file, List<byte[]> parts, ByteBuffer buffer) throws IOException {
+    static void write(Path file, List<ByteBuffer> parts, ByteBuffer buffer) throws IOException {
         replace(file, draft -> DirectFile.fill(Files.write(draft, new byte[0]), parts, buffer));
     }
 
@@ -89,10 +89,10 @@ public final class DurableFiles {
     }
 
     /** What must follow these parts in a file. */
-    static byte[] seal(byte[]... parts) {
+    static byte[] seal(ByteBuffer... parts) {
         CRC32C crc = new CRC32C();
-        for (byte[] part : parts) {
-            crc.update(part);
+        for (ByteBuffer part : parts) {
+            crc.update(part.duplicate());
         }
         return ByteBuffer.allocate(Integer.BYTES).putInt((int) crc.getValue()).array();
     }

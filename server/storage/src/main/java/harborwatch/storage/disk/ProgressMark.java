@@ -69,7 +69,7 @@ public final class ProgressMark {
                 .putLong(promised.end().index())
                 .putVarint(next.voters().size());
         next.voters().forEach(out::putVarint);
-        byte[] seal = DurableFiles.seal(out.toBytes());
+        byte[] seal = DurableFiles.seal(out.view());
         memory.put(0, out.putBytes(seal, seal.length).toBytes());
         mark = next;
     }

@@ -1,5 +1,6 @@
 package harborwatch.storage.machine;
 
+import harborwatch.model.ByteWriter;
 import harborwatch.raft.Entry;
 import harborwatch.raft.LogEnd;
 import harborwatch.storage.disk.Checkpoint;
@@ -32,6 +33,7 @@ public final class Delivery {
     private final Consumer<Runnable> inOneBurst;
     private final AtomicInteger waitingBytes = new AtomicInteger();
     private volatile long lastIndex = -1;
+    private volatile int stateBytes;
     private volatile Entry.@Nullable Members heldMembers;
 
     // Written on the machine's thread.
@@ -122,15 +124,20 @@ public final class Delivery {
 
     /** Waits for the state after all that has been delivered. The store's part is not yet durable. */
     public Checkpoint capture() throws IOException {
-        CompletableFuture<Checkpoint> captured = new CompletableFuture<>();
+        record Captured(LogEnd end, Entry.@Nullable Members members, long storeWrites, Consumer<ByteWriter> state) {}
+        CompletableFuture<Captured> captured = new CompletableFuture<>();
         thread.enqueue(() -> {
             try {
-                captured.complete(new Checkpoint(applied, members, store.writes(), machine.checkpoint()));
+                captured.complete(new Captured(applied, members, store.writes(), machine.capture()));
             } catch (IOException e) {
                 captured.completeExceptionally(e);
             }
         });
-        return await(captured);
+        Captured moment = await(captured);
+        var state = new ByteWriter(stateBytes + stateBytes / 4);
+        moment.state.accept(state);
+        stateBytes = state.size();
+        return new Checkpoint(moment.end, moment.members, moment.storeWrites, state.view());
     }
 
     /** Replaces the machine's state, just after a step that readies its store. A failure of either is fatal. */
@@ -142,7 +149,9 @@ public final class Delivery {
             readyStore.run();
             applied = checkpoint.end();
             members = checkpoint.members();
-            thread.restore(checkpoint.state());
+            byte[] state = new byte[checkpoint.state().remaining()];
+            checkpoint.state().duplicate().get(state);
+            thread.restore(state);
             restored.complete(null);
         });
         return restored;

@@ -55,7 +55,7 @@ class DirectFileTest {
         Path file = disk.wrapPath(folder.resolve("file"));
         disk.directOpensToFail = Integer.MAX_VALUE;
 
-        DurableFiles.write(file, List.of(new byte[] {1, 2}), DirectFile.newBuffer(DirectFile.BLOCK));
+        DurableFiles.write(file, List.of(ByteBuffer.wrap(new byte[] {1, 2})), DirectFile.newBuffer(DirectFile.BLOCK));
 
         assertThat(Files.readAllBytes(file)).containsExactly(1, 2);
     }
@@ -65,7 +65,7 @@ class DirectFileTest {
         Path file = disk.wrapPath(folder.resolve("file"));
 
         DurableFiles.write(file, new byte[] {1});
-        DurableFiles.write(file, List.of(new byte[] {2}), DirectFile.newBuffer(DirectFile.BLOCK));
+        DurableFiles.write(file, List.of(ByteBuffer.wrap(new byte[] {2})), DirectFile.newBuffer(DirectFile.BLOCK));
 
         assertThat(disk.fsyncsOfWriters).isEqualTo(2);
     }

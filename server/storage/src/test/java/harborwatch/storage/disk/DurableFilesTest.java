@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -20,7 +19,9 @@ class DurableFilesTest {
             for (int size = boundary + 1; size >= boundary - 1; size--) {
                 byte[] bytes = new byte[size];
                 new SplittableRandom(size).nextBytes(bytes);
-                var parts = List.of(Arrays.copyOf(bytes, size / 3), Arrays.copyOfRange(bytes, size / 3, size));
+                var parts = List.of(
+                        ByteBuffer.wrap(bytes, 0, size / 3),
+                        ByteBuffer.wrap(bytes).position(size / 3));
 
                 DurableFiles.write(file, parts, buffer);
 

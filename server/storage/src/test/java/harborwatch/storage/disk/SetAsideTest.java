@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.raft.LogEnd;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,7 +19,7 @@ final class SetAsideTest {
         try (var folder = new ReplicaFolder(path, GROUP)) {
             folder.open();
             folder.store().put(new byte[] {1}, new byte[] {42});
-            folder.save(new Checkpoint(new LogEnd(3, 70), null, 1, new byte[] {7}));
+            folder.save(new Checkpoint(new LogEnd(3, 70), null, 1, ByteBuffer.wrap(new byte[] {7})));
         }
         Files.move(path.resolve("store/CURRENT"), path.resolve("mislaid"));
         for (int start = 0; start < 2; start++) {
@@ -29,7 +30,7 @@ final class SetAsideTest {
         Files.move(path.resolve("mislaid"), path.resolve("damaged/store/CURRENT"));
 
         try (var folder = new ReplicaFolder(path, GROUP)) {
-            assertThat(folder.open().orElseThrow().state()).containsExactly(7);
+            assertThat(folder.open().orElseThrow().state()).isEqualTo(ByteBuffer.wrap(new byte[] {7}));
             var values = new ArrayList<byte[]>();
             folder.store().scan(new byte[] {0}, new byte[] {2}, (_, value) -> values.add(value));
             assertThat(values).containsExactly(new byte[] {42});

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param rows one for each track that changed
  * @param released the tracks that leave for another shard, after any row above
  * @param observations an encoded {@link harborwatch.stream.segment.SegmentPart}, or nothing
+ * @param summaryPiece one of {@link SummaryPieces}, or nothing
  */
 public record Commit(
         int shard,
@@ -33,9 +34,11 @@ public record Commit(
         ByteBuffer encodedLineage,
         ByteBuffer observations,
         ByteBuffer encodedRevisions,
+        ByteBuffer summaryPiece,
         ByteBuffer encodedLedger,
         ByteBuffer entry) {
-    private static final int VERSION = 2;
+    private static final int VERSION = 3;
+    private static final int BEFORE_SUMMARIES = 2;
     private static final int FIRST_VERSION = 1;
 
     /** A record as the worker composes it, before the log has had its say. */
@@ -50,6 +53,7 @@ public record Commit(
             Lineage lineage,
             ByteBuffer observations,
             Revisions revisions,
+            ByteBuffer summaryPiece,
             Ledger ledger) {
 
         /** Composes the entry in {@code scratch}, whose earlier content is lost. */
@@ -68,7 +72,7 @@ public record Commit(
                     .beginSection();
             revisions.write(scratch);
             scratch.endSection(section);
-            ledger.write(scratch);
+            ledger.write(scratch.putVarint(summaryPiece.remaining()).putBytes(summaryPiece));
             return ByteBuffer.wrap(scratch.toBytes());
         }
     }
@@ -99,6 +103,7 @@ public record Commit(
         ByteBuffer lineage = in.take(in.getInt());
         ByteBuffer observations = in.take(version == FIRST_VERSION ? 0 : in.getCount());
         ByteBuffer revisions = in.take(version == FIRST_VERSION ? 0 : in.getInt());
+        ByteBuffer summaryPiece = in.take(version <= BEFORE_SUMMARIES ? 0 : in.getCount());
         ByteBuffer ledger = in.take(in.remaining());
         var position = new LogPosition(index, sequence + skipped);
         return new Commit(
@@ -113,6 +118,7 @@ public record Commit(
                 lineage,
                 observations,
                 revisions,
+                summaryPiece,
                 ledger,
                 whole);
     }
@@ -120,6 +126,32 @@ public record Commit(
     /** Unpacks the rows, and keeps them with the commit. What reads every commit uses {@link PackedRows#unpackInto}. */
     public TrackRows tracks() {
         return rows.unpacked();
+    }
+
+    /** A copy of only the parts that one of the tables reads. It lasts while those bytes of {@code block} do. */
+    Commit copyInto(ByteWriter block, Summary.Kind table) {
+        ByteBuffer none = ByteBuffer.allocate(0);
+        ByteBuffer lineage = table == Summary.Kind.TRAILS ? encodedLineage : none;
+        ByteBuffer revisions = table == Summary.Kind.TRAILS ? encodedRevisions : none;
+        int start = block.size();
+        rows.write(block);
+        var in = new ByteReader(
+                block.putBytes(lineage).putBytes(revisions).view().position(start));
+        return new Commit(
+                shard,
+                previous,
+                position,
+                epoch,
+                logTime,
+                dependencies,
+                PackedRows.take(in),
+                released,
+                in.take(lineage.remaining()),
+                none,
+                in.take(revisions.remaining()),
+                none,
+                none,
+                none);
     }
 
     /** True if a release before 0.5.0 wrote the record. */

@@ -1,30 +1,26 @@
 package harborwatch.stream.commit;
 
-import harborwatch.model.RowBlock;
-import harborwatch.model.RowPicker;
+import harborwatch.model.ByteReader;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackTable;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/**
- * The newest row of each of a shard's tracks. Of a {@link CommitBatch} it unpacks only each track's last row, and those
- * with a memo, so the order of the table depends on where the batches ended.
- */
-public final class CommittedTracks {
+/** The newest row of each of a shard's tracks. The order of the table differs between replicas. */
+public final class CommittedTracks implements Backlog.Table {
     private static final int MAX_RECENTLY_FINISHED = 1 << 16;
     private static final int NOT_COUNTED = -1;
 
     private final TrackTable table = new TrackTable();
-    private final CommitBatch unapplied = new CommitBatch(this::apply, 0);
-    private final RowPicker picker = new RowPicker();
-    private final LongOpenHashSet seen = new LongOpenHashSet(16, 0.5f);
+    private final Backlog unapplied = new Backlog(Summary.Kind.TRACKS, this);
+    private final Turns turns = new Turns(0);
     private final LongArrayList recentlyFinished = new LongArrayList();
     private int liveCount = NOT_COUNTED;
+    private boolean isSummaryDue;
 
     /** Only before the first commit. */
     public void restore(TrackRows rows) {
@@ -33,6 +29,13 @@ public final class CommittedTracks {
 
     public void add(Commit commit) {
         unapplied.add(commit);
+        boolean endsTurn = turns.endsWith(commit);
+        if (endsTurn && turns.isLight()) {
+            unapplied.flush();
+        } else if (!turns.isLight()) {
+            unapplied.setAside();
+        }
+        isSummaryDue = endsTurn && turns.isSummaryDue() && !unapplied.isEmpty();
     }
 
     /** The table itself, not a copy. */
@@ -41,9 +44,27 @@ public final class CommittedTracks {
         return table.rows();
     }
 
-    /** On a busy shard, as of up to two seconds ago. */
+    /** Gives the rows as they are now, on any thread. */
+    public Supplier<TrackRows> capture() {
+        TrackRows applied = table.rows().copy();
+        return unapplied.lend(held -> {
+            var copy = new CommittedTracks();
+            copy.restore(applied);
+            copy.apply(held);
+            return copy.table.rows();
+        });
+    }
+
+    /** Just after {@link #add}, and seldom: makes a summary of the commits that are held, on any thread. */
+    public @Nullable Supplier<Summary> summaryIfDue() {
+        return isSummaryDue ? unapplied.lend(TrackChanges::summarise) : null;
+    }
+
+    /** On a busy shard, as of up to seven seconds ago. */
     public int liveCount() {
-        unapplied.flushIfLight();
+        if (turns.isLight()) {
+            unapplied.flush();
+        }
         if (liveCount == NOT_COUNTED) {
             liveCount = 0;
             for (int row = 0; row < table.rows().size(); row++) {
@@ -59,37 +80,22 @@ public final class CommittedTracks {
         return recentlyFinished;
     }
 
-    private void apply(List<Commit> commits) {
-        int[] firstPlaces = new int[commits.size()];
+    @Override
+    public void apply(List<Commit> commits) {
+        apply(TrackChanges.of(commits));
+    }
+
+    @Override
+    public void applySummary(ByteReader changes, Commit last) {
+        apply(TrackChanges.read(changes));
+    }
+
+    private void apply(TrackChanges changes) {
         liveCount = NOT_COUNTED;
-        picker.clear();
-        for (int i = commits.size() - 1; i >= 0; i--) {
-            int first = picker.add(commits.get(i).rows());
-            picker.skim(commits.get(i).rows(), block -> picker.pick(first + block.first(), unseenIn(block)));
-            picker.pickThoseWithMemos(commits.get(i).rows(), first);
-            firstPlaces[i] = first;
+        for (long id : changes.released()) {
+            table.remove(id);
         }
-        seen.clear();
-        seen.trim(2 * table.rows().size());
-        for (int i = 0; i < commits.size(); i++) {
-            apply(picker.unpack(commits.get(i).rows(), firstPlaces[i]), picker.pickedRows());
-            for (long id : commits.get(i).released()) {
-                table.remove(id);
-            }
-        }
-    }
-
-    private long unseenIn(RowBlock block) {
-        long[] ids = block.ids();
-        long unseen = 0;
-        for (int i = 0; i < block.size(); i++) {
-            unseen |= (seen.add(ids[i]) ? 1L : 0) << i;
-        }
-        return unseen;
-    }
-
-    private void apply(TrackRows changes, IntArrayList rows) {
-        table.apply(changes, rows, recentlyFinished::add);
+        table.apply(changes.rows(), recentlyFinished::add);
         if (recentlyFinished.size() > MAX_RECENTLY_FINISHED) {
             recentlyFinished.removeElements(0, recentlyFinished.size() - MAX_RECENTLY_FINISHED / 2);
         }

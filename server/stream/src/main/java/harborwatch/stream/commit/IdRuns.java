@@ -75,6 +75,20 @@ final class IdRuns {
         size += other.size;
     }
 
+    /** Only to be read. {@link #addAll} changes nothing that it sees. */
+    IdRuns snapshot() {
+        var copy = new IdRuns();
+        copy.words = words;
+        copy.bitmaps = bitmaps;
+        copy.starts = starts;
+        copy.runs = runs;
+        copy.fingerprints = fingerprints;
+        copy.size = size;
+        copy.lowest = lowest;
+        copy.highest = highest;
+        return copy;
+    }
+
     void forEach(Visitor visitor) {
         for (int run = 0; run < runs; run++) {
             int at = starts[run];

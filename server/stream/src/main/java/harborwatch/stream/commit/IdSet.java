@@ -91,6 +91,14 @@ public final class IdSet {
         addExpired(other);
     }
 
+    /** For another thread to read. It shares this set's arrays, so this set must not be given single ids afterwards. */
+    public IdSet snapshot() {
+        var copy = new IdSet();
+        groups.forEach((group, runs) -> copy.groups.put(group, runs.snapshot()));
+        copy.addExpired(this);
+        return copy;
+    }
+
     /** Leaves out what is known already, or ids would multiply as cells went to and fro. */
     public void addUnknown(IdSet other, IdSet[] known) {
         other.groups.forEach((group, runs) -> runs.forEach((seq, fingerprint) -> {

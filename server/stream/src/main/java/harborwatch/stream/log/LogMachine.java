@@ -1,6 +1,8 @@
 package harborwatch.stream.log;
 
+import harborwatch.model.ByteWriter;
 import java.nio.ByteBuffer;
+import java.util.function.Consumer;
 
 /** The state that a {@link ReplicatedLog} drives. Every call comes on one thread, which the machine may block. */
 public interface LogMachine {
@@ -23,6 +25,12 @@ public interface LogMachine {
 
     /** All committed state, as of the last entry delivered. */
     byte[] checkpoint();
+
+    /** The same, for another thread to write once while the machine goes on. A large state must not hold the machine up. */
+    default Consumer<ByteWriter> capture() {
+        byte[] state = checkpoint();
+        return out -> out.putBytes(state, state.length);
+    }
 
     /** Replaces all state. Entries carry on from the checkpoint's. */
     void restore(byte[] checkpoint);

@@ -221,6 +221,7 @@ final class Composer {
                                 logTime,
                                 record.restored == null ? new byte[0] : record.restored.part()),
                         step.revisions(),
+                        record.summaryPiece,
                         ledger)
                 .toEntry(scratch);
     }

@@ -6,6 +6,7 @@ import harborwatch.stream.commit.Transfer;
 import harborwatch.stream.message.Message.ClaimQuery;
 import harborwatch.stream.message.Message.ToShard;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +31,7 @@ final class Pending {
     ShardCounters announced = ShardCounters.ZERO;
 
     long cutAtMs;
+    ByteBuffer summaryPiece = ByteBuffer.allocate(0);
 
     @Nullable
     Restored restored;

@@ -6,6 +6,7 @@ import harborwatch.stream.message.Message;
 import harborwatch.stream.message.Network;
 import harborwatch.tracking.Territory;
 import harborwatch.tracking.Tracking;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
@@ -16,6 +17,7 @@ import java.util.function.LongSupplier;
  * @param nanoTime a monotonic clock
  * @param trackers makes a tracker, given its territory and a source of new track ids
  * @param publishingLagMs how long a commit has been waiting to be made ready for this node's readers
+ * @param background runs, in order, what would hold up the replica's thread
  */
 public record ShardContext(
         LongSupplier nanoTime,
@@ -24,7 +26,8 @@ public record ShardContext(
         Directory directory,
         BiFunction<Territory, LongSupplier, Tracking> trackers,
         Evidence evidence,
-        LongSupplier publishingLagMs) {
+        LongSupplier publishingLagMs,
+        Executor background) {
 
     /** For a trial run. */
     public ShardContext(
@@ -33,7 +36,7 @@ public record ShardContext(
             Network network,
             Directory directory,
             BiFunction<Territory, LongSupplier, Tracking> trackers) {
-        this(nanoTime, time, network, directory, trackers, Evidence.NONE, () -> 0);
+        this(nanoTime, time, network, directory, trackers, Evidence.NONE, () -> 0, Runnable::run);
     }
 
     long monotonicMs() {

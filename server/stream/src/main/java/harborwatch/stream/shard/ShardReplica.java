@@ -1,7 +1,9 @@
 package harborwatch.stream.shard;
 
+import harborwatch.model.ByteWriter;
 import harborwatch.model.CellSet;
 import harborwatch.stream.commit.Commit;
+import harborwatch.stream.commit.Summary;
 import harborwatch.stream.log.LogMachine;
 import harborwatch.stream.log.ReplicatedLog;
 import harborwatch.stream.message.Message;
@@ -11,6 +13,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +34,7 @@ public final class ShardReplica implements LogMachine {
     private final ShardContext context;
     private final CommitListener listener;
     private ShardState state;
-    private @Nullable Worker worker;
+    private volatile @Nullable Worker worker;
     private long lastEpochLed;
 
     public ShardReplica(ShardConfig config, ReplicatedLog log, ShardContext context, CommitListener listener) {
@@ -86,7 +89,12 @@ public final class ShardReplica implements LogMachine {
 
     @Override
     public byte[] checkpoint() {
-        return state.checkpoint();
+        return ByteWriter.bytesOf(capture());
+    }
+
+    @Override
+    public Consumer<ByteWriter> capture() {
+        return state.capture();
     }
 
     @Override
@@ -132,6 +140,14 @@ public final class ShardReplica implements LogMachine {
         return worker == null || state.position.sequence() < sequence
                 ? CompletableFuture.failedFuture(new IOException("shard " + config.shard() + " has no worker here"))
                 : worker.whenDelivered();
+    }
+
+    /** On any thread. Has the worker, if there is one, send a listener's summary through the log. */
+    public void offer(Summary summary) {
+        Worker current = worker;
+        if (current != null) {
+            current.summaries.add(summary);
+        }
     }
 
     public ShardSnapshot snapshot() {

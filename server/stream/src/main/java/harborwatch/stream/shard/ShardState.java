@@ -11,11 +11,15 @@ import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.Ledger;
 import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.commit.ShardCounters;
+import harborwatch.stream.commit.Summary;
 import harborwatch.stream.commit.Transfer;
 import harborwatch.stream.shard.ShardSnapshot.InTransit;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A shard's committed state, the same on every replica. Only commits change it; the worker just reads it. */
 final class ShardState {
@@ -24,7 +28,6 @@ final class ShardState {
     private final CommittedTracks tracks = new CommittedTracks();
 
     private final CommittedIds savedIds = new CommittedIds();
-    private int checkpointBytes = 1 << 10;
 
     final Outbox outbox = new Outbox();
     LogPosition position = LogPosition.START;
@@ -66,6 +69,11 @@ final class ShardState {
         return tracks.rows();
     }
 
+    @Nullable
+    Supplier<Summary> summaryIfDue() {
+        return tracks.summaryIfDue();
+    }
+
     /** The set itself, which is up to date only until the next commit. */
     IdSet savedIds() {
         return savedIds.all();
@@ -76,7 +84,7 @@ final class ShardState {
         return tracks.recentlyFinished();
     }
 
-    /** On a busy shard, as of up to two seconds ago. */
+    /** On a busy shard, as of up to seven seconds ago. */
     int liveTracks() {
         return tracks.liveCount();
     }
@@ -92,19 +100,23 @@ final class ShardState {
         return new ShardSnapshot(shard, position, epoch, logTime, dependencies, tracks().copy(), inTransit, received);
     }
 
-    /** The whole state, written as the one record that would build it from nothing. */
-    byte[] checkpoint() {
-        ByteWriter out = new ByteWriter(checkpointBytes + checkpointBytes / 4).putByte(VERSION);
-        out.putLong(position.index())
-                .putVarint(position.sequence())
-                .putVarint(epoch)
-                .putLong(logTime);
-        dependencies.write(out);
-        tracks().write(out);
-        new Ledger(tracksBorn, savedIds(), outbox.transfers(), received, outbox.delivered(), ownership, sensorModels)
-                .write(out);
-        checkpointBytes = out.size();
-        return out.toBytes();
+    /** Writes the whole state as it is now, on any thread, as the one record that would build it from nothing. */
+    Consumer<ByteWriter> capture() {
+        ByteWriter head = new ByteWriter().putByte(VERSION).putLong(position.index());
+        dependencies.write(head.putVarint(position.sequence()).putVarint(epoch).putLong(logTime));
+        Supplier<TrackRows> rows = tracks.capture();
+        var ledger = new Ledger(
+                tracksBorn,
+                savedIds().snapshot(),
+                outbox.transfers(),
+                received,
+                outbox.delivered(),
+                ownership,
+                sensorModels);
+        return out -> {
+            rows.get().write(out.putBytes(head.view()));
+            ledger.write(out);
+        };
     }
 
     static ShardState restore(CellMap foundingCells, byte[] checkpoint) {

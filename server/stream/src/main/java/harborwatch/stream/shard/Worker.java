@@ -3,6 +3,8 @@ package harborwatch.stream.shard;
 import harborwatch.model.CellSet;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.IdSet;
+import harborwatch.stream.commit.Summary;
+import harborwatch.stream.commit.SummaryPieces;
 import harborwatch.stream.log.ReplicatedLog;
 import harborwatch.stream.message.Message;
 import harborwatch.stream.message.Message.ClaimQuery;
@@ -24,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +46,7 @@ final class Worker {
     private static final long STALL_LIMIT_MS = 5_000;
 
     final long epoch;
+    final SummaryPieces.Outgoing summaries = new SummaryPieces.Outgoing();
 
     private final ShardConfig config;
     private final ShardState state;
@@ -67,6 +71,7 @@ final class Worker {
         this.state = state;
         this.log = log;
         this.context = context;
+
         tickMs = config.tickMs();
         queue = new Intake(context.monotonicMs(), state::tracks);
         outgoing = new TransferSender(config.shard(), state.outbox, context);
@@ -148,6 +153,10 @@ final class Worker {
             record.restored.committed().complete(null);
         }
         recovery.onCommit(record);
+        Supplier<Summary> summary = state.summaryIfDue();
+        if (summary != null) {
+            context.background().execute(() -> summaries.add(summary.get()));
+        }
     }
 
     /** Tells the routers not to wait. */
@@ -246,6 +255,7 @@ final class Worker {
         Pending record =
                 recovery.recordAfter(pending.isEmpty() ? state.position.sequence() : pending.getLast().sequence);
         record.restored = restored;
+        record.summaryPiece = summaries.next();
         record.cutAtMs = lastRecordAtMs;
         if (queue.isStrained()) {
             stepper.composer().noteOverload();

@@ -53,7 +53,8 @@ final class ShardRig implements ReplicatedLog {
                 new SoleNodeDirectory(CELLS, 1),
                 trackers,
                 evidence::put,
-                () -> publishingLagMs);
+                () -> publishingLagMs,
+                Runnable::run);
         replica = new ShardReplica(new ShardConfig(0, CELLS, 25), this, context, commits::add);
     }
 

@@ -113,6 +113,7 @@ public final class FillHistory implements Callable<Integer> {
                 none,
                 none,
                 none,
+                none,
                 none);
     }
 }

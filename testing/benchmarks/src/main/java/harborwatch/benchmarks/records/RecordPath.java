@@ -113,6 +113,7 @@ public final class RecordPath {
                 part.view(),
                 step.revisions,
                 none,
+                none,
                 none);
     }
 

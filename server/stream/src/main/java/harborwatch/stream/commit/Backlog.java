@@ -1,0 +1,141 @@
+package harborwatch.stream.commit;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * The commits that a table has not seen yet. They wait for the worker's {@link Summary} of them, and are applied
+ * themselves only if that is not to come in time. Whoever reads the table calls {@link #flush} first.
+ *
+ * <p>Commits that wait for seconds would be copied by each young collection, and then fill the old generation. So their
+ * bytes are set aside, in blocks that are used again and again.
+ */
+public final class Backlog {
+    // About three times what a summary covers.
+    private static final long MAX_SPAN_MS = 20_000;
+    private static final int MAX_ROWS = 1 << 20;
+
+    private static final int BLOCK_BYTES = 1 << 20;
+    private static final int ROOM_FOR_A_COMMIT = 256 << 10;
+
+    public interface Table {
+        /** The commits are in order, and neither they nor the list may be kept. */
+        void apply(List<Commit> commits);
+
+        /**
+         * Must leave what the summary's commits would have left, also if the first few of them were applied.
+         *
+         * @param last the last of them
+         */
+        void applySummary(ByteReader changes, Commit last);
+    }
+
+    private final Summary.Kind kind;
+    private final Table table;
+    private final SummaryPieces.Incoming summaries;
+    private final List<Commit> held = new ArrayList<>();
+    private int rows;
+
+    /** So many of the held commits have been set aside. */
+    private int aside;
+
+    private final Deque<Block> blocks = new ArrayDeque<>();
+    private final Deque<Block> spareBlocks = new ArrayDeque<>();
+    private final AtomicInteger loans = new AtomicInteger();
+
+    private static final class Block {
+        final ByteWriter bytes = new ByteWriter(BLOCK_BYTES);
+        long lastSequence;
+    }
+
+    public Backlog(Summary.Kind kind, Table table) {
+        this.kind = kind;
+        this.table = table;
+        summaries = new SummaryPieces.Incoming(kind);
+    }
+
+    public void add(Commit commit) {
+        held.add(commit);
+        rows += commit.rows().size();
+        Summary summary =
+                summaries.add(commit.summaryPiece(), held.getFirst().position().sequence());
+        if (summary != null) {
+            applyThrough(summary.after());
+            List<Commit> covered = heldThrough(summary.through());
+            table.applySummary(new ByteReader(summary.changes()), covered.getLast());
+            drop(covered);
+        }
+        if (rows >= MAX_ROWS || commit.logTime() - held.getFirst().logTime() > MAX_SPAN_MS) {
+            flush();
+        }
+    }
+
+    /** To be called before the commits are left to wait. */
+    public void setAside() {
+        for (; aside < held.size(); aside++) {
+            if (blocks.isEmpty() || blocks.getLast().bytes.size() > BLOCK_BYTES - ROOM_FOR_A_COMMIT) {
+                blocks.add(spareBlocks.isEmpty() ? new Block() : spareBlocks.pop());
+            }
+            Commit commit = held.get(aside);
+            blocks.getLast().lastSequence = commit.position().sequence();
+            held.set(aside, commit.isOld() ? commit : commit.copyInto(blocks.getLast().bytes, kind));
+        }
+    }
+
+    /** Gives the result of some work on the commits that are held now, on any thread, once. */
+    <T> Supplier<T> lend(Function<List<Commit>, T> work) {
+        List<Commit> commits = List.copyOf(held);
+        loans.incrementAndGet();
+        return () -> {
+            T result = work.apply(commits);
+            loans.decrementAndGet();
+            return result;
+        };
+    }
+
+    boolean isEmpty() {
+        return held.isEmpty();
+    }
+
+    public void flush() {
+        applyThrough(Long.MAX_VALUE);
+    }
+
+    private void applyThrough(long sequence) {
+        List<Commit> commits = heldThrough(sequence);
+        if (!commits.isEmpty()) {
+            table.apply(commits);
+            drop(commits);
+        }
+    }
+
+    private List<Commit> heldThrough(long sequence) {
+        int count = 0;
+        while (count < held.size() && held.get(count).position().sequence() <= sequence) {
+            count++;
+        }
+        return held.subList(0, count);
+    }
+
+    private void drop(List<Commit> first) {
+        first.forEach(commit -> rows -= commit.rows().size());
+        aside = Math.max(0, aside - first.size());
+        long last = first.getLast().position().sequence();
+        first.clear();
+        // One that is lent is left to the collector.
+        while (!blocks.isEmpty() && blocks.getFirst().lastSequence <= last) {
+            Block block = blocks.remove();
+            if (loans.get() == 0) {
+                block.bytes.clear();
+                spareBlocks.push(block);
+            }
+        }
+    }
+}

@@ -1,0 +1,88 @@
+package harborwatch.stream.commit;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link Summary} can have a megabyte, which would hold up a record. So each record carries a piece. */
+public final class SummaryPieces {
+    private static final int PIECE_BYTES = 64 << 10;
+
+    /** A summary that waits behind so many comes too late to be of use. */
+    private static final int MAX_WAITING = 4;
+
+    private SummaryPieces() {}
+
+    /** A worker's summaries, on their way into records. Any thread may add. */
+    public static final class Outgoing {
+        private final Queue<Summary> waiting = new ArrayDeque<>();
+        private int offset;
+
+        public synchronized void add(Summary summary) {
+            if (waiting.size() < MAX_WAITING) {
+                waiting.add(summary);
+            }
+        }
+
+        /** The next piece, or nothing. The more summaries wait, the larger it is. */
+        public synchronized ByteBuffer next() {
+            Summary summary = waiting.peek();
+            if (summary == null) {
+                return ByteBuffer.allocate(0);
+            }
+            ByteBuffer changes = summary.changes();
+            int length = Math.min(changes.remaining() - offset, PIECE_BYTES << (waiting.size() - 1));
+            var out = new ByteWriter(length + 64).putByte(summary.kind().ordinal());
+            out.putVarint(summary.after()).putVarint(summary.through());
+            out.putVarint(changes.remaining()).putVarint(offset);
+            out.putBytes(changes.slice(changes.position() + offset, length));
+            offset += length;
+            if (offset == changes.remaining()) {
+                waiting.remove();
+                offset = 0;
+            }
+            return out.view();
+        }
+    }
+
+    /** Puts the summaries of one kind together again. */
+    static final class Incoming {
+        private final Summary.Kind kind;
+        private @Nullable ByteWriter begun;
+        private long begunThrough;
+
+        Incoming(Summary.Kind kind) {
+            this.kind = kind;
+        }
+
+        /**
+         * Returns the summary that a piece completes. One that lacks a piece is passed over.
+         *
+         * @param wantedFrom a summary that ends before this sequence is passed over
+         */
+        @Nullable
+        Summary add(ByteBuffer piece, long wantedFrom) {
+            var in = new ByteReader(piece);
+            if (in.remaining() == 0 || in.getByte() != kind.ordinal()) {
+                return null;
+            }
+            long after = in.getVarint();
+            long through = in.getVarint();
+            int length = in.getVarintAsInt();
+            int offset = in.getVarintAsInt();
+            boolean follows = begun != null && begunThrough == through && begun.size() == offset;
+            ByteWriter changes =
+                    through < wantedFrom ? null : offset == 0 ? new ByteWriter(length) : follows ? begun : null;
+            begunThrough = through;
+            begun = changes;
+            if (changes == null || changes.putBytes(in.take(in.remaining())).size() < length) {
+                return null;
+            }
+            begun = null;
+            return new Summary(kind, after, through, changes.view());
+        }
+    }
+}

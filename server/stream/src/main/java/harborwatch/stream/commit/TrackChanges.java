@@ -1,0 +1,110 @@
+package harborwatch.stream.commit;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.PackedRows;
+import harborwatch.model.RowBlock;
+import harborwatch.model.RowPicker;
+import harborwatch.model.Slots;
+import harborwatch.model.TrackRows;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+
+/**
+ * What a series of commits does to a shard's tracks: first some leave, and then some are replaced.
+ *
+ * @param rows the last of each track that has not left after it, with its last memo
+ */
+public record TrackChanges(long[] released, TrackRows rows) {
+    public static TrackChanges of(List<Commit> commits) {
+        var condenser = new Condenser();
+        commits.reversed().forEach(condenser::addEarlier);
+        return new TrackChanges(condenser.released.toLongArray(), condenser.rows);
+    }
+
+    public static Summary summarise(List<Commit> commits) {
+        TrackChanges changes = of(commits);
+        var out = new ByteWriter(256 + 64 * changes.rows.size());
+        out.putVarint(changes.released.length).putLongs(changes.released, changes.released.length);
+        PackedRows.write(out, changes.rows);
+        return new Summary(
+                Summary.Kind.TRACKS,
+                commits.getFirst().previous(),
+                commits.getLast().position().sequence(),
+                out.view());
+    }
+
+    static TrackChanges read(ByteReader in) {
+        long[] released = new long[in.getCount()];
+        in.getLongs(released, released.length);
+        return new TrackChanges(released, PackedRows.read(in));
+    }
+
+    /** Goes back in time, and reads only the ids of nearly all rows. */
+    private static final class Condenser {
+        private static final int COMPLETE = -1;
+
+        final LongArrayList released = new LongArrayList();
+        final TrackRows rows = new TrackRows();
+
+        private final Slots seen = new Slots();
+
+        /** By slot: the track's row if it still lacks a memo, and else {@link #COMPLETE}. */
+        private final IntArrayList lackingMemo = new IntArrayList();
+
+        private final RowPicker picker = new RowPicker();
+        private final int[] slots = new int[RowBlock.ROWS];
+
+        void addEarlier(Commit commit) {
+            for (long id : commit.released()) {
+                released.add(id);
+                note(seen.add(id), COMPLETE);
+            }
+            picker.clear();
+            picker.add(commit.rows());
+            picker.pickThoseWithMemos(commit.rows(), 0);
+            picker.skim(commit.rows(), this::pick);
+            TrackRows earlier = picker.unpack(commit.rows(), 0);
+            picker.pickedRows().forEach((int row) -> take(earlier, row));
+        }
+
+        private void pick(RowBlock block) {
+            seen.of(block.ids(), block.size(), slots);
+            long unseen = 0;
+            for (int i = 0; i < block.size(); i++) {
+                unseen |= (long) (slots[i] >>> 31) << i;
+            }
+            long complete = 0;
+            for (long left = picker.picked(block.first()) & ~unseen; left != 0; left &= left - 1) {
+                int i = Long.numberOfTrailingZeros(left);
+                complete |= (long) (lackingMemo.getInt(slots[i]) >>> 31) << i;
+            }
+            picker.pick(block.first(), unseen);
+            picker.drop(block.first(), complete);
+        }
+
+        private void take(TrackRows earlier, int row) {
+            int slot = seen.add(earlier.id(row));
+            int known;
+            if (slot == lackingMemo.size()) {
+                known = rows.add(earlier, row);
+            } else {
+                known = lackingMemo.getInt(slot);
+                for (int word = 0; word < TrackRows.MEMO_WORDS; word++) {
+                    rows.setMemo(known, word, earlier.memo(row, word));
+                }
+            }
+            boolean isComplete = earlier.hasMemo(row) || rows.status(known).isFinal();
+            note(slot, isComplete ? COMPLETE : known);
+        }
+
+        private void note(int slot, int row) {
+            if (slot == lackingMemo.size()) {
+                lackingMemo.add(row);
+            } else {
+                lackingMemo.set(slot, row);
+            }
+        }
+    }
+}
