@@ -41,6 +41,7 @@ class ObservationsTest {
     private final TrackedObservations saved = new TrackedObservations();
     private OneNode node = new OneNode(Retention.DEFAULT);
     private long now = START;
+ private int scansEvery;
 
     @AfterEach
     void stop() {
@@ -49,6 +50,7 @@ class ObservationsTest {
 
     @Test
     void everyFieldComesBackOnceThroughTakeoversAndRestartsInPagesOfAnySize() {
+ scansEvery = 40;
         OneNode.Shard shard = node.shards.getFirst();
         traffic(400);
         shard.encoder = new SegmentEncoder();
@@ -69,6 +71,7 @@ class ObservationsTest {
 
     @Test
     void eachFilterNarrowsIt() {
+ scansEvery = 40;
         traffic(700);
         Observations rows = saved.rows();
         long from = START + 100_000;
@@ -146,6 +149,7 @@ class ObservationsTest {
 
     @Test
     void aBackupHoldsWhatThereWasWhenItWasListedAndCanBeLoadedTwiceAndReplayed() {
+ scansEvery = 40;
         for (int second = 0; second < 700; second++) {
             update(second < 400 ? 0 : 1, 5, Status.LIVE, 0);
             traffic(1);
@@ -245,15 +249,42 @@ class ObservationsTest {
     private void traffic(int seconds) {
         for (int second = 0; second < seconds; second++) {
             for (int i = 0; i < 5; i++) {
-                observe(random.nextInt(2), 1 + random.nextInt(90));
+                observe(random.nextInt(2), 1 + random.nextInt(90)); }
+            if (scansEvery > 0 && (now - START) / 1_000 % scansEvery == 0) {
+                scan(random.nextInt(2));
             }
             node.commit(now);
             now += 1_000;
         }
     }
 
+    /** Enough plots of one sensor for blocks. Each float is absent, in tenths, in hundredths or anything, for all of them. */
+    private void scan(int shard) {
+        
+        String sensor = "sensor " + random.nextInt(4);
+        int[] styles = random.ints(7, 0, 4).toArray();
+        for (int left = random.nextInt(100, 700); left > 0; left--) {
+            int row = invent(1 + random.nextInt(90));
+ Observations rows = saved.rows();
+            rows.sensor[row] = sensor;
+            rows.identity[row] = Identity.NONE;
+            rows.identityText[row] = null;
+            rows.condition[row] = 0;
+            rows.outline[row] = 0;
+            List<float[]> floats = floatsOf(rows);
+            for (int field = 0; field < styles.length; field++) {
+                float[] choice = {Float.NaN, random.nextInt(-99, 99) / 10f, random.nextInt(999) / 100f, floats.get(field)[row]};
+                floats.get(field)[row] = choice[styles[field]]; }
+ node.shards.get(shard).observations.add(saved, row);
+        }
+    }
+
+    private static List<float[]> floatsOf(Observations rows) {
+        return List.of(rows.errM, rows.errMinorM, rows.errAxisDeg, rows.altM, rows.errAltM, rows.speedMps, rows.courseDeg);
+    }
+
     /** Any values that are allowed, in any mix, up to 30 s late and often at the same time. */
-    private void observe(int shard, long track) {
+    private int invent(long track) {
         Observations rows = saved.rows();
         int row = rows.add(
                 "sensor " + random.nextInt(4),
@@ -261,8 +292,7 @@ class ObservationsTest {
                 now - 1_000L * random.nextInt(30),
                 random.nextInt(-900_000_000, 900_000_001),
                 random.nextInt(-1_800_000_000, 1_800_000_001));
-        for (float[] column : List.of(
-                rows.errM, rows.errMinorM, rows.errAxisDeg, rows.altM, rows.errAltM, rows.speedMps, rows.courseDeg)) {
+        for (float[] column : floatsOf(rows)) {
             float[] choice = {
                 Float.NaN,
                 0,
@@ -284,8 +314,9 @@ class ObservationsTest {
             rows.setIdentity(row, random.nextBoolean() ? "uas:Δ-" + random.nextInt(5) : "mmsi:24000012" + track % 10);
         }
         saved.tracks().add(track);
-        node.shards.get(shard).observations.add(saved, row);
-    }
+ return row; }
+
+ private void observe(int shard, long track) { node.shards.get(shard).observations.add(saved, invent(track)); }
 
     private void update(int shard, long id, Status status, long survivor) {
         TrackRows updates = node.shards.get(shard).updates;

@@ -136,6 +136,11 @@ final class BitColumn {
         }
     }
 
+    /** False only if no value lies in the range, whose ends are included. */
+    boolean mayHold(long from, long to) {
+        return width == Long.SIZE || (least <= to && least + valueMask >= from);
+    }
+
     /** One row's value. */
     long get(int row) {
         if (((mask >>> row) & 1) == 0) {

@@ -1,5 +1,6 @@
 package harborwatch.history.observations;
 
+import harborwatch.model.PlotBlock;
 import harborwatch.model.Bbox;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
@@ -33,6 +34,14 @@ public record ObservationQuery(
                 && (identity == Identity.NONE || identity == found.identity())
                 && (sensor.isEmpty() || sensor.equals(found.sensor()))
                 && box.contains(found.latE7(), found.lonE7());
+    }
+
+    /** A bit for each row of a block that matches, apart from its time and place. */
+    long candidates(String itsSensor, PlotBlock block) {
+        if (identity != Identity.NONE || !(sensor.isEmpty() || sensor.equals(itsSensor))) {
+            return 0;
+        }
+        return tracks.isEmpty() ? -1 : block.rowsOf(tracks);
     }
 
     public void write(ByteWriter out) {

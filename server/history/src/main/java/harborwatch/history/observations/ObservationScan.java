@@ -1,5 +1,7 @@
 package harborwatch.history.observations;
 
+import harborwatch.model.Observations;
+import harborwatch.model.PlotBlock;
 import harborwatch.model.Identity;
 import harborwatch.model.TrackedObservations;
 import harborwatch.stream.segment.LaneReader;
@@ -19,7 +21,8 @@ public final class ObservationScan {
 
     private final ObservationStore.View view;
     private final ObservationQuery query;
-    private ObservationPage page;
+    private final TrackedObservations plots = new TrackedObservations();
+ private ObservationPage page;
     private long bytesRead;
 
     private ObservationScan(ObservationStore.View view, ObservationQuery query, long logTime) {
@@ -55,7 +58,7 @@ public final class ObservationScan {
                     & lanesWith(
                             query.identity() == Identity.NONE ? LongSet.of() : LongSet.of(query.identity()), segment);
             for (; lanes != 0; lanes &= lanes - 1) {
-                collect(new LaneReader(read(segment, Long.numberOfTrailingZeros(lanes))));
+                collect(new LaneReader(read(segment, Long.numberOfTrailingZeros(lanes)), this::collect));
             }
         }
         return page.first(query.limit());
@@ -79,6 +82,21 @@ public final class ObservationScan {
         }
         if (page.found().size() > 2 * query.limit()) {
             page = page.first(query.limit());
+        }
+    }
+
+    private void collect(String sensor, PlotBlock block) {
+        long wanted = block.mayTouch(query.after().time(), page.through().time()) ? query.candidates(sensor, block) : 0;
+        if (wanted != 0) {
+            plots.clear();
+            block.addTo(plots, sensor, wanted, query.box());
+            Observations rows = plots.rows();
+            for (int row = 0; row < rows.size(); row++) {
+                if (query.after().compareTo(rows.time[row], sensor, rows.seq[row]) < 0
+                        && page.through().compareTo(rows.time[row], sensor, rows.seq[row]) >= 0) {
+                    page.found().add(plots, row);
+                }
+            }
         }
     }
 

@@ -26,7 +26,10 @@ public final class ObservationStore {
     private static final int VERSION = 1;
     private static final int HEADER = -1;
     /** A finished segment is stored a little at each commit, so that the replica's thread is never held long. */
-    private static final int LANES_PER_COMMIT = 4;
+    private static final int BYTES_PER_COMMIT = 256 << 10;
+
+ /** Any write takes as long as so many bytes do. */
+ private static final int LEAST_BYTES_A_WRITE = 16 << 10;
 
     /** The lanes' ends leave the processor's cache between two commits. */
     private static final int PARTS_AT_ONCE = 16;
@@ -127,7 +130,7 @@ public final class ObservationStore {
 
     /** To be called at every commit. */
     public void carryOnWriting() {
-        writeLanes(LANES_PER_COMMIT);
+        writeLanes(BYTES_PER_COMMIT);
     }
 
     /** No observation from this time on has expired. */
@@ -194,7 +197,7 @@ public final class ObservationStore {
 
     /** Writes the open segment as it is now, on any thread. */
     public Consumer<ByteWriter> capture() {
-        writeLanes(Lanes.COUNT);
+        writeLanes(Integer.MAX_VALUE);
         View now = view();
         return out -> {
             now.open.write(out.putVarint((now.stored.isEmpty() ? now.open : now.stored.getFirst()).number()));
@@ -252,7 +255,7 @@ public final class ObservationStore {
     }
 
     private void store(Segment segment, ByteBuffer[] lanes) {
-        writeLanes(Lanes.COUNT);
+        writeLanes(Integer.MAX_VALUE);
         var header = new ByteWriter().putByte(VERSION);
         segment.write(header);
         store.put(key(segment.number(), HEADER), header.toBytes());
@@ -262,16 +265,17 @@ public final class ObservationStore {
         }
     }
 
-    private void writeLanes(int most) {
+    private void writeLanes(int enoughBytes) {
         Unwritten segment = unwritten;
         if (segment == null) {
             return;
         }
-        for (int end = Math.min(Lanes.COUNT, nextLane + most); nextLane < end; nextLane++) {
+        for (int written = 0; nextLane < Lanes.COUNT && written < enoughBytes; nextLane++) {
             ByteBuffer lane = segment.lanes()[nextLane];
             byte[] bytes = new byte[lane.remaining()];
             lane.get(lane.position(), bytes);
             store.put(key(segment.number(), nextLane), bytes);
+ written += Math.max(bytes.length, LEAST_BYTES_A_WRITE);
         }
         synchronized (this) {
             unwritten = nextLane == Lanes.COUNT ? null : segment;

@@ -1,5 +1,6 @@
 package harborwatch.history.observations;
 
+import harborwatch.model.Observations;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.TrackedObservations;
@@ -62,10 +63,9 @@ public record SegmentCopy(long startedAt, Span span, ByteBuffer[] lanes) {
         Span found = Span.EMPTY;
         for (int lane = 0; lane < Lanes.COUNT; lane++) {
             if (lane < Lanes.DATA_LANES) {
-                for (var reader = new LaneReader(lanes[lane]); reader.next(); ) {
-                    found = found.union(new Span(reader.time(), reader.time()));
-                }
-            } else {
+                Observations rows = LaneReader.readAll(lanes[lane]).rows();
+ found = found.union(Span.of(rows.time, rows.size()));
+} else {
                 var _ = Lanes.lookUp(0, lanes[lane]);
             }
         }
@@ -75,9 +75,10 @@ public record SegmentCopy(long startedAt, Span span, ByteBuffer[] lanes) {
     public SegmentCopy withTracksOnly() {
         var kept = new TrackedObservations();
         for (int lane = 0; lane < Lanes.DATA_LANES; lane++) {
-            for (var reader = new LaneReader(lanes[lane]); reader.next(); ) {
-                if (reader.track() != TrackedObservations.NO_TRACK) {
-                    reader.addTo(kept);
+            TrackedObservations all = LaneReader.readAll(lanes[lane]);
+            for (int row = 0; row < all.size(); row++) {
+                if (all.track(row) != TrackedObservations.NO_TRACK) {
+                    kept.add(all, row);
                 }
             }
         }

@@ -19,8 +19,15 @@ import harborwatch.model.Observations;
  *            that is present, and the kind above those.
  * text       of an identity that has changed, if its key needs one
  * </pre>
+ *
+ * <p>Since 0.6.0, the number after the next free one may stand in the sensor's place. A sensor and a {@link
+ * harborwatch.model.PlotBlock} follow it, which neither use nor change any last values.
  */
 final class Fields {
+    /** Added to the next free number of a sensor. */
+    static final int BLOCK_MARK = 1;
+
+
     // The bits. Those that change most come first, so that the mask mostly takes one byte.
     static final int ERR = 0;
     static final int ERR_AXIS = 1;
@@ -82,27 +89,26 @@ final class Fields {
     }
 
     /** Gives each row a bit for each optional field that it has, and its kind. By columns, which compile to vectors. */
-    static void findShapes(Observations batch, int[] shapes) {
-        int rows = batch.size();
-        for (int row = 0; row < rows; row++) {
+    static void findShapes(Observations batch, int from, int to, int[] shapes) {
+        for (int row = from; row < to; row++) {
             shapes[row] = (batch.kind[row] & 0xff) << KIND_SHIFT
                     | (-(batch.condition[row] | batch.outline[row]) >>> 31) << CONDITION;
         }
-        markPresent(ERR, batch.errM, rows, shapes);
-        markPresent(ERR_AXIS, batch.errAxisDeg, rows, shapes);
-        markPresent(ERR_MINOR, batch.errMinorM, rows, shapes);
-        markPresent(SPEED, batch.speedMps, rows, shapes);
-        markPresent(COURSE, batch.courseDeg, rows, shapes);
-        markPresent(ALT, batch.altM, rows, shapes);
-        markPresent(ERR_ALT, batch.errAltM, rows, shapes);
-        for (int row = 0; row < rows; row++) {
+        markPresent(ERR, batch.errM, from, to, shapes);
+        markPresent(ERR_AXIS, batch.errAxisDeg, from, to, shapes);
+        markPresent(ERR_MINOR, batch.errMinorM, from, to, shapes);
+        markPresent(SPEED, batch.speedMps, from, to, shapes);
+        markPresent(COURSE, batch.courseDeg, from, to, shapes);
+        markPresent(ALT, batch.altM, from, to, shapes);
+        markPresent(ERR_ALT, batch.errAltM, from, to, shapes);
+        for (int row = from; row < to; row++) {
             shapes[row] |= (batch.scan[row] == Observations.NO_SCAN ? 0 : 1 << SCAN)
                     | (batch.identity[row] == Identity.NONE ? 0 : 1 << IDENTITY);
         }
     }
 
-    private static void markPresent(int field, float[] column, int rows, int[] shapes) {
-        for (int row = 0; row < rows; row++) {
+    private static void markPresent(int field, float[] column, int from, int to, int[] shapes) {
+        for (int row = from; row < to; row++) {
             int magnitude = Float.floatToRawIntBits(column[row]) & Integer.MAX_VALUE;
             shapes[row] |= (magnitude - LEAST_NAN) >>> 31 << field;
         }

@@ -1,5 +1,7 @@
 package harborwatch.stream.segment;
 
+import harborwatch.model.Bbox;
+import harborwatch.model.PlotBlock;
 import harborwatch.model.ByteReader;
 import harborwatch.model.Identity;
 import harborwatch.model.Observations;
@@ -13,6 +15,13 @@ import java.util.Objects;
 
 /** Steps through a data lane from its start. See {@link Fields}. */
 public final class LaneReader {
+    /** Takes the blocks that a reader meets between single observations. */
+    public interface Blocks {
+        void accept(String sensor, PlotBlock block);
+    }
+
+    private final PlotBlock block = new PlotBlock();
+    private final Blocks blocks;
     private final ByteReader in;
     // By number in the lane.
     private final List<String> sensorNames = new ArrayList<>();
@@ -26,16 +35,38 @@ public final class LaneReader {
     private int track;
     private long position;
 
-    public LaneReader(ByteBuffer lane) {
+    /** Everything in a lane. */
+    public static TrackedObservations readAll(ByteBuffer lane) {
+        var all = new TrackedObservations();
+        var reader = new LaneReader(lane, (sensor, block) -> block.addTo(all, sensor, -1, Bbox.WORLD));
+        while (reader.next()) {
+            reader.addTo(all);
+        }
+        return all;
+    }
+
+    public LaneReader(ByteBuffer lane, Blocks blocks) {
+        this.blocks = blocks;
         in = new ByteReader(lane);
     }
 
-    /** Moves to the next observation. False at the end. */
+    /** Moves to the next single observation. False at the end. */
     public boolean next() {
-        if (in.remaining() == 0) {
-            return false;
+        while (in.remaining() > 0) {
+            int number = in.getVarintAsInt();
+            if (number != sensorNames.size() + Fields.BLOCK_MARK) {
+                readSensor(number);
+                readObservation();
+                return true;
+            }
+            readSensor(in.getVarintAsInt());
+            block.open(in);
+            blocks.accept(sensor(), block);
         }
-        readSensor();
+        return false;
+    }
+
+    private void readObservation() {
         readTrack();
         int changed = in.getVarintAsInt();
         ofSensors[sensor + Fields.SENSOR_SEQ] += in.getSignedVarint();
@@ -47,9 +78,7 @@ public final class LaneReader {
         readFields(changed & Fields.OF_SENSOR, ofSensors, sensor);
         readFields(changed & Fields.OF_TRACK, ofTracks, track);
         if (((changed >> Fields.IDENTITY) & 1) != 0 && Identity.needsText(value(Fields.IDENTITY))) {
-            identityTexts.set(trackNumber, in.getString());
-        }
-        return true;
+            identityTexts.set(trackNumber, in.getString()); }
     }
 
     public String sensor() {
@@ -107,8 +136,7 @@ public final class LaneReader {
         }
     }
 
-    private void readSensor() {
-        sensorNumber = in.getVarintAsInt();
+    private void readSensor(int number) { sensorNumber = number;
         if (sensorNumber == sensorNames.size()) {
             sensorNames.add(in.getString());
             ofSensors = LongArrays.grow(ofSensors, sensorNames.size() * Fields.SENSOR_WORDS);

@@ -10,11 +10,15 @@ import java.util.stream.Stream;
  * The layout of a segment: one worker's observations over some seconds or minutes, in lanes of bytes. A lane only grows
  * at its end, so each record carries what it adds to each, and a replica stores that without reading it.
  *
- * <p>A track's observations are all in one data lane. The index lanes say which data lanes hold a track or an identity,
+ * <p>A track's single observations are all in one data lane, and its plots in blocks are in one of the first few. The index lanes say which data lanes hold a track or an identity,
  * so that a search for one ship reads a small part of the few segments that it is in.
  */
 public final class Lanes {
     public static final int DATA_LANES = 64;
+    
+    /** With more, a block would be mostly headers. With fewer, a search for one ship would read more. */
+    static final int BLOCK_LANES = 8;
+
     private static final int INDEX_LANES = 16;
     public static final int COUNT = DATA_LANES + INDEX_LANES;
 
@@ -45,7 +49,9 @@ public final class Lanes {
         return (int) HashCommon.murmurHash3(key) & (DATA_LANES - 1);
     }
 
-    static void addToIndex(ByteWriter indexLane, long key, int dataLane) {
+    static int blockLane(long key) { return dataLane(key) & (BLOCK_LANES - 1); }
+
+ static void addToIndex(ByteWriter indexLane, long key, int dataLane) {
         indexLane.putByte(fingerprint(key) >> 8).putByte(fingerprint(key)).putByte(dataLane);
     }
 

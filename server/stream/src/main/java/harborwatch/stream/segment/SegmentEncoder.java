@@ -1,5 +1,8 @@
 package harborwatch.stream.segment;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import harborwatch.model.PlotBlock;
+import harborwatch.model.Slots;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Identity;
 import harborwatch.model.Observations;
@@ -26,7 +29,11 @@ public final class SegmentEncoder {
     /** Without the texts, and with room for the last varint to overshoot. */
     private static final int MAX_OBSERVATION_BYTES = 20 * ByteWriter.MAX_VARINT_BYTES;
 
-    private static final int LONGEST_RUN = 64;
+    /** The nearest cache holds the tables for so many. */
+ private static final int ROWS_PREFETCHED = 64;
+
+    /** Fewer plots of a sensor would make blocks that are mostly headers. */
+    private static final int FEWEST_FOR_BLOCKS = 96;
 
     private final Lane[] lanes =
             Stream.generate(Lane::new).limit(Lanes.DATA_LANES).toArray(Lane[]::new);
@@ -35,6 +42,9 @@ public final class SegmentEncoder {
     private final SegmentTracks tracks = new SegmentTracks();
     private final long[] values = new long[Fields.KIND_SHIFT];
     private final ByteWriter part = new ByteWriter();
+    private final PlotBlock block = new PlotBlock();
+    private final Slots tracksInBlocks = new Slots();
+    private int[] shapes = {};
     private long[] ofSensors = new long[Fields.SENSOR_WORDS];
     private int sensorWords;
     private long bytes = FULL_BYTES;
@@ -88,42 +98,72 @@ public final class SegmentEncoder {
         Arrays.fill(ofSensors, 0, sensorWords, 0);
         sensorWords = 0;
         tracks.clear();
+ tracksInBlocks.clear();
         bytes = 0;
     }
 
     private Span addAll(TrackedObservations batch) {
         Observations rows = batch.rows();
         long[] trackIds = batch.tracks().elements();
-        int[] shapes = new int[rows.size()];
-        Fields.findShapes(rows, shapes);
-        tracks.reserve(rows.size());
         // Also brings the lanes back into the cache, all at once.
         for (ByteWriter lane : added) {
             lane.room(MAX_OBSERVATION_BYTES);
         }
-        long earliest = Long.MAX_VALUE;
-        long latest = Long.MIN_VALUE;
-        for (int from = 0, to; from < shapes.length; from = to) {
+        shapes = IntArrays.grow(shapes, rows.size(), 0);
+        for (int from = 0, to; from < rows.size(); from = to) {
             to = endOfRun(rows, from);
             Sensor sensor = sensors.computeIfAbsent(rows.sensor[from], name -> new Sensor(name, sensors.size()));
-            prefetch(sensor, trackIds, shapes[from], from, to);
-            for (int row = from; row < to; row++) {
-                add(rows, row, shapes[row], sensor, trackIds[row]);
-                earliest = Math.min(earliest, rows.time[row]);
-                latest = Math.max(latest, rows.time[row]);
+            if (to - from >= FEWEST_FOR_BLOCKS && block.prepare(rows, from, to)) {
+                addBlocks(batch, sensor, from, to);
+            } else {
+                addSingly(rows, trackIds, sensor, from, to);
             }
         }
-        return new Span(earliest, latest);
+        return Span.of(rows.time, rows.size());
     }
 
-    /** Of one sensor's rows, and no more of them than the nearest cache holds the tables for. */
     private static int endOfRun(Observations rows, int from) {
-        int limit = Math.min(rows.size(), from + LONGEST_RUN);
         int to = from + 1;
-        while (to < limit && rows.sensor[to].equals(rows.sensor[from])) {
+        while (to < rows.size() && rows.sensor[to].equals(rows.sensor[from])) {
             to++;
         }
         return to;
+    }
+
+    private void addBlocks(TrackedObservations batch, Sensor sensor, int from, int to) {
+        long[] ids = Arrays.copyOfRange(batch.tracks().elements(), from, to);
+        int[] slots = new int[ids.length];
+        tracksInBlocks.of(ids, ids.length, slots);
+        int[] counts = new int[Lanes.BLOCK_LANES];
+        int[] rowsByLane = new int[Lanes.BLOCK_LANES * ids.length];
+        for (int i = 0; i < ids.length; i++) {
+            int lane = Lanes.blockLane(ids[i]);
+            rowsByLane[lane * ids.length + counts[lane]++] = from + i;
+            if (slots[i] == Slots.ABSENT) {
+                tracksInBlocks.add(ids[i]);
+                index(ids[i], lane);
+            }
+        }
+        for (int lane = 0; lane < Lanes.BLOCK_LANES; lane++) {
+            for (int done = 0, count; done < counts[lane]; done += count) {
+                int left = counts[lane] - done;
+                count = Math.ceilDiv(left, Math.ceilDiv(left, PlotBlock.ROWS));
+                added[lane].putVarint((long) lanes[lane].sensors + Fields.BLOCK_MARK);
+                writeSensor(lane, sensor);
+                block.write(added[lane], batch, rowsByLane, lane * ids.length + done, count);
+            }
+        }
+    }
+
+    private void addSingly(Observations rows, long[] trackIds, Sensor sensor, int from, int to) {
+        Fields.findShapes(rows, from, to, shapes);
+        tracks.reserve(to - from);
+        for (int row = from; row < to; row++) {
+            if ((row - from) % ROWS_PREFETCHED == 0) {
+                prefetch(sensor, trackIds, shapes[row], row, Math.min(to, row + ROWS_PREFETCHED));
+            }
+            add(rows, row, shapes[row], sensor, trackIds[row]);
+        }
     }
 
     /** The tables have left the cache since the last step. Reading them in a short loop first overlaps the misses. */

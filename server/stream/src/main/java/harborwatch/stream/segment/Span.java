@@ -7,6 +7,16 @@ import harborwatch.model.ByteWriter;
 public record Span(long earliest, long latest) {
     public static final Span EMPTY = new Span(Long.MAX_VALUE, Long.MIN_VALUE);
 
+    public static Span of(long[] times, int count) {
+        long earliest = Long.MAX_VALUE;
+        long latest = Long.MIN_VALUE;
+        for (int i = 0; i < count; i++) {
+            earliest = Math.min(earliest, times[i]);
+            latest = Math.max(latest, times[i]);
+        }
+        return new Span(earliest, latest);
+    }
+
     public boolean isEmpty() {
         return earliest > latest;
     }
