@@ -41,7 +41,7 @@ class ObservationsTest {
     private final TrackedObservations saved = new TrackedObservations();
     private OneNode node = new OneNode(Retention.DEFAULT);
     private long now = START;
- private int scansEvery;
+    private int scansEvery;
 
     @AfterEach
     void stop() {
@@ -50,7 +50,7 @@ class ObservationsTest {
 
     @Test
     void everyFieldComesBackOnceThroughTakeoversAndRestartsInPagesOfAnySize() {
- scansEvery = 40;
+        scansEvery = 40;
         OneNode.Shard shard = node.shards.getFirst();
         traffic(400);
         shard.encoder = new SegmentEncoder();
@@ -70,8 +70,29 @@ class ObservationsTest {
     }
 
     @Test
+    void aLaterPageHasWhatWasSavedAfterAnEarlierOneWasRead() {
+        traffic(400);
+        node.shards.forEach(shard -> shard.encoder = new SegmentEncoder());
+        traffic(1);
+        ObservationQuery all = query(now - 25_000, now + HOUR, 20);
+        Cursor second = node.history.observations(all).join().through();
+        var rest = new ObservationQuery(second, all.through(), LongSet.of(), 0, "", Bbox.WORLD, 20);
+        int before = node.history.observations(rest).join().found().size();
+
+        traffic(2);
+        node.shards.forEach(shard -> shard.encoder = new SegmentEncoder());
+        traffic(2);
+
+        Observations rows = saved.rows();
+        assertThat(before).isEqualTo(20);
+        assertThat(read(rest))
+                .isEqualTo(lines(
+                        row -> second.compareTo(new Cursor(rows.time[row], rows.sensor[row], rows.seq[row])) < 0));
+    }
+
+    @Test
     void eachFilterNarrowsIt() {
- scansEvery = 40;
+        scansEvery = 40;
         traffic(700);
         Observations rows = saved.rows();
         long from = START + 100_000;
@@ -149,7 +170,7 @@ class ObservationsTest {
 
     @Test
     void aBackupHoldsWhatThereWasWhenItWasListedAndCanBeLoadedTwiceAndReplayed() {
- scansEvery = 40;
+        scansEvery = 40;
         for (int second = 0; second < 700; second++) {
             update(second < 400 ? 0 : 1, 5, Status.LIVE, 0);
             traffic(1);
@@ -249,7 +270,8 @@ class ObservationsTest {
     private void traffic(int seconds) {
         for (int second = 0; second < seconds; second++) {
             for (int i = 0; i < 5; i++) {
-                observe(random.nextInt(2), 1 + random.nextInt(90)); }
+                observe(random.nextInt(2), 1 + random.nextInt(90));
+            }
             if (scansEvery > 0 && (now - START) / 1_000 % scansEvery == 0) {
                 scan(random.nextInt(2));
             }
@@ -260,12 +282,12 @@ class ObservationsTest {
 
     /** Enough plots of one sensor for blocks. Each float is absent, in tenths, in hundredths or anything, for all of them. */
     private void scan(int shard) {
-        
+
         String sensor = "sensor " + random.nextInt(4);
         int[] styles = random.ints(7, 0, 4).toArray();
         for (int left = random.nextInt(100, 700); left > 0; left--) {
             int row = invent(1 + random.nextInt(90));
- Observations rows = saved.rows();
+            Observations rows = saved.rows();
             rows.sensor[row] = sensor;
             rows.identity[row] = Identity.NONE;
             rows.identityText[row] = null;
@@ -273,14 +295,18 @@ class ObservationsTest {
             rows.outline[row] = 0;
             List<float[]> floats = floatsOf(rows);
             for (int field = 0; field < styles.length; field++) {
-                float[] choice = {Float.NaN, random.nextInt(-99, 99) / 10f, random.nextInt(999) / 100f, floats.get(field)[row]};
-                floats.get(field)[row] = choice[styles[field]]; }
- node.shards.get(shard).observations.add(saved, row);
+                float[] choice = {
+                    Float.NaN, random.nextInt(-99, 99) / 10f, random.nextInt(999) / 100f, floats.get(field)[row]
+                };
+                floats.get(field)[row] = choice[styles[field]];
+            }
+            node.shards.get(shard).observations.add(saved, row);
         }
     }
 
     private static List<float[]> floatsOf(Observations rows) {
-        return List.of(rows.errM, rows.errMinorM, rows.errAxisDeg, rows.altM, rows.errAltM, rows.speedMps, rows.courseDeg);
+        return List.of(
+                rows.errM, rows.errMinorM, rows.errAxisDeg, rows.altM, rows.errAltM, rows.speedMps, rows.courseDeg);
     }
 
     /** Any values that are allowed, in any mix, up to 30 s late and often at the same time. */
@@ -314,9 +340,12 @@ class ObservationsTest {
             rows.setIdentity(row, random.nextBoolean() ? "uas:Δ-" + random.nextInt(5) : "mmsi:24000012" + track % 10);
         }
         saved.tracks().add(track);
- return row; }
+        return row;
+    }
 
- private void observe(int shard, long track) { node.shards.get(shard).observations.add(saved, invent(track)); }
+    private void observe(int shard, long track) {
+        node.shards.get(shard).observations.add(saved, invent(track));
+    }
 
     private void update(int shard, long id, Status status, long survivor) {
         TrackRows updates = node.shards.get(shard).updates;

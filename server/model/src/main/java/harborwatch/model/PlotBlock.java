@@ -139,7 +139,8 @@ public final class PlotBlock {
             int i = Long.numberOfTrailingZeros(left);
             wanted &= box.contains((int) lat.get(i), (int) lon.get(i)) ? -1 : ~(1L << i);
         }
-        int[] picked = BitSet.valueOf(new long[] {wanted & BitColumn.all(size)}).stream().toArray();
+        int[] picked = BitSet.valueOf(new long[] {wanted & BitColumn.all(size)}).stream()
+                .toArray();
         if (picked.length == 0) {
             return;
         }

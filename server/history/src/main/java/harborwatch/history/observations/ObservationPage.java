@@ -7,6 +7,7 @@ import harborwatch.model.ByteWriter;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackedObservations;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.HashMap;
@@ -77,11 +78,7 @@ public record ObservationPage(
      */
     ObservationPage first(int limit) {
         Observations rows = found.rows();
-        int[] order = IntStream.range(0, found.size()).toArray();
-        IntArrays.mergeSort(order, (one, other) -> {
-            int byReport = compare(rows, one, other);
-            return byReport != 0 ? byReport : Long.compare(found.track(other), found.track(one));
-        });
+        int[] order = sorted();
         var kept = new TrackedObservations();
         Cursor end = through;
         for (int i = 0; i < order.length; i++) {
@@ -97,6 +94,53 @@ public record ObservationPage(
             }
         }
         return new ObservationPage(kept, end, completeFrom, keptFrom, earliest);
+    }
+
+    /** This empty page, with those of a longer one that come next after a cursor. */
+    ObservationPage filledFrom(ObservationPage longer, Cursor after, int limit) {
+        int from = longer.countThrough(after);
+        Cursor end =
+                from + limit < longer.found.size() ? Cursor.at(longer.found.rows(), from + limit - 1) : longer.through;
+        int to = longer.countThrough(end);
+        found.rows().addAll(longer.found.rows(), from, to);
+        found.tracks().addElements(0, longer.found.tracks().elements(), from, to - from);
+        return new ObservationPage(found, end, Math.max(completeFrom, longer.completeFrom), keptFrom, earliest);
+    }
+
+    private int countThrough(Cursor cursor) {
+        int low = 0;
+        for (int high = found.size(); low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (cursor.compareTo(Cursor.at(found.rows(), middle)) >= 0) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    /** By time first, which takes no comparisons, and then within each millisecond. */
+    private int[] sorted() {
+        Observations rows = found.rows();
+        int[] order = IntStream.range(0, found.size()).toArray();
+        LongArrays.radixSortIndirect(order, rows.time, 0, order.length, true);
+        int[] scratch = order.clone();
+        for (int from = 0, to = 0; from < order.length; from = to) {
+            while (to < order.length && rows.time[order[to]] == rows.time[order[from]]) {
+                to++;
+            }
+            IntArrays.mergeSort(
+                    order,
+                    from,
+                    to,
+                    (one, other) -> {
+                        int byReport = compare(rows, one, other);
+                        return byReport != 0 ? byReport : Long.compare(found.track(other), found.track(one));
+                    },
+                    scratch);
+        }
+        return order;
     }
 
     public ByteBuffer encode() {

@@ -1,10 +1,10 @@
 package harborwatch.history.observations;
 
-import harborwatch.model.PlotBlock;
 import harborwatch.model.Bbox;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Identity;
+import harborwatch.model.PlotBlock;
 import harborwatch.stream.segment.LaneReader;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -25,6 +25,11 @@ public record ObservationQuery(
 
     public ObservationQuery with(LongSet otherTracks, int otherLimit) {
         return new ObservationQuery(after, through, otherTracks, identity, sensor, box, otherLimit);
+    }
+
+    /** The same for all pages of a read. */
+    ObservationQuery fromTheStart() {
+        return new ObservationQuery(Cursor.before(0), through, tracks, identity, sensor, box, limit);
     }
 
     /** Apart from {@link #through}, which a scan lowers as it goes. */

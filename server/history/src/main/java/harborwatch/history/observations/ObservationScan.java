@@ -1,11 +1,12 @@
 package harborwatch.history.observations;
 
+import harborwatch.model.Identity;
 import harborwatch.model.Observations;
 import harborwatch.model.PlotBlock;
-import harborwatch.model.Identity;
 import harborwatch.model.TrackedObservations;
 import harborwatch.stream.segment.LaneReader;
 import harborwatch.stream.segment.Lanes;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
@@ -19,11 +20,21 @@ public final class ObservationScan {
     /** Late reports make segments overlap in time. A page covers this much anyway, or paging would hardly advance. */
     private static final long LEAST_SPAN_MS = 10_000;
 
+    /** So many pages are made at once for a reader that goes on. Late reports make each scan read half a minute more. */
+    private static final int PAGES_AHEAD = 12;
+
     private final ObservationStore.View view;
     private final ObservationQuery query;
     private final TrackedObservations plots = new TrackedObservations();
- private ObservationPage page;
+    private ObservationPage page;
     private long bytesRead;
+
+    /** Later pages of a query, as far as some finished segments have them. Those never change. */
+    record ReadAhead(Cursor after, LongSet segments, ObservationPage pages) {
+        boolean reaches(Cursor start) {
+            return after.compareTo(start) <= 0 && start.compareTo(pages.through()) < 0;
+        }
+    }
 
     private ObservationScan(ObservationStore.View view, ObservationQuery query, long logTime) {
         this.view = view;
@@ -36,12 +47,31 @@ public final class ObservationScan {
     }
 
     public static ObservationPage answer(ObservationStore store, ObservationQuery query, long logTime) {
-        return new ObservationScan(store.view(), query, logTime).run();
+        ObservationStore.View view = store.view();
+        var scan = new ObservationScan(view, query, logTime);
+        if (query.isIndexed()
+                || query.after().equals(Cursor.before(query.after().time()))) {
+            return scan.run(view.segments());
+        }
+        ReadAhead ahead = store.readAhead.getIfPresent(query.fromTheStart());
+        if (ahead == null || !ahead.reaches(query.after())) {
+            ObservationQuery further = query.with(query.tracks(), PAGES_AHEAD * query.limit());
+            ahead = new ReadAhead(
+                    query.after(),
+                    LongOpenHashSet.toSet(view.stored().stream().mapToLong(Segment::number)),
+                    new ObservationScan(view, further, logTime).run(view.stored()));
+            store.readAhead.put(query.fromTheStart(), ahead);
+        }
+        LongSet known = ahead.segments;
+        scan.page = scan.page.filledFrom(ahead.pages, query.after(), query.limit());
+        return scan.run(view.segments().stream()
+                .filter(segment -> !known.contains(segment.number()))
+                .toList());
     }
 
-    private ObservationPage run() {
+    private ObservationPage run(List<Segment> segments) {
         long from = query.after().time();
-        List<Segment> touched = view.segments().stream()
+        List<Segment> touched = segments.stream()
                 .filter(segment -> segment.span().touches(from, query.through().time()))
                 .sorted(Comparator.comparingLong(segment -> segment.span().earliest()))
                 .toList();

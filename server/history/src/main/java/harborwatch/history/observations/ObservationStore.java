@@ -1,5 +1,7 @@
 package harborwatch.history.observations;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Verdict;
@@ -13,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,13 +31,18 @@ public final class ObservationStore {
     /** A finished segment is stored a little at each commit, so that the replica's thread is never held long. */
     private static final int BYTES_PER_COMMIT = 256 << 10;
 
- /** Any write takes as long as so many bytes do. */
- private static final int LEAST_BYTES_A_WRITE = 16 << 10;
+    /** Any write takes as long as so many bytes do. */
+    private static final int LEAST_BYTES_A_WRITE = 16 << 10;
 
     /** The lanes' ends leave the processor's cache between two commits. */
     private static final int PARTS_AT_ONCE = 16;
 
     private static final Segment NONE = new Segment(0, 0, 0, Span.EMPTY, 0);
+
+    final Cache<ObservationQuery, ObservationScan.ReadAhead> readAhead = CacheBuilder.newBuilder()
+            .maximumSize(2)
+            .expireAfterAccess(20, TimeUnit.SECONDS)
+            .build();
 
     private final KeyValueStore store;
     // Oldest first. The list is replaced and the lanes only grow, so a reader needs no copy of either.
@@ -183,6 +191,7 @@ public final class ObservationStore {
      * @param forRoomBefore a time as in {@link #addSizesTo}
      */
     public void expire(long byAgeBefore, long forRoomBefore) {
+        readAhead.cleanUp();
         List<Segment> all = stored();
         int dropped = 0;
         for (int i = 0; i < all.size(); i++) {
@@ -275,7 +284,7 @@ public final class ObservationStore {
             byte[] bytes = new byte[lane.remaining()];
             lane.get(lane.position(), bytes);
             store.put(key(segment.number(), nextLane), bytes);
- written += Math.max(bytes.length, LEAST_BYTES_A_WRITE);
+            written += Math.max(bytes.length, LEAST_BYTES_A_WRITE);
         }
         synchronized (this) {
             unwritten = nextLane == Lanes.COUNT ? null : segment;

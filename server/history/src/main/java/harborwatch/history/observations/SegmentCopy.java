@@ -1,8 +1,8 @@
 package harborwatch.history.observations;
 
-import harborwatch.model.Observations;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.Observations;
 import harborwatch.model.TrackedObservations;
 import harborwatch.stream.segment.LaneReader;
 import harborwatch.stream.segment.Lanes;
@@ -64,8 +64,8 @@ public record SegmentCopy(long startedAt, Span span, ByteBuffer[] lanes) {
         for (int lane = 0; lane < Lanes.COUNT; lane++) {
             if (lane < Lanes.DATA_LANES) {
                 Observations rows = LaneReader.readAll(lanes[lane]).rows();
- found = found.union(Span.of(rows.time, rows.size()));
-} else {
+                found = found.union(Span.of(rows.time, rows.size()));
+            } else {
                 var _ = Lanes.lookUp(0, lanes[lane]);
             }
         }

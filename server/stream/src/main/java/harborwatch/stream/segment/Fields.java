@@ -27,7 +27,6 @@ final class Fields {
     /** Added to the next free number of a sensor. */
     static final int BLOCK_MARK = 1;
 
-
     // The bits. Those that change most come first, so that the mask mostly takes one byte.
     static final int ERR = 0;
     static final int ERR_AXIS = 1;

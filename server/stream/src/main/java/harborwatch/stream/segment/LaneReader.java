@@ -1,10 +1,10 @@
 package harborwatch.stream.segment;
 
 import harborwatch.model.Bbox;
-import harborwatch.model.PlotBlock;
 import harborwatch.model.ByteReader;
 import harborwatch.model.Identity;
 import harborwatch.model.Observations;
+import harborwatch.model.PlotBlock;
 import harborwatch.model.TrackedObservations;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -78,7 +78,8 @@ public final class LaneReader {
         readFields(changed & Fields.OF_SENSOR, ofSensors, sensor);
         readFields(changed & Fields.OF_TRACK, ofTracks, track);
         if (((changed >> Fields.IDENTITY) & 1) != 0 && Identity.needsText(value(Fields.IDENTITY))) {
-            identityTexts.set(trackNumber, in.getString()); }
+            identityTexts.set(trackNumber, in.getString());
+        }
     }
 
     public String sensor() {
@@ -136,7 +137,8 @@ public final class LaneReader {
         }
     }
 
-    private void readSensor(int number) { sensorNumber = number;
+    private void readSensor(int number) {
+        sensorNumber = number;
         if (sensorNumber == sensorNames.size()) {
             sensorNames.add(in.getString());
             ofSensors = LongArrays.grow(ofSensors, sensorNames.size() * Fields.SENSOR_WORDS);

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  */
 public final class Lanes {
     public static final int DATA_LANES = 64;
-    
+
     /** With more, a block would be mostly headers. With fewer, a search for one ship would read more. */
     static final int BLOCK_LANES = 8;
 
@@ -49,9 +49,11 @@ public final class Lanes {
         return (int) HashCommon.murmurHash3(key) & (DATA_LANES - 1);
     }
 
-    static int blockLane(long key) { return dataLane(key) & (BLOCK_LANES - 1); }
+    static int blockLane(long key) {
+        return dataLane(key) & (BLOCK_LANES - 1);
+    }
 
- static void addToIndex(ByteWriter indexLane, long key, int dataLane) {
+    static void addToIndex(ByteWriter indexLane, long key, int dataLane) {
         indexLane.putByte(fingerprint(key) >> 8).putByte(fingerprint(key)).putByte(dataLane);
     }
 

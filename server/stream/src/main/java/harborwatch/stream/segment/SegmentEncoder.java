@@ -1,12 +1,12 @@
 package harborwatch.stream.segment;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import harborwatch.model.PlotBlock;
-import harborwatch.model.Slots;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Identity;
 import harborwatch.model.Observations;
+import harborwatch.model.PlotBlock;
+import harborwatch.model.Slots;
 import harborwatch.model.TrackedObservations;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -30,7 +30,7 @@ public final class SegmentEncoder {
     private static final int MAX_OBSERVATION_BYTES = 20 * ByteWriter.MAX_VARINT_BYTES;
 
     /** The nearest cache holds the tables for so many. */
- private static final int ROWS_PREFETCHED = 64;
+    private static final int ROWS_PREFETCHED = 64;
 
     /** Fewer plots of a sensor would make blocks that are mostly headers. */
     private static final int FEWEST_FOR_BLOCKS = 96;
@@ -98,7 +98,7 @@ public final class SegmentEncoder {
         Arrays.fill(ofSensors, 0, sensorWords, 0);
         sensorWords = 0;
         tracks.clear();
- tracksInBlocks.clear();
+        tracksInBlocks.clear();
         bytes = 0;
     }
 
