@@ -1,11 +1,15 @@
 #!/usr/bin/env python3
 """Loads a new cluster of three with the checker, and then times reading its observations back, and playback.
 
+Last, it kills a node, and counts the trails that its standbys give otherwise than it did.
+
 Further options go to `harbor-watch check`, as in: reads.py --rate 400000 --seed 7
 """
 
 import argparse
 import json
+import os
+import signal
 import time
 from pathlib import Path
 
@@ -32,6 +36,11 @@ def play_back(cluster: Cluster, query: str) -> int:
         return reply.read().count(b'"points"')
 
 
+def trails(cluster: Cluster, query: str) -> dict[str, object]:
+    with cluster.get(1, f"/v1/history?{query}&step_ms=1000") as reply:
+        return {track["track"]: track["points"] for track in json.load(reply)["tracks"]}
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("--launcher", default=LAUNCHER, help="another build's harbor-watch")
@@ -55,6 +64,12 @@ def main() -> None:
                 began, cpu = time.monotonic(), cluster.cpu_seconds()
                 count = read(cluster, query)
                 print(f"{name}: {count:,} in {time.monotonic() - began:.2f} s, for {cluster.cpu_seconds() - cpu:.1f} s of CPU", flush=True)
+        whole = f"from={start}&to={start + 1000 * options.seconds}&bbox={HARBOR_MOUTH}"
+        before = trails(cluster, whole)
+        os.kill(cluster.pid(3), signal.SIGKILL)
+        time.sleep(3)
+        after = trails(cluster, whole)
+        print(f"{sum(after.get(track) != points for track, points in before.items())} of {len(before)} trails differ on the standbys")
 
 
 if __name__ == "__main__":
