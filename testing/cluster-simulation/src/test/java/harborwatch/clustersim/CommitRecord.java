@@ -154,6 +154,19 @@ final class CommitRecord {
                         .noneMatch(commit -> commit.logTime() <= timeMs && commit.logTime() > timeMs - STALLED_MS));
     }
 
+    Set<ObservationId> appliedBy(Set<Integer> shards) {
+        var ids = new HashSet<ObservationId>();
+        shards.stream()
+                .flatMap(shard -> commits.get(shard).stream())
+                .map(Commit::lineage)
+                .forEach(lineage -> {
+                    for (int entry = 0; entry < lineage.size(); entry++) {
+                        ids.add(new ObservationId(lineage.sensor(entry), lineage.seq(entry)));
+                    }
+                });
+        return ids;
+    }
+
     int handoffs() {
         return handoffs;
     }

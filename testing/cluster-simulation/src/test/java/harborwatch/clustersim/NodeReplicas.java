@@ -169,6 +169,9 @@ final class NodeReplicas implements LocalReplicas.Host<SimulatedReplica>, Worker
 
     @Override
     public void handOver(WorkerSpread.Handover handover) {
+        if (!process.cluster.spreadsWorkers) {
+            return;
+        }
         process.send(
                 handover.from(),
                 leader -> leader.replicas

@@ -31,6 +31,7 @@ final class SimulatedCluster {
     private static final long RECOVERY_MS = 20_000;
     private static final long TAKEOVER_MS = 3_000;
     private static final long QUIET_MS = 7_000;
+    private static final Set<Integer> NARROW = Set.of(0, 2);
     private static final List<String> SCENARIOS = List.of("edges", "edges", "antimeridian", "arctic", "cube-corner");
 
     final Scheduler scheduler = new Scheduler();
@@ -45,6 +46,9 @@ final class SimulatedCluster {
     final PictureScorer scorer;
     final CommitRecord record;
     final SensorClients sensors;
+
+    /** Whether the controller's handovers are carried out. */
+    boolean spreadsWorkers = true;
 
     /** Hears each transfer as it reaches its receiver's node. */
     Consumer<Message.Delivery> onDelivery = _ -> {};
@@ -98,7 +102,7 @@ final class SimulatedCluster {
         hosts.forEach(Host::start);
         var faults = new Faults(this);
         var wholeStream = new StreamClient(this, Set.of());
-        var narrowStream = new StreamClient(this, Set.of(0, 2));
+        var narrowStream = new StreamClient(this, NARROW);
         var officer = new Officer(this, wholeStream);
         var _ = new TrackReader(this, random.nextLong());
         scheduler.runFor(FAULTS_MS);
@@ -117,7 +121,12 @@ final class SimulatedCluster {
         sensors.checkAccounts();
         officer.checkScreen(beforeTheQuiet);
         require(wholeStream.applied.equals(record.applied), Promise.EXACTLY_ONCE, "the stream lacks observations");
-        require(!narrowStream.applied.isEmpty(), Promise.RECOVERS, "a narrowed stream stayed empty");
+        require(
+                narrowStream.applied.equals(record.appliedBy(NARROW)) && narrowStream.sequenceIn(0) > 0,
+                Promise.RECOVERS,
+                "a narrowed stream has %d of %d observations",
+                narrowStream.applied.size(),
+                record.appliedBy(NARROW).size());
         for (Score.Spell spell : scorer.score().spells()) {
             long healthySeconds = LongStream.range(0, spell.seconds())
                     .filter(second -> !record.wasStalledAt(Scheduler.START_MS + spell.startMs() + 1000 * second))
@@ -171,6 +180,8 @@ final class SimulatedCluster {
     /** With no other fault, the other nodes must serve as usual. */
     private void blockOneKindOfLink() {
         Host blocked = anyHost();
+        // A handover is such a fault: the gateway cannot then say whether a row that is now refused was saved before.
+        spreadsWorkers = false;
         wires.block(blocked.node, random.nextBoolean() ? Wires.Kind.PEER : Wires.Kind.LOG);
         scheduler.runFor(TAKEOVER_MS);
         sensors.expectAnswersFrom(host -> host.node != blocked.node);
@@ -178,6 +189,7 @@ final class SimulatedCluster {
         sensors.expectAnswersFrom(_ -> false);
         scheduler.runFor(TAKEOVER_MS);
         wires.heal();
+        spreadsWorkers = true;
         scheduler.runFor(RECOVERY_MS / 2 - TAKEOVER_MS);
     }
 
