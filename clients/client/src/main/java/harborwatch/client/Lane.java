@@ -27,7 +27,7 @@ final class Lane {
     private static final long OVERLOAD_MEMORY_MS = 500;
     private static final long LONGEST_WAIT_IN_OVERLOAD_MS = 250;
 
-    // What is under way may all be put in doubt by one pause. So that is no more than was lately saved, and a little.
+    // What is under way may all be put in doubt by one pause. So that is little more than was lately saved.
     private static final int FIRST_WINDOW_ROWS = 40_000;
     private static final double SAVED_MEMORY_MS = 1_500;
     private static final long LONGEST_FADING_MS = 500;
@@ -75,7 +75,9 @@ final class Lane {
                 ? requests < MAX_REQUESTS
                 : requests < MAX_FULL_REQUESTS && waitingRows >= ObservationFormat.MAX_PER_REQUEST;
         var parts = new ArrayList<Part>();
-        double window = recentlySaved + (isOverloaded(now) ? ObservationFormat.MAX_PER_REQUEST : FIRST_WINDOW_ROWS);
+        double window = isOverloaded(now)
+                ? recentlySaved + ObservationFormat.MAX_PER_REQUEST
+                : 2 * recentlySaved + FIRST_WINDOW_ROWS;
         int room = (due && rowsUnderWay < window) || isUrgent ? ObservationFormat.MAX_PER_REQUEST : 0;
         while (!source.isEmpty() && source.element().rows().size() <= room) {
             room -= source.element().rows().size();

@@ -78,10 +78,10 @@ class LaneTest {
 
         lane.onRequestEnded(10_000, true, 100);
         lane.onSaved(10_000, 100);
-        assertThat(shipAll(100)).isEqualTo(2);
+        assertThat(shipAll(100)).isEqualTo(3);
 
         lane.onOverload(200);
-        IntStream.range(0, 5).forEach(i -> lane.onRequestEnded(10_000, true, 200));
+        IntStream.range(0, 6).forEach(i -> lane.onRequestEnded(10_000, true, 200));
         assertThat(shipAll(200)).isEqualTo(2);
     }
 

@@ -175,14 +175,14 @@ class IngestTest {
                 "\"emergency\" : \"squawk_7700\"")) {
             String body = line("r", 1) + "\n" + line("r", 2).replace("}", "," + sign + "}") + line("r", 3);
             JsonNode reply = Replies.JSON.readTree(post(body).body());
-            assertThat(reply.path("refused").findValuesAsString("line")).containsExactly("1", "4");
-            assertThat(reply.path("refused").findValuesAsString("reason")).containsOnly("overload");
-            assertThat(server.submitted.remove().seq[0]).isEqualTo(2);
+            assertThat(reply.path("saved").asInt())
+                    .as("the other lines may be repeats")
+                    .isEqualTo(3);
+            assertThat(server.submitted.remove().size()).isEqualTo(3);
         }
         Observations batch = batchOf(3);
         batch.identity[1] = Identity.mmsi(974_000_001);
-        assertThat(postBinary(encode(batch)).body()).startsWith("{\"saved\":1,");
-        assertThat(server.submitted.remove().seq[0]).isEqualTo(1);
+        assertThat(postBinary(encode(batch)).body()).startsWith("{\"saved\":3,");
     }
 
     @Test

@@ -28,6 +28,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** {@code POST /v1/observations}: read and check the lines, hand them to their workers, account for each. */
 public final class IngestEndpoints implements Endpoints {
@@ -38,9 +39,6 @@ public final class IngestEndpoints implements Endpoints {
 
     /** An event loop that is further behind than this has no time to read bodies itself. */
     private static final long PROMPT_LOOP_LAG_MS = 5;
-
-    /** An event loop that is this far behind takes only distress, which leaves it the time to catch up. */
-    private static final long LONGEST_LOOP_LAG_MS = 250;
 
     private static final int MANY_REFUSALS = 200;
     private static final Executor READERS = threads("ingest-");
@@ -82,7 +80,7 @@ public final class IngestEndpoints implements Endpoints {
         int sender = Senders.idOf(request);
         MemoryBudget.Claim memory = budget.claim(sender);
         Context eventLoop = request.vertx().getOrCreateContext();
-        LOOP_LAG.get().onRequest(eventLoop);
+        LOOP_LAG.get().onRequest(task -> eventLoop.runOnContext(_ -> task.run()));
         Upload.receive(request, memory)
                 .compose(body -> Future.fromCompletionStage(admit(request, sender, body, memory), eventLoop))
                 .compose(submitted -> {
@@ -106,14 +104,27 @@ public final class IngestEndpoints implements Endpoints {
                 throw new CancellationException("the sender has gone");
             }
             Submission submission = lines.get();
-            memory.add((long) submission.batch().size() * BYTES_PER_ROW);
+            memory.force((long) submission.batch().size() * BYTES_PER_ROW);
             screenSensors(submission, caller);
             return new Submitted(
                     submission, workers.submit(sender, submission.batch(), monotonicMs() - arrivedAtMs), arrivedAtMs);
         });
         Runnable read = () -> reading.complete(body::read);
-        Runnable refuse = () -> reading.complete(() -> onlyDistress(sender, body));
-        if (lagMs > LONGEST_LOOP_LAG_MS || memory.isOverBudget()) {
+        Runnable refuse = () -> {
+            try {
+                Submission distress = onlyDistress(sender, body.readDistress());
+                Runnable takeAlone = () -> reading.complete(() -> distress);
+                if (distress.refusals().isEmpty() || memory.isFarOverBudget()) {
+                    takeAlone.run();
+                } else {
+                    // Only a worker can tell which of its other lines are repeats, so it gets a turn of its own first.
+                    unread.add(~sender, read, takeAlone);
+                }
+            } catch (RuntimeException e) {
+                reading.completeExceptionally(e);
+            }
+        };
+        if (LOOP_LAG.get().refuses(sender, body.length()) || memory.isOverBudget()) {
             refuse.run();
         } else if (lagMs > PROMPT_LOOP_LAG_MS || !unread.readOnTheSpot(body.length(), read)) {
             unread.add(sender, read, refuse);
@@ -121,8 +132,7 @@ public final class IngestEndpoints implements Endpoints {
         return submitted;
     }
 
-    private Submission onlyDistress(int sender, Body body) {
-        Submission submission = body.readDistress();
+    private Submission onlyDistress(int sender, @Nullable Submission submission) {
         if (submission != null) {
             DistressLane lane = distressBySender.getUnchecked(sender);
             long nowMs = monotonicMs();

@@ -60,9 +60,10 @@ final class JsonBody implements Body, ObservationLines.Listener {
             String around = new String(bytes, from, Math.min(bytes.length, at + LONGEST_SIGN) - from, ISO_8859_1);
             signs.set(at, SIGN_OF_DISTRESS.matcher(around).find());
         }
-        if (signs.isEmpty()) {
-            return null;
-        }
+        return signs.isEmpty() ? null : new JsonBody(bytes).readLinesAt(signs);
+    }
+
+    private Submission readLinesAt(BitSet signs) {
         int sign = signs.nextSetBit(0);
         for (int from = 0, line = 1, to; from < bytes.length; from = to, line++) {
             to = Math.min(find(from, '\n', '\n') + 1, bytes.length);

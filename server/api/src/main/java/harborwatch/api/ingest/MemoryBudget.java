@@ -10,6 +10,10 @@ import java.util.concurrent.atomic.AtomicLong;
  * is taken, for which bodies must still be received. Thread-safe.
  */
 final class MemoryBudget {
+    /** For bodies on their way in, of which a flood brings a thousand at once. */
+    private static final long LEAST_ROOM_BYTES =
+            Math.min(512 << 20, Runtime.getRuntime().maxMemory() / 6);
+
     /** What one request holds. For one thread at a time. */
     final class Claim {
         private final int sender;
@@ -26,13 +30,22 @@ final class MemoryBudget {
                     || used.get() > 1.5 * mostBytes;
         }
 
+        boolean isFarOverBudget() {
+            return used.get() > 2 * mostBytes;
+        }
+
         /** Refuses the request if even the room for finding distress is spent. */
         void add(long more) {
-            bytes += more;
-            var _ = usedBySender.addAndGet(sender, more);
-            if (used.addAndGet(more) > 2 * mostBytes) {
+            force(more);
+            if (used.get() > Math.max(3 * mostBytes, LEAST_ROOM_BYTES)) {
                 throw new ApiException(429, "this node holds all the unanswered observations that it can");
             }
+        }
+
+        void force(long more) {
+            bytes += more;
+            var _ = usedBySender.addAndGet(sender, more);
+            used.addAndGet(more);
         }
 
         void release() {

@@ -34,9 +34,10 @@ final class Intake {
 
     private static final long PLAN_EVERY_MS = 250;
     private static final long FAMILIAR_FOR_MS = 900;
-    // Strain begins with this much live work in a queue that is not draining. Doing the work cures a cold worker.
+    // Strain begins with this much live work in a queue that is not draining. A cold worker is cured by doing the work,
+    // so its pace foretells nothing, and only its real wait counts.
     private static final long BURST_MS = 1_200;
-    private static final long COLD_BURST_MS = 2_000;
+    private static final long COLD_WAIT_MS = 1_800;
     private static final long STANDING_MS = 500;
     private static final long COLD_FOR_MS = 10_000;
     private static final long STANDING_AFTER_MS = 3_000;
@@ -219,7 +220,7 @@ final class Intake {
         senders.values().removeIf(queue -> queue.batches.isEmpty() && nowMs - queue.addedAtMs > FORGET_SENDER_AFTER_MS);
         long waitMs =
                 waiting().mapToLong(batch -> nowMs - batch.arrivedAtMs).max().orElse(0);
-        long harmlessMs = nowMs < warmAtMs ? COLD_BURST_MS : backloggedMs > STANDING_AFTER_MS ? STANDING_MS : BURST_MS;
+        long harmlessMs = backloggedMs > STANDING_AFTER_MS ? STANDING_MS : BURST_MS;
         // Until the queue has stood for a while, the births so far may be all that there are.
         double queuedMs = liveRows
                 * (workedMs + 1)
@@ -230,7 +231,8 @@ final class Intake {
         slowMs = backloggedMs == 0 || waitMs + aheadMs < SLOW_MS
                 ? 0
                 : slowMs + Math.min(nowMs - plannedAtMs, LONGEST_GAP_MS);
-        if (!isStrained && (isGrowing || slowMs > STANDING_AFTER_MS)) {
+        boolean isExcused = nowMs < warmAtMs && waitMs <= (backloggedMs > STANDING_AFTER_MS ? BURST_MS : COLD_WAIT_MS);
+        if (!isStrained && ((isGrowing && !isExcused) || slowMs > STANDING_AFTER_MS)) {
             isStrained = true;
             strainedAtMs = nowMs;
             firstLongestMs = Math.min(waitMs + aheadMs + LONGEST_GAP_MS, LONGEST_MS);

@@ -38,7 +38,7 @@ final class Triage {
     /** The delay over the whole path that an overloaded worker keeps. Less would not even out the radars' bursts. */
     private static final double TARGET_MS = 400;
     /** A delay that is off the target is made good in this long. */
-    private static final double CORRECTING_MS = 1_500;
+    private static final double CORRECTING_MS = 2_000;
 
     private static final double USUAL_TURN_MS = 3_000;
     private static final double SLOWEST_TURN_MS = 11_500;
@@ -134,7 +134,7 @@ final class Triage {
         // Skipping scans spares no birth in young water, but does spare the false ones that come with so many reports.
         double allowed = left
                 * (!births.isEmpty() || load.delayMs() < TARGET_MS ? 1 : load.capacity() / load.steadyCapacity())
-                * Math.clamp(1 + (TARGET_MS - (double) load.delayMs()) / CORRECTING_MS, 0.7, 1.2);
+                * Math.clamp(1 + (TARGET_MS - (double) load.delayMs()) / CORRECTING_MS, 0.45, 1.2);
         Int2IntMap halvings = thin(open, allowed, before.halvings());
         if (load.delayMs() > 2 * TARGET_MS) {
             // Senders that wait for their answers seem to offer less than they have.
@@ -174,6 +174,8 @@ final class Triage {
         double usualOpen = usual.remove(Flow.ANYWHERE);
         double leastOpen = least.remove(Flow.ANYWHERE);
         double birthsOpen = 0;
+        // A worker with little to do seems slow, since each step has a fixed cost. A short queue says more.
+        boolean hasTime = load.delayMs() < TARGET_MS / 2;
         IntSet closed = new IntOpenHashSet();
         IntPredicate isYoung = area ->
                 load.familiar().standing(area) < KNOWN_VERSION || (before.contains(area) && births.containsKey(area));
@@ -190,12 +192,15 @@ final class Triage {
             double room = capacity * (before.contains(area) ? OPEN_UNDER : CLOSE_OVER);
             boolean fits;
             if (isYoung.test(area)) {
-                fits = usualOpen + usual.get(area) <= room
-                        && (births.get(area) == 0 || birthsOpen <= (room - usualOpen) / 2)
-                        && !(before.contains(area) && load.isBacklogged());
+                fits = hasTime
+                        ? births.get(area) == 0 || birthsOpen <= load.bestCapacity()
+                        : usualOpen + usual.get(area) <= room
+                                && (births.get(area) == 0 || birthsOpen <= (room - usualOpen) / 2)
+                                && !(before.contains(area) && load.isBacklogged());
             } else {
                 // A bad spell passes sooner than a closed area stops costing.
-                fits = leastOpen + least.get(area) <= room * load.bestCapacity() / load.steadyCapacity()
+                fits = hasTime
+                        || leastOpen + least.get(area) <= room * load.bestCapacity() / load.steadyCapacity()
                         || load.strainedForMs() < LASTING_MS;
             }
             if (fits || area == inOrder.getFirst()) {

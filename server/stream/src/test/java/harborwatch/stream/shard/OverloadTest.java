@@ -21,7 +21,7 @@ class OverloadTest {
         List<Feed> coast = rig.coast(5, 0, 1);
         coast.forEach(radar -> radar.at(rate / 5.0).heedsThinning = heeds);
         rig.run(5_000);
-        assertThat(rig.longestWaitMs()).isLessThan(2_000);
+        assertThat(rig.longestWaitMs()).isLessThan(2_500);
         rig.resetCounts();
         rig.run(10_000);
 

@@ -104,7 +104,7 @@ class TriageTest {
         Feed transponders = rig.feed(500, 0, 10).sentBy(radars.getFirst());
         transponders.mmsi = 240_000_000;
         transponders.ageMs = delayMs;
-        rig.run(8_000);
+        rig.run(11_000);
         radars.forEach(radar -> radar.at(rate / 5.0));
         rig.run(10_000);
 
@@ -115,6 +115,8 @@ class TriageTest {
     @Test
     void distressIsTakenInClosedWaterAndBesideFalseDistressWhichIsBounded() {
         var rig = new LoadRig(1);
+        rig.feed(10, 0, 1);
+        rig.run(11_000);
         Feed flood = rig.feed(40_000, 0, 80).at(50_000);
         Feed liar = rig.feed(100, 90, 1).at(20_000).sentBy(flood);
         liar.mmsi = 970_000_000;

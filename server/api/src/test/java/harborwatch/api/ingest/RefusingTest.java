@@ -1,0 +1,64 @@
+package harborwatch.api.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.Queue;
+import org.junit.jupiter.api.Test;
+
+/** What a gateway does when it has no time to read. */
+class RefusingTest {
+    private static final String LINE = "{\"sensor\":\"ais\",\"seq\":%d,\"time\":1799100903120,\"lat\":39,\"lon\":23%s}";
+
+    private final Queue<Runnable> loop = new ArrayDeque<>();
+    private long nowMs = 1_000_000;
+    private final LoopLag lag = new LoopLag(() -> nowMs);
+
+    @Test
+    void distressIsReadAloneAndEveryOtherLineIsAccountedFor() {
+        String body = String.join(
+                "\n",
+                LINE.formatted(1, ",\"identity\":\"mmsi:240000001\",\"emergency\":\"none\""),
+                " ",
+                LINE.formatted(2, ",\"identity\":\"mmsi:972000001\""),
+                LINE.formatted(3, ""));
+
+        Submission submission = Objects.requireNonNull(new JsonBody(body.getBytes(UTF_8)).readDistress());
+
+        assertThat(submission.batch().seq[0]).isEqualTo(2);
+        assertThat(new String(submission.toReply(), UTF_8)).isEqualTo("""
+                {"saved":1,"refused":[{"line":1,"reason":"overload","detail":"no time for it"},\
+                {"line":4,"reason":"overload","detail":"no time for it"}]}""");
+    }
+
+    @Test
+    void aLoopThatStaysBehindRefusesTheFloodButNotAModestSender() {
+        turn(600);
+        assertThat(lag.refuses(1, 100_000)).as("after one pause").isFalse();
+
+        turn(600);
+        assertThat(lag.refuses(1, 100_000)).isTrue();
+        assertThat(lag.refuses(2, 5_000)).isFalse();
+
+        turn(10);
+        assertThat(lag.refuses(1, 100_000)).isFalse();
+    }
+
+    @Test
+    void aLoopThatFellIdleWhileBehindTakesTheNextRequest() {
+        turn(600);
+        turn(600);
+        nowMs += 2_000;
+        lag.onRequest(loop::add);
+
+        assertThat(lag.refuses(1, 100_000)).isFalse();
+    }
+
+    private void turn(long ms) {
+        lag.onRequest(loop::add);
+        nowMs += ms;
+        loop.remove().run();
+    }
+}
