@@ -228,6 +228,26 @@ class UpdateStreamTest {
     }
 
     @Test
+    void readersThatKeptUpAllGetALateRoundAtOnceAndOneThatStopsIsNoLagOfTheNode() {
+        List<Client> crowd = Stream.generate(Client::new).limit(12).toList();
+        crowd.forEach(each -> each.open(cluster.node(1)));
+        FakeSubscriber stopped = client.open(cluster.node(1));
+        cluster.run(1_000);
+        stopped.pause();
+        cluster.node(1).isFrozen = true;
+        cluster.run(700);
+        int before = crowd.getFirst().applied.cardinality();
+        cluster.node(1).isFrozen = false;
+        cluster.node(1).tick();
+        cluster.run(0);
+
+        assertThat(crowd.getFirst().applied.cardinality()).isGreaterThan(before);
+        assertThat(crowd).allMatch(each -> each.applied.equals(crowd.getFirst().applied));
+        cluster.run(3_000);
+        assertThat(cluster.node(1).picture.publishingLagMs()).isZero();
+    }
+
+    @Test
     void anotherClustersCursorIsRefused() {
         cluster.run(3_000);
         for (var position : List.of(new LogPosition(90_000, 80_000), new LogPosition(100, 3))) {
