@@ -108,11 +108,16 @@ final class Intake {
     private double workedMs;
     private double bestCapacity;
 
-    Intake(long nowMs, Supplier<TrackRows> committedTracks) {
+    /** The successor of a worker that {@code wasStrained} starts so, and does not wait for a long queue to tell it. */
+    Intake(long nowMs, Supplier<TrackRows> committedTracks, boolean wasStrained) {
         this.committedTracks = committedTracks;
         demand = new Demand(nowMs);
         plannedAtMs = nowMs;
         steppedAtMs = nowMs;
+        if (wasStrained) {
+            beginStrain(0, nowMs);
+            warmAtMs = nowMs;
+        }
     }
 
     void add(Submit submit, long logTime, long nowMs) {
@@ -233,10 +238,7 @@ final class Intake {
                 : slowMs + Math.min(nowMs - plannedAtMs, LONGEST_GAP_MS);
         boolean isExcused = nowMs < warmAtMs && waitMs <= (backloggedMs > STANDING_AFTER_MS ? BURST_MS : COLD_WAIT_MS);
         if (!isStrained && ((isGrowing && !isExcused) || slowMs > STANDING_AFTER_MS)) {
-            isStrained = true;
-            strainedAtMs = nowMs;
-            firstLongestMs = Math.min(waitMs + aheadMs + LONGEST_GAP_MS, LONGEST_MS);
-            refusedAtMs = nowMs;
+            beginStrain(waitMs + aheadMs, nowMs);
         }
         double perSecond = 1_000 / (workedMs + 1);
         double steadyCapacity = perSecond * (servedRows + BIRTH_ROWS * births + 1);
@@ -264,6 +266,13 @@ final class Intake {
         }
         demand.fade(nowMs);
         plannedAtMs = nowMs;
+    }
+
+    private void beginStrain(long delayMs, long nowMs) {
+        isStrained = true;
+        strainedAtMs = nowMs;
+        firstLongestMs = Math.min(delayMs + LONGEST_GAP_MS, LONGEST_MS);
+        refusedAtMs = nowMs;
     }
 
     /** Takes from a queue until the step has so much work. */

@@ -1,6 +1,7 @@
 package harborwatch.stream.shard;
 
 import harborwatch.model.CellSet;
+import harborwatch.model.StrainedAreas;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.Summary;
@@ -73,7 +74,10 @@ final class Worker {
         this.context = context;
 
         tickMs = config.tickMs();
-        queue = new Intake(context.monotonicMs(), state::tracks);
+        queue = new Intake(
+                context.monotonicMs(),
+                state::tracks,
+                !context.directory().strainedAreas(config.shard()).equals(StrainedAreas.NONE));
         outgoing = new TransferSender(config.shard(), state.outbox, context);
         meter = new LoadMeter(context.monotonicMs());
         stepper = new Stepper(

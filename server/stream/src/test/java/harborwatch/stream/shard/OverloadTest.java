@@ -4,6 +4,7 @@ import static harborwatch.stream.shard.LoadRig.CAPACITY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.Observations;
+import harborwatch.model.TrackRows;
 import harborwatch.stream.shard.LoadRig.Feed;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -227,6 +228,16 @@ class OverloadTest {
         rig.resetCounts();
         rig.run(3_000);
         assertThat(coast.refused()).isZero();
+    }
+
+    @Test
+    void theSuccessorOfAStrainedWorkerStartsStrainedAndCalmsDownByItself() {
+        var intake = new Intake(0, TrackRows::new, true);
+        intake.takeStep(true, 0, 300);
+        assertThat(intake.isStrained()).isTrue();
+
+        intake.takeStep(true, 0, 1_300);
+        assertThat(intake.isStrained()).isFalse();
     }
 
     private static void warmUp(LoadRig rig, long forMs) {
