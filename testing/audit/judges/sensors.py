@@ -7,6 +7,8 @@ from audit.judges.evidence import SAVED, UNKNOWN, Breach, Evidence
 from audit.record import Fed, Reuse
 
 LATE_MS = 29_000
+GIVEN_UP = ("late", "overload")
+"""A feed tries again after an overload, until the report is late."""
 
 
 def judge(evidence: Evidence) -> Iterator[Breach]:
@@ -36,5 +38,5 @@ def _judge_feed(fed: Fed) -> Iterator[Breach]:
         elif time not in refused and not stored[time]:
             yield Breach("lost by a feed", f"{fed.name}: the report of {time}")
         elif time in refused and refused[time]["reason"] != UNKNOWN:
-            if stored[time] or refused[time]["reason"] != "late" or refused[time]["at"] < time + LATE_MS:
+            if stored[time] or refused[time]["reason"] not in GIVEN_UP or refused[time]["at"] < time + LATE_MS:
                 yield Breach("untrue refusal by a feed", f"{fed.name}: {refused[time]}, stored {stored[time]} times")
