@@ -6,7 +6,9 @@ import harborwatch.stream.message.Message.Ghosts;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
@@ -14,7 +16,11 @@ import java.util.TreeSet;
 final class TransferReceiver {
     private static final int MAX_TRANSFER_BYTES_PER_STEP = 2 << 20;
     private static final int MAX_WAITING_GHOSTS = 4_096;
+    private static final int MAX_EARLY_TRANSFERS = 256;
 
+    private record Place(int sender, long follows) {}
+
+    private final SequencedMap<Place, Delivery> early = new LinkedHashMap<>();
     private final Deque<Delivery> transfers = new ArrayDeque<>();
     private final List<Ghosts> ghosts = new ArrayList<>();
     private final SortedSet<Integer> owedReceipts = new TreeSet<>();
@@ -25,7 +31,7 @@ final class TransferReceiver {
         queued = received;
     }
 
-    /** Takes only the next transfer in line. The sender repeats any that came too early. */
+    /** Takes transfers only in their order. One that has overtaken another waits, or it would have to be sent again. */
     void add(Delivery delivery) {
         int sender = delivery.fromShard();
         long number = delivery.transfer().number();
@@ -34,6 +40,15 @@ final class TransferReceiver {
         } else if (delivery.follows() <= queued.get(sender)) {
             queued = queued.raise(sender, number);
             transfers.add(delivery);
+            Delivery next = early.remove(new Place(sender, number));
+            if (next != null) {
+                add(next);
+            }
+        } else {
+            early.put(new Place(sender, delivery.follows()), delivery);
+            if (early.size() > MAX_EARLY_TRANSFERS) {
+                early.pollFirstEntry();
+            }
         }
     }
 

@@ -11,7 +11,10 @@ import harborwatch.model.CellSet;
 import harborwatch.model.Cells;
 import harborwatch.model.FormatException;
 import harborwatch.model.Observations;
+import harborwatch.stream.commit.Cargo;
 import harborwatch.stream.commit.Commit;
+import harborwatch.stream.commit.IdSet;
+import harborwatch.stream.commit.Transfer;
 import harborwatch.stream.message.Message;
 import harborwatch.stream.message.Message.Dropped;
 import java.util.ArrayDeque;
@@ -102,6 +105,18 @@ class ShardReplicaTest {
         assertThat(delivered).isNotDone();
         rig.replica.receive(new Message.Receipt(0, 1, number));
         assertThat(delivered).isCompleted();
+    }
+
+    @Test
+    void transfersThatOvertookOthersAreTakenInOrderWithoutBeingSentAgain() {
+        byte[] cargo = new Cargo.Ids(new IdSet()).encode();
+        for (long number : new long[] {3, 5, 2, 1}) {
+            rig.replica.receive(new Message.Delivery(1, number - 1, new Transfer(0, number, cargo)));
+        }
+        rig.submit(1, rig.reports("radar", 0, 1, 0));
+        rig.verdicts(5, 1, 1);
+
+        assertThat(rig.replica.snapshot().received().get(1)).isEqualTo(3);
     }
 
     @Test
