@@ -137,7 +137,7 @@ final class Duplicates {
             waiting |= doubled;
             // The junior's owner should act, but it may not be getting our ghosts.
             if ((doubled && (junior || track.reviewsDoubled >= PATIENCE_REVIEWS))
-                    || (overdue && successions.tookOver(other, track))) {
+                    || (overdue && successions.tookOver(other, track) && !sightings.haveKeptCompany(track, other))) {
                 merge(track, other);
                 return true;
             }

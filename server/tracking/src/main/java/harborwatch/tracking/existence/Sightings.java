@@ -122,6 +122,15 @@ final class Sightings {
                 && room.isClearAround(track, CLEAR_M, 1);
     }
 
+    /** True if half of a sensor's last scans saw both. A scan or two that miss one of them then prove nothing. */
+    boolean haveKeptCompany(Track track, Track other) {
+        return 2
+                        * tracks.detections
+                                .overlap(track, other, sensors, WINDOW_MS, MEMORY_SCANS)
+                                .resolved()
+                >= MEMORY_SCANS;
+    }
+
     private boolean takeTurns(Track track, Track other, Detections.Overlap overlap) {
         if (track.hasIdentity() && track.identity == other.identity) {
             return overlap.both() <= TOUCHING_MERGE_SHARE * overlap.either();
