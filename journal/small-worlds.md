@@ -36,12 +36,24 @@ Two demands are strict. When a radar's clock is wrong, the judge expects the tra
 | A slow link's first fixes were taken for a backlog, and a shared identity's second fix for a wild one. | Both are shown. | to 111 |
 | A moved radar's old period hid its aircraft for good, since only tracks could correct it. | A period that no track bears out is not trusted. | to 107 |
 | A fix that came 2.5 s behind a radar's plots never named their track. | It names it. Runs and recovery were eased in the same step. | to 98 |
+| Two missed scans merged one of two boats in company into the other. | Not if half of the last twelve scans saw both. With three of twelve, the real radar had a long double. | With close hulls, 140 to 128 of 2,000 |
 | A track that crossed an edge forgot that its stated velocity was false. | The note that goes with it says so. With two smaller fixes. | In six trackers, 78 to 57 of 1,200 |
 
 24 full storms were the same before and after the first five. Their price is 1.2% of tracks on the screen that no craft feeds, for 0.6%.
 Taking a new sensor's late fixes as timely did as well in the worlds, but made a backlog live, which a unit test forbids.
 
 What is left is a long tail. Its largest parts are boats that keep within a few of their plots' errors of each other, long hulls that give two plots, and aircraft that turn hard under a radar of 10 s a scan.
+
+## Doubles on the coast with real effects
+
+Nearly all are a long named ship whose track gets the fixes, while a nameless one on its keel takes most of the plots. Three changes to `Parts` were added in turn, on twelve full runs each.
+
+| change | live twice for over 10 s | for over 5 s | live, % |
+| --- | --- | --- | --- |
+| Before | 55 | 332 | 99.40 |
+| The nameless track is doubted if scans see both under 45% of the time | 32 | 253 | 99.40 |
+| That doubt lasts 9 s, for 3 | 20 | 208 | 99.36 |
+| In a crowd, the named track need only have a quarter fewer plots, for three fifths | 19 | 186 | 99.35 |
 
 ## Doubles on twelve nodes
 

@@ -55,11 +55,11 @@ Eleven of them or their groups were then tried on twelve seeds of nine small sce
 
 | outcome | rules |
 | --- | --- |
-| Deleted | Hiding a young track that was never tested against its neighbour; hiding a starved track; doubting a lean flight; sparing a lagging track when learning scatter; ending a relay's earlier shadows; doubting a coarse track beside a sharp one |
+| Deleted | Hiding a young track that was never tested against its neighbour; hiding a starved track; doubting a lean flight; sparing a lagging track when learning scatter; ending a relay's earlier shadows; doubting a coarse track beside a sharp one; charging a track for weaving through an anchorage; giving older tracks first call in rain |
 | Kept: only the small scenarios show the gain | A still track in a convoy's way (without it, 4.5 id switches an hour for 3.3). Revoking tracks that rain confirmed (8.1% spurious for 6.7). |
 | Kept: only the group shows it | `Swaps` (names on the wrong ship, 0.14% for 0.10). `Successions` (a tenth more second tracks in small worlds). |
 | Kept: a unit test fails without it | Three other rules for rain; refiltering and joining trails; a wake as a relay's mark; `isPastFinding`; `isOutrun`; two rules on wild fixes; the margins for crowds and merged plots; `nearM`, `mayBeFixesOf` and `hasNeighbourWithin` |
-| Kept, though nothing that we ran shows a gain | They guard what these inputs lack, or do not score: reports from the future, sensors that scan many times a second, a takeover near an edge, and a ship's id after a long silence. |
+| Kept, though nothing that we ran shows a gain | They guard what these inputs lack, or do not score: reports from the future, sensors that scan many times a second, a takeover near an edge, and a ship's id after a long silence. `Leap` has an [earlier measurement](rough-sensors.md) in heavy clutter. |
 
 **Our wrong guess** was that the rules were much of the cost, and that most could go. They are cheap, and most of those that a storm does not need are needed by something rarer.
 A rule that prevents one long double in a hundred storms is below what 24 storms can show, so a deleted rule may have bought that much.

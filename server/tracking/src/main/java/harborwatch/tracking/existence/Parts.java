@@ -35,13 +35,16 @@ final class Parts {
     private static final long STRAY_MS = 2_000;
     private static final int WINDOW_MS = 12_000;
     private static final int WINDOW_SCANS = 16;
-    private static final double UNSEEN_SHARE = 0.4;
+    private static final double UNSEEN_SHARE = 0.75;
     /** A part that has strayed may come back, as a ship finishes its turn. */
     private static final long DOUBTED_MS = 6_000;
 
     private static final int NEWCOMER_MS = 25_000;
     private static final int WATCHED_MS = 4_000;
     private static final int SCANS_TO_HIDE = 4;
+    /** Scans see two ships together more often than this, unless they miss a third of them. */
+    private static final double TURNS_SHARE = 0.45;
+
     private static final double TOGETHER_SHARE = 0.15;
     // The log odds for one hull, and against two, of a scan that saw one of two tracks, and of one that saw both.
     private static final double SPLIT_IF_ALONE = 1.2;
@@ -132,8 +135,8 @@ final class Parts {
             if (peer != null && (match == Match.SURE || (match == Match.POSSIBLE && !track.wasEverShown))) {
                 hide(track, peer);
             }
-            if (match == Match.DOUBTFUL) {
-                track.doubtedAwakeMs = clock.awakeMs();
+            if (peer != null && match == Match.DOUBTFUL) {
+                doubt(track, peer);
             } else if (match != Match.NONE) {
                 return true;
             }
@@ -157,12 +160,17 @@ final class Parts {
             if (match == Match.SURE) {
                 hide(junior, peer);
             } else if (match != Match.NONE) {
-                junior.doubtedAwakeMs = clock.awakeMs();
+                doubt(junior, peer);
                 tracks.alarms.wake(junior);
                 isInQuestion = true;
             }
         }
         return isInQuestion;
+    }
+
+    /** Beside a named ship, whose track gets plots only now and then, the evidence comes and goes. */
+    private void doubt(Track track, Track peer) {
+        track.doubtedAwakeMs = clock.awakeMs() + (peer.hasIdentity() ? DOUBTED_MS : 0);
     }
 
     private Match test(Track track, Track peer, IntArrayList around) {
@@ -186,7 +194,7 @@ final class Parts {
         }
         Match match = match(track, peer, whole, 1, around);
         if (match != Match.NONE && !isSized && !room.allowsLong(whole)) {
-            match = isUnseen && match == Match.SURE ? Match.DOUBTFUL : Match.NONE;
+            match = isUnseen ? Match.DOUBTFUL : Match.NONE;
         }
         return match == Match.NONE || isBesideAnEcho(track, peer, whole, around) ? Match.NONE : match;
     }
@@ -233,7 +241,13 @@ final class Parts {
                 return Match.SURE;
             }
             boolean isWithin = Hull.isStatedLong(whole) && Hull.hasAxis(whole) && pair.moveAsOne();
-            return isAlong && (isWithin || seemsSplit(track, peer, overlap, around)) ? Match.DOUBTFUL : Match.NONE;
+            boolean takeTurns = whole.hasIdentity()
+                    && peer == whole
+                    && overlap.either() >= SCANS_OF_DOUBT
+                    && overlap.both() < TURNS_SHARE * overlap.either();
+            return takeTurns || (isAlong && (isWithin || seemsSplit(track, peer, overlap, around)))
+                    ? Match.DOUBTFUL
+                    : Match.NONE;
         }
         // Close tracks are better merged. Two sensors that each see one track may not cover the other.
         if ((pair.of(peer, track).isClose() && !Pair.areKnownApart(track, peer))
