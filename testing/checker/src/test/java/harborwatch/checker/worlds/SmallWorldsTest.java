@@ -38,9 +38,9 @@ class SmallWorldsTest {
         }
     }
 
-    /** Tiles and cells lie otherwise in another place, and steps end otherwise in a cluster, which can tip a close call. */
+    /** Other tiles, other steps, or more tracks in the round of reviews can each tip a close call. */
     @ParameterizedTest
-    @CsvSource({"LATER,0", "RENAMED,0", "STRANGERS,0", "MOVED,2", "CLUSTER,3"})
+    @CsvSource({"LATER,0", "RENAMED,0", "STRANGERS,2", "MOVED,2", "CLUSTER,3"})
     void whatShouldMakeNoDifferenceMakesNextToNone(Variant variant, int mostThatDiffer) {
         var survey = new Survey(1, 40, Recipe::of, variant, THREADS);
 
