@@ -31,7 +31,7 @@ The JDK's ahead-of-time cache was not tried. It holds profiles and no code, so t
 training run for each build and each JDK.
 
 **Small machines needed the most, and got none.** Nodes with under four cores skipped the rehearsal, to be ready sooner. On one
-core each, three nodes then lost a third of the ordinary reports in [the overload case](overload.md), beginning long before the
+core each, three nodes then lost a third of the ordinary reports in [the overload case](overload-earlier.md), beginning long before the
 flood. Now every idle node rehearses, and the *drill* has the real logs commit empty records until they are prompt. Five nodes
 on two cores, with the checker and 3,000 objects:
 

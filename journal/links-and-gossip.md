@@ -112,4 +112,4 @@ connections to every other, with a ping a second on idle ones. Dialling on deman
 The node itself counts the verdicts and hands over, by the path for a lost link, so no controller is needed. On three real processes, 15% packet loss
 moved its workers in 2.6 s, and being stopped for 75 of each 100 ms in 2.9 s. They came back 12 s after the fault ended. The first version
 passed workers back and forth between saturated nodes, each time with a tracker to restore, so a node whose own workers are over half busy now accuses nobody.
-A node that is held to one of its four cores still answers appends promptly. It now [finds that out itself](overload.md#refusing-whole-areas).
+A node that is held to one of its four cores still answers appends promptly. It now [finds that out itself](overload-earlier.md#refusing-whole-areas).

@@ -159,7 +159,7 @@ Grafana could not be installed, so the dashboard is still checked only against P
 | bdc7c9c | One machine, 15 faults | 493312 | All five kept, p99 1.29 s |
 
 The slowest reports, of 10 to 22 s, are those acknowledged just before every node goes down. These checks also found that a
-[new gateway could latch shut](overload.md#why-it-was-taken-out), which the audit itself cannot see: it does not judge whether a 429 was needed.
+[new gateway could latch shut](overload-earlier.md#why-it-was-taken-out), which the audit itself cannot see: it does not judge whether a 429 was needed.
 
 **Auditing 0.5.0.** The audit now also judges reads by id, observations read back field by field, and trails across an upgrade and a restore.
 New faults cut one kind of link, slow a node's links or CPU, and set clocks wrong. Each run was made once, on three nodes. "Saved" counts the audit's own

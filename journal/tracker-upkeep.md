@@ -2,7 +2,7 @@
 
 **The problem.** Two fifths of the tracker's time went on work that no report had asked for: reviews 27%, the census 7%, ghosts 4% and
 the test for bias jumps 3%. Every track was read once a second, and half of them were searched for doubles. That work went by objects,
-so refusing reports hardly relieved a worker ([overload.md](overload.md)). The aim was a quarter of that cost, and a time that falls with the reports.
+so refusing reports hardly relieved a worker ([overload-earlier.md](overload-earlier.md)). The aim was a quarter of that cost, and a time that falls with the reports.
 **Both were missed.** Upkeep was halved, and a coast that gets no reports costs about a third of what it did.
 
 All times are from a 32-core AMD EPYC with 20 to 28 cores busy, where one build's runs differed by up to a half. Counts are exact.

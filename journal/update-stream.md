@@ -49,7 +49,7 @@ Plain JSON [filled the links](outside-audit.md) between machines. The fastest le
 **Round trips.** At 5 ms, three readers kept up either way. At 20 ms, new connections often stuck at 23 Mbit/s for seconds, compressed
 or not, and fell up to 6.7 s behind. That is one packet a round trip on a network with 60,000-byte packets, and `ss` showed the
 reader's window as the limit. With `tcp_rmem` starting at 4 MB on the reader's machine, none did. Two measurements at 400,000 a second
-were spoilt, because the cluster already held earlier coasts and refused 9% and 62% as overload. A new cluster refused none. [The cause](overload.md#a-cluster-that-is-not-fresh) was the throttle.
+were spoilt, because the cluster already held earlier coasts and refused 9% and 62% as overload. A new cluster refused none. [The cause](overload-earlier.md#a-cluster-that-is-not-fresh) was the throttle.
 
 **A more patient client did not help starved nodes.** We let the sender wait four times a node's slowest recent probe, up to 2 s, in
 place of 0.7 s. Each figure is the p99 of one `faults overload --objects 12000` run, on unequal machines. The change was dropped.

@@ -31,7 +31,7 @@ within one shard, and a track id, a sensor snapshot and a step's rows would each
 promises, for a gain that shrinks as [appends get cheaper](log-library.md).
 
 Spare shards would move cells just when a storm's flush has the workers strained, three seconds late, and a cold start would set them off, as it did
-[when shards were added under load](overload.md#using-all-the-cores).
+[when shards were added under load](overload-earlier.md#using-all-the-cores).
 
 ## Shards follow the cores
 
