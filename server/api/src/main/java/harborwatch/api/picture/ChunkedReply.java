@@ -56,6 +56,13 @@ final class ChunkedReply {
         return compressor == null ? SLICE_BYTES : SLICE_BYTES * USUAL_GZIP_RATIO;
     }
 
+    /** From any thread: these pieces are going to be written. */
+    void prepare(List<byte[]> pieces) {
+        if (compressor != null) {
+            compressor.prepare(pieces);
+        }
+    }
+
     /** Completes when the slice has left this node's memory. Wait for that before the next call. */
     Future<Void> write(List<byte[]> slice) {
         if (compressor == null) {

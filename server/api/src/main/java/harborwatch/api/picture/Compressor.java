@@ -41,13 +41,23 @@ final class Compressor {
         for (int from = 0; from < pieces.size(); ) {
             List<byte[]> run = runFrom(pieces, from);
             from += run.size();
-            blocks.add(
-                    isShared(run.getFirst())
-                            ? shared.asMap().computeIfAbsent(run.getFirst(), _ -> start(run))
-                            : start(run));
+            blocks.add(isShared(run.getFirst()) ? sharedBlock(run.getFirst()) : start(run));
         }
         return CompletableFuture.allOf(blocks.toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> blocks.stream().map(CompletableFuture::join).toList());
+    }
+
+    /** Begins on pieces that will be asked for later, so that the threads have work while a slice is being written. */
+    void prepare(List<byte[]> pieces) {
+        for (byte[] piece : pieces) {
+            if (isShared(piece)) {
+                var _ = sharedBlock(piece);
+            }
+        }
+    }
+
+    private CompletableFuture<byte[]> sharedBlock(byte[] piece) {
+        return shared.asMap().computeIfAbsent(piece, _ -> start(List.of(piece)));
     }
 
     /** One large piece, or some small ones. */

@@ -48,6 +48,7 @@ final class HttpSubscriber implements Subscriber {
     @Override
     public void send(List<byte[]> pieces) {
         unsentBytes.addAndGet(bytesOf(pieces));
+        reply.prepare(pieces);
         eventLoop.runOnContext(_ -> outlet.pass(() -> {
             if (!closed && !isEnding) {
                 waiting.addAll(pieces);

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 /** One subscriber's update stream. Its whole state is a cursor, so a slow subscriber only falls behind. */
 final class UpdateStream {
     private static final long MAX_UNSENT_BYTES = 2 << 20;
+    /** To gain on the others, a stream must keep encoding, compressing and writing all busy at once. Few have a turn. */
+    private static final long MAX_UNSENT_BYTES_IN_TURN = 16 << 20;
     /** A stream that keeps up shares its pieces with all the others, and takes a late round's whole. */
     private static final long MAX_ROUND_BYTES = 32 << 20;
 
@@ -79,7 +81,7 @@ final class UpdateStream {
             }
             merge = new Merge(feeds, after);
         }
-        long room = MAX_UNSENT_BYTES - subscriber.unsentBytes();
+        long room = (hasTurn ? MAX_UNSENT_BYTES_IN_TURN : MAX_UNSENT_BYTES) - subscriber.unsentBytes();
         if (room <= 0 && !hasTurn) {
             keptUp = false;
             turns.leave(this);
@@ -105,7 +107,10 @@ final class UpdateStream {
             return;
         }
         // Catching up does not give way to observations: a reader that is held back never gets into the 3 s again.
-        sendBatch(merge, !mayRead ? 0 : keptUp && !isBehind ? MAX_ROUND_BYTES : room, nowMs);
+        sendBatch(
+                merge,
+                !mayRead ? 0 : keptUp && !isBehind ? MAX_ROUND_BYTES : Math.min(room, 2 * MAX_UNSENT_BYTES),
+                nowMs);
     }
 
     /** True once every shard is known to go on from the cursor. */
