@@ -207,7 +207,7 @@ class ViewTest {
     }
 
     @Test
-    void aLargeViewTakesFourFramesASecondAndUnderSeventeenBytesATrackInEach() {
+    void aLargeViewTakesEightFramesASecondAndUnderSeventeenBytesATrackInEach() {
         cluster.world.handsOver = false;
         cluster.world.isCalm = true;
         cluster.world.tracksPerShard = 3_000;
@@ -218,8 +218,8 @@ class ViewTest {
         cluster.run(2_000);
 
         assertThat(screen.shown()).hasSize(12_000);
-        assertThat(screen.framesWithTracks - framesBefore).isEqualTo(8);
-        assertThat((screen.bytes - before) / 8.0 / 12_000).isBetween(10.0, 17.0);
+        assertThat(screen.framesWithTracks - framesBefore).isEqualTo(16);
+        assertThat((screen.bytes - before) / 16.0 / 12_000).isBetween(10.0, 17.0);
     }
 
     @Test

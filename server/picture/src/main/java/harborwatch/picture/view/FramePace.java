@@ -8,18 +8,18 @@ import java.util.stream.LongStream;
  * core, so on a node that is short of CPU they give way before its other work suffers.
  */
 final class FramePace {
-    private static final long BEAT_MS = 50;
+    private static final long BEAT_MS = 25;
     private static final long LONGEST_MS = 250;
     /** The nodes' clocks differ a little. */
     private static final long EARLY_MS = 5;
     /** How long after its beat a frame waits for a shard's commit. */
-    private static final long PATIENCE_MS = 35;
+    private static final long PATIENCE_MS = 18;
     /** A shard whose last commit is older than this has no work, or no worker. */
     private static final long BUSY_WITHIN_MS = 2 * BEAT_MS + EARLY_MS;
 
     private static final int TIME_OVER_COST = 3;
     private static final int TIME_OVER_WAIT = 20;
-    private static final long SHORTEST_FOR_LARGE_MS = 250;
+    private static final long SHORTEST_FOR_LARGE_MS = 125;
     private static final int FRAMES_PER_LARGE_FRAME = 3;
     /** JSON takes 15 times the bytes. */
     private static final long FOR_LARGE_JSON_MS = 1_000;

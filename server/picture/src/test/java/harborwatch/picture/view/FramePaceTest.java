@@ -8,21 +8,21 @@ import org.junit.jupiter.api.Test;
 class FramePaceTest {
     @Test
     void framesThinOutOnlyWhenTheirThreadWaitsForACore() {
-        assertThat(framesASecond(0.1, 0)).isEqualTo(20);
+        assertThat(framesASecond(0.1, 0)).isEqualTo(40);
         assertThat(framesASecond(0.2, 0.1)).isEqualTo(4);
     }
 
     @Test
     void aFrameWaitsForTheCommitsOfItsBeatButNotForLong() {
         var pace = new FramePace();
-        pace.onFrame(1_010, 1, 0);
+        pace.onFrame(1_035, 1, 0);
         assertThat(pace.isDue(1_040, LongStream.of(1_025, 1_000))).isFalse();
         assertThat(pace.isDue(1_060, LongStream.of(1_050, 1_000))).isFalse();
         assertThat(pace.isDue(1_060, LongStream.of(1_050, 1_049))).isTrue();
         assertThat(pace.isDue(1_060, LongStream.of(1_050, 800)))
                 .as("an idle shard")
                 .isTrue();
-        assertThat(pace.isDue(1_085, LongStream.of(1_050, 1_000)))
+        assertThat(pace.isDue(1_068, LongStream.of(1_050, 1_000)))
                 .as("a late shard")
                 .isTrue();
     }
@@ -33,8 +33,8 @@ class FramePaceTest {
         pace.onFrame(3_600_000, 1, 0);
         assertThat(pace.isDue(1_010, LongStream.empty())).isTrue();
         pace.onFrame(1_010, 1, 0);
-        assertThat(pace.isDue(1_035, LongStream.empty())).isFalse();
-        assertThat(pace.isDue(1_050, LongStream.empty())).isTrue();
+        assertThat(pace.isDue(1_020, LongStream.empty())).isFalse();
+        assertThat(pace.isDue(1_025, LongStream.empty())).isTrue();
     }
 
     /** A frame's work grows with the time that it covers, so a rule on its cost alone would run away. */
