@@ -27,7 +27,7 @@ class Cluster:
         return int((self.folder / f"node-{node}.pid").read_text())
 
     def get(self, node: int, path: str) -> HTTPResponse:
-        url = re.findall(r"http://[\w.:]+", (self.folder / f"node-{node}.yaml").read_text())[0]
+        url = "http://" + re.findall(r"(?m)^  http: (\S+)", (self.folder / f"node-{node}.yaml").read_text())[0]
         request = urllib.request.Request(url + path, headers={"Authorization": "Bearer " + self.token})
         reply: HTTPResponse = urllib.request.urlopen(request, timeout=20)
         return reply

@@ -38,17 +38,17 @@ def measure(cluster: Cluster, node: int) -> dict[str, float]:
     }
 
 
-def read_stream(cluster: Cluster, node: int, after: str, seconds: float) -> str:
-    """Reads on from a cursor, which for an old one means from the disk, and leaves abruptly. Returns the first cursor."""
-    first = ""
-    end = time.monotonic() + seconds
-    with cluster.get(node, "/v1/updates" + (after and "?after=" + urllib.parse.quote(after))) as stream:
-        for line in stream:
-            if not first and line.startswith(b'{"cursor"'):
-                first = json.loads(line)["cursor"]
-            if first and time.monotonic() > end:
-                break
-    return first
+def newest_cursor(cluster: Cluster) -> str:
+    with cluster.get(WATCHED[0], "/v1/updates") as stream:
+        return str(json.loads(stream.readline())["cursor"])
+
+
+def resume(cluster: Cluster, node: int, cursor: str) -> None:
+    """Reads on from an old cursor, and so from the disk, as fast as it can for a while. Then it leaves abruptly."""
+    end = time.monotonic() + 5
+    with cluster.get(node, "/v1/updates?format=binary&version=2&after=" + urllib.parse.quote(cursor)) as stream:
+        while time.monotonic() < end and stream.read(1 << 16):
+            pass
 
 
 def typical(name: str, values: list[float]) -> float:
@@ -85,16 +85,16 @@ def main() -> int:
         restart = [options.launcher, "node", str(cluster.folder / f"node-{RESTARTED}.yaml")]
         with contextlib.ExitStack() as processes:
             processes.enter_context(running(load, cluster.folder / "simulate.log"))
-            minutes, cursors, began = [], [""], time.monotonic()
+            minutes, cursors, began = [], [newest_cursor(cluster)], time.monotonic()
             for minute in range(1, options.minutes + 1):
                 if minute % 5 == 2:
                     os.kill(cluster.pid(RESTARTED), signal.SIGKILL)
                 if minute % 5 == 3:
                     processes.enter_context(running(restart, cluster.folder / "restarts.log"))
-                cursors = cursors[-2:] + [read_stream(cluster, WATCHED[0], "", 0)]
-                for resume in range(RESUMES_A_MINUTE):
+                cursors = cursors[-2:] + [newest_cursor(cluster)]
+                for turn in range(RESUMES_A_MINUTE):
                     try:
-                        read_stream(cluster, WATCHED[resume % len(WATCHED)], cursors[0], 5)
+                        resume(cluster, WATCHED[turn % len(WATCHED)], cursors[0])
                     except (OSError, HTTPException) as failure:
                         print(f"minute {minute}: a resume failed: {failure}")
                 time.sleep(max(0, began + 60 * minute - time.monotonic()))
