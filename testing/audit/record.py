@@ -117,7 +117,8 @@ class Reuse(NamedTuple):
 
     reports: list[Json]
     answers: list[str]
-    stored: list[Json]
+    stored: list[Json] | None
+    """None if they could not be read back."""
 
 
 class Fed(NamedTuple):
@@ -219,7 +220,7 @@ def load(folder: Path) -> Record:
             case "correction":
                 record.corrections.append(Correction(*map(event.__getitem__, Correction._fields)))
             case "reuse":
-                record.reuses.append(Reuse(event["reports"], event["answers"], event["lines"]))
+                record.reuses.append(Reuse(event["reports"], event["answers"], event["lines"] if event["read"] else None))
             case "fed":
                 record.feeds.append(Fed(event["name"], event["times"], event["refused"], event["lines"]))
             case "replicas":

@@ -211,6 +211,14 @@ class PlantedBreachTest(unittest.TestCase):
         feed(record, 0, refused_at=32_000)
         self.assertEqual(set(), breaches(record))
 
+    def test_an_id_is_listed_twice_only_if_two_reports_were_saved_under_it(self) -> None:
+        for answer, expected in (("saved", set()), ("invalid", {"applied twice"})):
+            record = sound_record()
+            record.reuses.append(Reuse([report(99), report(99) | {"lat": 0.6}, report(99)], ["saved", answer, "saved"], None))
+            for second in (5, 6):
+                rewrite(record, second, update(second)._replace(applied=(("radar", second), ("radar", 99))))
+            self.assertEqual(expected, breaches(record) - {"invented"})
+
     def test_a_short_duplicate_passes(self) -> None:
         record = sound_record()
         double(record, seconds=9)

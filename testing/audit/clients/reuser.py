@@ -37,8 +37,9 @@ class Reuser:
                 time.sleep(gap_s)
             path = f"/v1/observations?from={first['time'] - 30_000}&to={first['time'] + 1}&identity={first['identity']}"
             status, reply = self._api.ask(next(self._nodes), path, PATIENCE_S)
-            if status == 200 and "next" not in json.loads((lines := reply.splitlines())[-1]):
-                self._log.write("reuse", lines[:-1], reports=reports, answers=answers)
+            lines = reply.splitlines()
+            read = status == 200 and "next" not in json.loads(lines[-1])
+            self._log.write("reuse", lines[:-1] if read else [], reports=reports, answers=answers, read=read)
 
     def _send(self, report: Json) -> str:
         status, reply = self._api.ask(next(self._nodes), "/v1/observations", PATIENCE_S, json.dumps(report).encode())

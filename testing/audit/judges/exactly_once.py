@@ -4,13 +4,15 @@ from collections import Counter
 from collections.abc import Iterator
 
 from audit.clients.flood import is_unrecorded
-from audit.judges.evidence import Breach, Evidence
+from audit.judges.evidence import SAVED, UNKNOWN, Breach, Evidence
 
 
 def judge(evidence: Evidence) -> Iterator[Breach]:
     listings = Counter(id for update in evidence.first_seen for id in update.applied)
+    reuses = (reuse for reuse in evidence.record.reuses if {*reuse.answers[:2]} <= {SAVED, UNKNOWN})
+    shared = {(reuse.reports[0]["sensor"], reuse.reports[0]["seq"]) for reuse in reuses}
     for id, times in listings.items():
-        if times > 1:
+        if times > (2 if id in shared else 1):
             yield Breach("applied twice", f"{id} is listed {times} times")
     for id, fate in evidence.fates.items():
         if fate.saved and id not in listings:

@@ -19,11 +19,11 @@ def judge(evidence: Evidence) -> Iterator[Breach]:
 
 
 def _judge_reuse(reuse: Reuse) -> Iterator[Breach]:
-    stored = [{name: value for name, value in line.items() if name != "track"} for line in reuse.stored]
+    stored = [{name: value for name, value in line.items() if name != "track"} for line in reuse.stored or []]
     for report in reuse.reports[:2]:
         answers = {answer for sent, answer in zip(reuse.reports, reuse.answers) if sent == report}
         allowed = (1,) if SAVED in answers else (0, 1) if UNKNOWN in answers else (0,)
-        if stored.count(report) not in allowed:
+        if reuse.stored is not None and stored.count(report) not in allowed:
             yield Breach("untrue answer to a reused seq", f"{report} got {answers}, and the store has {reuse.stored}")
     if reuse.answers[0] == SAVED and reuse.answers[2] == "invalid":
         yield Breach("repeat refused after a reused seq", str(reuse))
