@@ -68,7 +68,7 @@ final class Duplicates {
         Part part = track.part;
         if (part != null && parts.holds(track, part) && clock.awakeMs() - track.searchedAwakeMs > PART_SEARCH_MS) {
             track.searchedAwakeMs = clock.awakeMs();
-            parts.compare(track, part, neighbours(track, Hull.HALF_LONGEST_M));
+            parts.compare(track, part);
         }
         return track.part != null;
     }

@@ -40,6 +40,7 @@ final class Parts {
     private static final long DOUBTED_MS = 6_000;
 
     private static final int NEWCOMER_MS = 25_000;
+    private static final double COARSE_M = 60;
     private static final int WATCHED_MS = 4_000;
     private static final int SCANS_TO_HIDE = 4;
     /** Scans see two ships together more often than this, unless they miss a third of them. */
@@ -118,10 +119,10 @@ final class Parts {
     }
 
     /** Call it now and then for a part that holds. Lets it go if a likelier one has turned up. */
-    void compare(Track track, Part part, IntArrayList around) {
+    void compare(Track track, Part part) {
         Track peer = tracks.withId(part.peerId);
         Track whole = wholeOf(track);
-        if (peer != null && whole != null && isBesideAnEcho(track, peer, whole, around)) {
+        if (peer != null && whole != null && isBesideAnEcho(track, peer, whole)) {
             track.part = null;
         }
     }
@@ -196,7 +197,7 @@ final class Parts {
         if (match != Match.NONE && !isSized && !room.allowsLong(whole)) {
             match = isUnseen ? Match.DOUBTFUL : Match.NONE;
         }
-        return match == Match.NONE || isBesideAnEcho(track, peer, whole, around) ? Match.NONE : match;
+        return match == Match.NONE || isBesideAnEcho(track, peer, whole) ? Match.NONE : match;
     }
 
     /** The shown track of a track's object, if there is one. */
@@ -254,6 +255,10 @@ final class Parts {
                 || (!peer.hasIdentity() && !(overlap.telling() && isAlong))) {
             return Match.NONE;
         }
+        // A ship that is only passing has another velocity. A sharp track does not take a coarse sensor's plots.
+        if ((track.wasEverLive && !pair.moveAsOne()) || track.lastErrorM > COARSE_M) {
+            return track.lastErrorM > COARSE_M ? Match.NONE : Match.DOUBTFUL;
+        }
         if (overlap.either() >= (Hull.isStatedLong(whole) ? SCANS_TO_HIDE / 2 : SCANS_TO_HIDE)) {
             return Match.SURE;
         }
@@ -305,7 +310,8 @@ final class Parts {
      * True if scans see a track together with another that is more likely the whole's echo. Then it is a boat alongside,
      * unless the two can be the ends of one hull.
      */
-    private boolean isBesideAnEcho(Track track, Track peer, Track whole, IntArrayList around) {
+    private boolean isBesideAnEcho(Track track, Track peer, Track whole) {
+        IntArrayList around = room.around(whole, Hull.reachM(whole));
         double offM = Hull.offCentreM(whole, pair.of(whole, track).gap);
         boolean mayHaveEnds =
                 mayBeAnEnd(track, whole) || tracks.detections.hasSeenSince(peer, track.timeMs - WINDOW_MS);

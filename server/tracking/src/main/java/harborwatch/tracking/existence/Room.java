@@ -64,10 +64,15 @@ public final class Room {
 
     /** True if no more than a few other tracks lie within a distance. */
     boolean isClearAround(Track ship, double radiusM, int mostNear) {
+        return count(ship, around(ship, radiusM), radiusM, mostNear) <= mostNear;
+    }
+
+    /** Valid until the next call. */
+    IntArrayList around(Track ship, double radiusM) {
         reach.spread(square(radiusM), 0, square(radiusM));
         tracks.index.aim(centre.set(ship.latE7, ship.lonE7), ship.timeMs, reach, 1);
         tracks.index.run(1, slots, ends);
-        return count(ship, slots, radiusM, mostNear) <= mostNear;
+        return slots;
     }
 
     private int count(Track ship, IntArrayList slots, double radiusM, int mostNear) {
