@@ -45,7 +45,6 @@ public final class Tracker implements Tracking {
     private final Tracks tracks = new Tracks(clock);
     private final Sensors sensors = new Sensors(clock);
     private final ScanQueue queue = new ScanQueue(sensors, clock);
-    private final ReviewOrder reviewOrder = new ReviewOrder(tracks);
     private final Vigilance vigilance = new Vigilance(tracks, sensors, clock);
     private final Changes changes;
     private final Edges edges;
@@ -188,7 +187,7 @@ public final class Tracker implements Tracking {
         }
         reviewedUntilMs = clock.awakeMs();
         budget.open(dueMs);
-        reviewOrder.forNextShare((double) dueMs / REVIEW_MS, this::review);
+        tracks.rota.forDue(clock.awakeMs(), this::review);
     }
 
     /** Returns false once the budget is used up. */

@@ -166,6 +166,7 @@ public final class Births {
         track.isBehind = report.isLate();
         track.latE7 = report.position.latE7;
         track.lonE7 = report.position.lonE7;
+        tracks.rota.enter(track);
         if (!report.hasIdentity()) {
             Pace.count(track, report, clock.awakeMs());
         }

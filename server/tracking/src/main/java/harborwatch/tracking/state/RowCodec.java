@@ -228,6 +228,7 @@ public final class RowCodec {
         tracks.index.follow(track);
         if (known == null) {
             tracks.name(track, rows.id(row));
+            tracks.rota.enter(track);
             tracks.index.followTrail(track);
         }
         return track;

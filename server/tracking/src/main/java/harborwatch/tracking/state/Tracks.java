@@ -30,6 +30,7 @@ public final class Tracks {
     public final RadarCover radarCover;
     public final Census census;
     public final Alarms alarms;
+    public final Rota rota;
     public final Prefetch prefetch = new Prefetch(this);
 
     private final Long2ObjectOpenHashMap<Track> byId = new Long2ObjectOpenHashMap<>();
@@ -42,6 +43,7 @@ public final class Tracks {
         index = new TrackIndex(this, clock);
         index.reserve(bySlot.length);
         alarms = new Alarms(clock);
+        rota = new Rota(alarms);
         census = new Census(this, clock);
         radarCover = new RadarCover(clock);
     }
@@ -58,6 +60,7 @@ public final class Tracks {
         detections.clear(track);
         tallies.clear(track);
         alarms.wake(track);
+        rota.enter(track);
         return track;
     }
 
