@@ -14,3 +14,13 @@ A corrected identity is only a label on the published row. Binding it in the tra
 
 My first design of a merge always hid the reports of the track that was merged. For the commonest case, a ship that came back under a new id, that would have hidden the ship.
 A survivor that has fallen silent now carries on as the other.
+
+## A correction must do no harm
+
+That design asked only once whether the survivor had fallen silent. If it did so later, a ship that was still reported left every screen for ten minutes. And nothing but one flag
+marked the hidden track, so a track that a new worker started on the same ship took it over, and the correction was undone.
+
+The hidden track now knows which id it stands for, and which track survived. A row had no room for them. A larger row would have cost every update, so a corrected track's memo gives up its
+full covariance for a round one instead. The same room keeps the identity that a relabelled track's transponder sends. The survivor may be in any shard, so that shard is sent the hidden track's ghost, and answers with the survivor's.
+
+An undo finds the hidden track in the picture by that id. The object returns under a new one, because an id that has ended is final.
