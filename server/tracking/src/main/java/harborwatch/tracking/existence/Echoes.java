@@ -16,6 +16,7 @@ final class Echoes {
     private static final int WINDOW_MS = 12_000;
     private static final int WINDOW_SCANS = 16;
     private static final double UNSEEN_SHARE = 0.75;
+    private static final int AFTER_OUTAGE_MS = 20_000;
     private static final int NEWCOMER_MS = 25_000;
     private static final double COARSE_M = 60;
     private static final int WATCHED_MS = 4_000;
@@ -53,7 +54,9 @@ final class Echoes {
             return Match.NONE;
         }
         // In a crowd, only a named ship that the scans plainly miss can have its echo elsewhere.
+        // After an outage they miss any, since plots go to new tracks until its next fix.
         boolean isUnseen = peer == whole
+                && clock.downtimeSince(clock.awakeMs() - AFTER_OUTAGE_MS) <= Lifecycle.OUTAGE_MS
                 && whole.hasIdentity()
                 && Pace.recentPlots(whole, clock.awakeMs()) < UNSEEN_SHARE * track.plots;
         if (!isSized && !isUnseen && (room.wasCrowded(whole) || room.wasCrowded(track))) {
