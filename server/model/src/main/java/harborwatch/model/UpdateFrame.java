@@ -9,7 +9,10 @@ import java.nio.ByteBuffer;
 public sealed interface UpdateFrame {
     /** Rows of 88 bytes, and cursors without a time. */
     int FIXED_ROWS = 1;
-    /** Rows of under 30 bytes. */
+    /**
+     * Rows of under 30 bytes, which a node need not unpack. It is not the default only because released clients that
+     * name no version expect the other; every new client should ask for it. See journal/update-stream.md.
+     */
     int COMPACT = 2;
 
     /** The updates of one commit. The lineage is empty unless it was asked for. */

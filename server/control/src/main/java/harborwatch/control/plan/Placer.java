@@ -28,6 +28,11 @@ public final class Placer {
      * @param rebuildAfterMs how long a node may be down before its copies are made again elsewhere
      */
     public record Policy(int shardsPerNode, int mostCopies, long rebuildAfterMs) {
+        /**
+         * Three copies save about a quarter of a large cluster's CPU. They are not the default, since two dead nodes
+         * then stop some shard. Choose them where one node or one zone is all that must be survived. See
+         * journal/placement.md.
+         */
         public static final int DEFAULT_MOST_COPIES = 5;
     }
 

@@ -1,0 +1,90 @@
+# The journal
+
+There is a file for each decision: the problem, the options with their numbers, and what failed. Entries are not rewritten, so each one's figures are those of its time.
+[Performance](../docs/performance.md) has today's.
+
+Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): that the tracker mostly waits for memory, and that a used cluster collapses.
+
+## The job and its measurement
+
+| entry | question | answer, and gain | stands? |
+| --- | --- | --- | --- |
+| [main-job](main-job.md) | What is made fast? | The p99 to a client, then CPU | Yes |
+| [first-version](first-version.md) | What is the baseline? | Commit ed44447 | Yes |
+| [simulator](simulator.md) | How is traffic made fair and awkward? | Objects keep clear, and sensors have quirks | Yes |
+| [small-worlds](small-worlds.md) | How do we stop tuning to one coast? | Seeded random worlds, judged by invariants | Yes |
+| [checker](checker.md) | How is every report accounted for? | One word for each, freed after 100 s | Yes |
+| [outside-audit](outside-audit.md) | Who checks the checker? | A second one, written from the documents | Yes |
+| [kafka-peer](kafka-peer.md) | What is a fair rival? | Kafka Streams with our tracker and tricks | Yes |
+| [figures-to-0.4.0](figures-to-0.4.0.md), [figures-of-0.5.0](figures-of-0.5.0.md) | How did earlier releases do? | Their manuals' figures | As history |
+| [studies-of-0.5.0](studies-of-0.5.0.md) | How far are the hardware's limits? | 5.7 µs against a floor of 0.6 | Yes |
+
+## Logs, commits and the cluster
+
+| entry | question | answer, and gain | stands? |
+| --- | --- | --- | --- |
+| [one-log-per-shard](one-log-per-shard.md) | What is the transaction? | One record, and so one append | Yes |
+| [log-library](log-library.md) | Which Raft library? | Apache Ratis | No: own-raft |
+| [log-files](log-files.md) | Whose log files? | Ours, which closed several holes in durability | Yes, in a new format |
+| [append-cost](append-cost.md) | What does an append cost? | A third less, by passing Ratis by | Partly: one-driver |
+| [failover-time](failover-time.md) | How is a lost leader noticed? | By closed links and our own timer | Yes, inside own-raft |
+| [vote-gate](vote-gate.md) | What if a disk forgets? | It catches up before it votes | Yes, mended in own-raft |
+| [own-raft](own-raft.md) | Can Ratis's faults be mended? | No; our own core runs in the simulation too | Yes |
+| [one-driver](one-driver.md) | Who gives that core threads and sockets? | Whichever thread has news; 78 threads for 197 | Yes |
+| [checkpoints](checkpoints.md) | What does a checkpoint hold? | The state, but not the store | Yes |
+| [reused-ids](reused-ids.md) | Is it a repeat? | A fingerprint says, for 4 bytes an id | Yes |
+| [rewound-shards](rewound-shards.md) | What if a shard loses records? | Every outage is treated as if it had | Yes; failed transfers are now salvaged |
+| [clocks](clocks.md) | What if clocks are wrong? | The median of live ones, and a jump can be undone | Yes |
+| [controller](controller.md) | Who places replicas? | A small log of goals, off the data path | Yes |
+| [links-and-gossip](links-and-gossip.md) | How do routers learn of a new worker? | The winner tells them | Yes; the links are new |
+| [cell-moves](cell-moves.md) | How does a cell move without a stall? | Its ids go ahead | Yes |
+| [scale-out](scale-out.md), [placement](placement.md) | Hashed cells or ranges? | Hashed, and gathered from twelve nodes up; a fifth off p99 | Yes |
+
+## Speed outside the tracker
+
+| entry | question | answer, and gain | stands? |
+| --- | --- | --- | --- |
+| [ticks-shards-and-collector](ticks-shards-and-collector.md) | Which tick, shards and collector? | 25 ms and G1 | Yes |
+| [cpu-outside-the-tracker](cpu-outside-the-tracker.md) | Can latency buy CPU? | A longer tick under load saved a quarter | Partly: see the entry on the tick |
+| [using-all-cores](using-all-cores.md) | How are more cores used? | More shards and a fixed heap; twice the rate | Yes |
+| [cold-start](cold-start.md) | Why is a new node slow? | The compiler; so it rehearses, and inlines less | Yes |
+| [whole-brief](whole-brief.md) | Do three nodes of two cores suffice? | With one beat for ticks and frames | Yes |
+| [bytes-path](bytes-path.md) | What do encoding and applying cost? | About half, with rows kept packed | Partly: summaries |
+| [summaries](summaries.md) | Must three replicas each make trails? | No; 45% off that stage | Yes |
+| [gateway](gateway.md) | How are observations taken in? | HTTP/1.1, with JSON read by a library | Partly: a quick reader came later |
+| [wire](wire.md) | Can requests and JSON be cheaper? | About 2% of all CPU | Yes |
+| [overload-earlier](overload-earlier.md) | Where is the queue? | At the worker; close whole areas | No, and its used cluster was a mistake |
+| [overload](overload.md) | What is refused, and when? | By the whole path's delay; scans before areas | Yes |
+
+## The picture, history and the console
+
+| entry | question | answer, and gain | stands? |
+| --- | --- | --- | --- |
+| [update-stream](update-stream.md) | How do slow readers cost nothing? | A subscriber is only a cursor | Yes |
+| [views](views.md) | How are 200 screens fed? | Shared tiles, at 15 bytes a track | Yes |
+| [history](history.md) | How are trails stored? | In blocks of 128 neighbours a minute | Yes |
+| [stored-observations](stored-observations.md) | How is every observation kept? | Encoded once, in about 13 bytes | Yes |
+| [console](console.md) | How are 60,000 tracks drawn? | In a worker, and on the graphics card | Yes |
+| [sensor-health](sensor-health.md) | When is a sensor silent? | By its own rhythm | Yes |
+| [who-may-name](who-may-name.md) | Who may name an object? | The first token to do so | Yes |
+| [feed-spool](feed-spool.md) | Who numbers a sensor's reports? | The feed, from a random start | Yes |
+| [reading-real-formats](reading-real-formats.md), [checking-frames-and-clocks](checking-frames-and-clocks.md) | What does a decoder believe? | Only what the source bears out | Yes |
+
+## The tracker
+
+| entry | question | answer, and gain | stands? |
+| --- | --- | --- | --- |
+| [sensor-models](sensor-models.md) | How is a sensor learnt with no set-up? | In range and bearing about its site | Yes, and now revocably |
+| [local-learning-and-size](local-learning-and-size.md) | Why were moved radars and long ships doubled? | Learning was global, and objects were points | Yes |
+| [tracker-existence](tracker-existence.md), [doubles](doubles.md) | Which tracks are real? | Scores from scans, and fitted odds of a double | Yes, under the invariants |
+| [unconfirmed](unconfirmed.md) | Must doubt hide a ship? | No; a third state cut long doubles | Yes |
+| [census](census.md) | How is an anchorage counted? | As a whole, from ten scans | Yes |
+| [rough-sensors](rough-sensors.md), [sensor-faults](sensor-faults.md), [fast-sensors](fast-sensors.md) | What of clutter, knocks and cameras? | Map, realign and thin them | Yes |
+| [identity](identity.md) | May a track change its name? | No; in doubt it ends | Yes |
+| [late-reports](late-reports.md) | What does a late report change? | The trail, by refiltering | Yes |
+| [corrections](corrections.md) | How does a correction last? | It is an observation | Yes |
+| [jipda-trial](jipda-trial.md) | Would one model do? | No, it lost | Yes |
+| [tracker-rules](tracker-rules.md) | Which rules pay? | 85 were switched off in turn, and six deleted | Yes |
+| [tracker-index](tracker-index.md) | How are candidates found? | By tiles | No; nor does its view on memory |
+| [tracker-work](tracker-work.md) | Is work bounded? | For every input | Yes |
+| [tracker-report-path](tracker-report-path.md), [tracker-upkeep](tracker-upkeep.md) | What do a report and a review cost? | About half, together | Yes, but not their view on memory |
