@@ -65,7 +65,11 @@ def main() -> None:
                 count = read(cluster, query)
                 print(f"{name}: {count:,} in {time.monotonic() - began:.2f} s, for {cluster.cpu_seconds() - cpu:.1f} s of CPU", flush=True)
         whole = f"from={start}&to={start + 1000 * options.seconds}&bbox={HARBOR_MOUTH}"
-        before = trails(cluster, whole)
+        # A cell that moves still changes its tracks' last points.
+        earlier, before = None, trails(cluster, whole)
+        while before != earlier:
+            time.sleep(15)
+            earlier, before = before, trails(cluster, whole)
         os.kill(cluster.pid(3), signal.SIGKILL)
         time.sleep(3)
         after = trails(cluster, whole)
