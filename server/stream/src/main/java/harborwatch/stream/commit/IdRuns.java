@@ -37,6 +37,28 @@ final class IdRuns {
     private int[] earlierRunOfWord = IntArrays.EMPTY_ARRAY;
     private int indexedRuns;
 
+    /** Empty, with room for about as many as another has. It takes over the arrays of a spare one, unless they are far off. */
+    static IdRuns withRoomFor(IdRuns other, @Nullable IdRuns spare) {
+        var ids = new IdRuns();
+        if (spare != null && fits(spare.words.length, other.runs)) {
+            ids.words = spare.words;
+            ids.bitmaps = spare.bitmaps;
+            ids.starts = spare.starts;
+        } else {
+            ids.words = new long[other.runs + other.runs / 4];
+            ids.bitmaps = new long[ids.words.length];
+            ids.starts = new int[ids.words.length];
+        }
+        ids.fingerprints = spare != null && fits(spare.fingerprints.length, other.size)
+                ? spare.fingerprints
+                : new int[other.size + other.size / 4];
+        return ids;
+    }
+
+    private static boolean fits(int capacity, int expected) {
+        return capacity >= expected && capacity <= 2 * expected + 64;
+    }
+
     int size() {
         return size;
     }

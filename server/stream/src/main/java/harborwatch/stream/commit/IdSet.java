@@ -1,5 +1,7 @@
 package harborwatch.stream.commit;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Observations;
@@ -32,13 +34,22 @@ public final class IdSet {
     /** One sensor's reports in one base cell and one slice of event time. */
     public record Group(long baseCell, long slice, String sensor) {
         public static long sliceOf(long timeMs) {
-            return Math.floorDiv(timeMs, SLICE_MS);
-        }
+            return Math.floorDiv(timeMs, SLICE_MS); }
+
+ private Group inSlice(long other) { return new Group(baseCell, other, sensor); }
     }
 
     private final Map<Group, IdRuns> groups = new HashMap<>();
     private final ExpiredIds expired = new ExpiredIds();
     private long keepAllUntil;
+
+    /**
+     * The runs that expired last, by their group without its slice. They are filled again, since new arrays would be
+     * copied by several collections and then fill the old generation.
+     */
+    private final Map<Group, IdRuns> spares = new HashMap<>();
+
+    private final AtomicInteger unwrittenSnapshots = new AtomicInteger();
     // Observations come in runs of one group, so most calls skip the outer map.
     private @Nullable Group recentGroup;
     private @Nullable IdRuns recentRuns;
@@ -87,16 +98,24 @@ public final class IdSet {
     }
 
     public void addAll(IdSet other) {
-        other.groups.forEach((group, runs) -> findOrCreate(group).addAll(runs));
+        other.groups.forEach((group, runs) -> groups.computeIfAbsent(group, this::withRoomFor).addAll(runs));
+ recentGroup = null;
         addExpired(other);
     }
 
-    /** For another thread to read. It shares this set's arrays, so this set must not be given single ids afterwards. */
-    public IdSet snapshot() {
+    /**
+     * Gives a copy of the set as it is now to a reader on another thread, once. The copy shares this set's arrays, so this
+     * set must not be given single ids afterwards.
+     */
+    public Consumer<Consumer<IdSet>> snapshot() {
         var copy = new IdSet();
         groups.forEach((group, runs) -> copy.groups.put(group, runs.snapshot()));
         copy.addExpired(this);
-        return copy;
+        unwrittenSnapshots.incrementAndGet();
+        return reader -> {
+            reader.accept(copy);
+            unwrittenSnapshots.decrementAndGet();
+        };
     }
 
     /** Leaves out what is known already, or ids would multiply as cells went to and fro. */
@@ -132,11 +151,12 @@ public final class IdSet {
         }
         long oldestKept = Group.sliceOf(logTime - Verdict.REPEAT_WINDOW_MS);
         if (logTime >= keepAllUntil && oldestKept > Group.sliceOf(previousLogTime - Verdict.REPEAT_WINDOW_MS)) {
-            groups.forEach((group, runs) -> {
-                if (group.slice() < oldestKept) {
+            spares.clear();
+ groups.forEach((group, runs) -> { if (group.slice() < oldestKept) {
                     expired.add(
                             group.sensor(),
                             new ExpiredIds.Range(group.slice(), group.slice(), runs.lowest(), runs.highest()));
+ if (unwrittenSnapshots.get() == 0) { spares.put(group.inSlice(0), runs); }
                 }
             });
             groups.keySet().removeIf(group -> group.slice() < oldestKept);
@@ -178,6 +198,12 @@ public final class IdSet {
             recentRuns = groups.get(group);
         }
         return recentRuns;
+    }
+
+    /** A sensor mostly sends as much in a slice as in the one before. */
+    private IdRuns withRoomFor(Group group) {
+        IdRuns before = groups.get(group.inSlice(group.slice() - 1));
+        return before == null ? new IdRuns() : IdRuns.withRoomFor(before, spares.remove(group.inSlice(0)));
     }
 
     private IdRuns findOrCreate(Group group) {

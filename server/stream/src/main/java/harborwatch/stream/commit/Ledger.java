@@ -27,7 +27,9 @@ public record Ledger(
         @Nullable CellMap ownership,
         byte[] sensorModels) {
 
-    public void write(ByteWriter out) {
+    public Ledger with(IdSet ids) { return new Ledger(tracksBorn, ids, transfers, received, delivered, ownership, sensorModels); }
+
+ public void write(ByteWriter out) {
         out.putVarint(tracksBorn);
         savedIds.write(out);
         out.putVarint(transfers.size());

@@ -105,17 +105,11 @@ final class ShardState {
         ByteWriter head = new ByteWriter().putByte(VERSION).putLong(position.index());
         dependencies.write(head.putVarint(position.sequence()).putVarint(epoch).putLong(logTime));
         Supplier<TrackRows> rows = tracks.capture();
-        var ledger = new Ledger(
-                tracksBorn,
-                savedIds().snapshot(),
-                outbox.transfers(),
-                received,
-                outbox.delivered(),
-                ownership,
-                sensorModels);
+        Consumer<Consumer<IdSet>> ids = savedIds().snapshot();
+        var ledger = new Ledger(tracksBorn, new IdSet(), outbox.transfers(), received, outbox.delivered(), ownership, sensorModels);
         return out -> {
             rows.get().write(out.putBytes(head.view()));
-            ledger.write(out);
+            ids.accept(saved -> ledger.with(saved).write(out));
         };
     }
 

@@ -1,5 +1,6 @@
 package harborwatch.stream.commit;
 
+import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.ByteReader;
@@ -35,7 +36,24 @@ class IdSetTest {
     }
 
     @Test
-    void idsDoNotMultiplyAsACellGoesToAndFro() {
+    void arraysThatAreUsedAgainKeepNoOldIdsAndSpareASnapshot() {
+        var committed = new IdSet();
+        Consumer<Consumer<IdSet>> snapshot = committed.snapshot();
+        snapshot.accept(_ -> {});
+        for (long slice = 0; slice < 40; slice++) {
+            var group = new Group(1, slice, "radar");
+            var record = new IdSet();
+            record.add(group, 100 * slice, (int) slice + 1);
+            committed.addAll(record);
+            committed.expire(8_192 * slice, 8_192 * (slice + 1));
+            assertThat(committed.find(group, 100 * slice, (int) slice + 1)).isEqualTo(Match.REPEAT);
+            assertThat(new IdSet().addGroup(committed, group)).isOne();
+            snapshot = slice == 20 ? committed.snapshot() : snapshot;
+        }
+        snapshot.accept(ids -> assertThat(ids.find(new Group(1, 18, "radar"), 1_800, 19)).isEqualTo(Match.REPEAT));
+    }
+
+    @Test void idsDoNotMultiplyAsACellGoesToAndFro() {
         IdSet[] shards = {new IdSet(), new IdSet()};
         shards[0].add(GROUP, 5, 1);
         shards[1].add(GROUP, 5, 2);
