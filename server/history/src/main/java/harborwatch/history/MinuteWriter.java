@@ -102,7 +102,7 @@ final class MinuteWriter {
         put(Keys.of(era, Table.BLOCK, minute, block), scratch.toBytes());
         writeBounds(block, chunks);
         for (Chunk chunk : chunks) {
-            
+
             for (long identity : chunk.identities()) {
                 index(identity, chunk.id());
             }

@@ -57,15 +57,15 @@ final class BitColumn {
         this.type = type;
     }
 
-    /** Floats that are not {@code rounded} keep their bits. */
+    /** Floats that are not {@code rounded} keep their bits. It may change {@link #values}. */
     void write(ByteWriter out, int rows, boolean rounded) {
-        long mask = type == Type.REQUIRED ? all(rows) : gatherPresent(rows);
-        if (mask == 0) {
+        int count = type == Type.REQUIRED ? rows : countPresent(rows);
+        long mask = count == rows || count == 0 ? 0 : gatherPresent(rows);
+        if (count == 0) {
             out.putByte(NONE_PRESENT);
             return;
         }
-        long[] dense = type == Type.REQUIRED ? values : present;
-        int count = Long.bitCount(mask);
+        long[] dense = count == rows ? values : present;
         for (int i = 0; rounded && type == Type.FLOAT && i < count; i++) {
             dense[i] = (long) Math.rint(Float.intBitsToFloat((int) dense[i]) * UNITS);
         }
@@ -163,6 +163,16 @@ final class BitColumn {
         return -1L >>> (ROWS - rows);
     }
 
+    private int countPresent(int rows) {
+        long absent = type.absent;
+        long count = 0;
+        for (int row = 0; row < rows; row++) {
+            long difference = values[row] - absent;
+            count += (difference | -difference) >>> 63;
+        }
+        return (int) count;
+    }
+
     private long gatherPresent(int rows) {
         long absent = type.absent;
         long mask = 0;
@@ -186,11 +196,24 @@ final class BitColumn {
     }
 
     private static void pack(ByteWriter out, long[] dense, int count, long least, int width) {
+        if (width == 0) {
+            return;
+        }
         byte[] bytes = out.room((count + 1) * Long.BYTES);
         int at = out.size();
         long word = 0;
         int bits = 0;
-        for (int i = 0; width > 0 && i < count; i++) {
+        int i = 0;
+        // Each store waits for the one before, so narrow values go in twos.
+        for (; width <= WIDEST_PACKED / 2 && i + 1 < count; i += 2) {
+            word |= ((dense[i] - least) | (dense[i + 1] - least) << width) << bits;
+            ByteWriter.setLong(bytes, at, word);
+            bits += 2 * width;
+            at += bits >>> 3;
+            word >>>= bits & ~7;
+            bits &= 7;
+        }
+        for (; i < count; i++) {
             word |= (dense[i] - least) << bits;
             ByteWriter.setLong(bytes, at, word);
             bits += width;

@@ -64,11 +64,22 @@ public final class Lineage {
         TextColumn.writeRuns(out, sensor, size);
         int previousRow = 0;
         long previousSeq = 0;
+        byte[] bytes = out.room(2 * ByteWriter.MAX_VARINT_BYTES * size);
+        int at = out.size();
         for (int entry = 0; entry < size; entry++) {
-            out.putSignedVarint(trackRow[entry] - previousRow).putSignedVarint(seq[entry] - previousSeq);
+            long rowCode = ByteWriter.zigzag(trackRow[entry] - previousRow);
+            long seqCode = ByteWriter.zigzag(seq[entry] - previousSeq);
+            // Both mostly go up by one, and take a byte each.
+            if ((rowCode | seqCode) >>> 7 == 0) {
+                bytes[at++] = (byte) rowCode;
+                bytes[at++] = (byte) seqCode;
+            } else {
+                at = ByteWriter.putVarint(bytes, ByteWriter.putVarint(bytes, at, rowCode), seqCode);
+            }
             previousRow = trackRow[entry];
             previousSeq = seq[entry];
         }
+        out.extendTo(at);
     }
 
     /** What {@link #write} writes. */

@@ -1,7 +1,5 @@
 package harborwatch.stream.commit;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Observations;
@@ -9,6 +7,8 @@ import harborwatch.model.Verdict;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -34,9 +34,12 @@ public final class IdSet {
     /** One sensor's reports in one base cell and one slice of event time. */
     public record Group(long baseCell, long slice, String sensor) {
         public static long sliceOf(long timeMs) {
-            return Math.floorDiv(timeMs, SLICE_MS); }
+            return Math.floorDiv(timeMs, SLICE_MS);
+        }
 
- private Group inSlice(long other) { return new Group(baseCell, other, sensor); }
+        private Group inSlice(long other) {
+            return new Group(baseCell, other, sensor);
+        }
     }
 
     private final Map<Group, IdRuns> groups = new HashMap<>();
@@ -98,8 +101,9 @@ public final class IdSet {
     }
 
     public void addAll(IdSet other) {
-        other.groups.forEach((group, runs) -> groups.computeIfAbsent(group, this::withRoomFor).addAll(runs));
- recentGroup = null;
+        other.groups.forEach((group, runs) ->
+                groups.computeIfAbsent(group, this::withRoomFor).addAll(runs));
+        recentGroup = null;
         addExpired(other);
     }
 
@@ -152,11 +156,14 @@ public final class IdSet {
         long oldestKept = Group.sliceOf(logTime - Verdict.REPEAT_WINDOW_MS);
         if (logTime >= keepAllUntil && oldestKept > Group.sliceOf(previousLogTime - Verdict.REPEAT_WINDOW_MS)) {
             spares.clear();
- groups.forEach((group, runs) -> { if (group.slice() < oldestKept) {
+            groups.forEach((group, runs) -> {
+                if (group.slice() < oldestKept) {
                     expired.add(
                             group.sensor(),
                             new ExpiredIds.Range(group.slice(), group.slice(), runs.lowest(), runs.highest()));
- if (unwrittenSnapshots.get() == 0) { spares.put(group.inSlice(0), runs); }
+                    if (unwrittenSnapshots.get() == 0) {
+                        spares.put(group.inSlice(0), runs);
+                    }
                 }
             });
             groups.keySet().removeIf(group -> group.slice() < oldestKept);

@@ -27,9 +27,11 @@ public record Ledger(
         @Nullable CellMap ownership,
         byte[] sensorModels) {
 
-    public Ledger with(IdSet ids) { return new Ledger(tracksBorn, ids, transfers, received, delivered, ownership, sensorModels); }
+    public Ledger with(IdSet ids) {
+        return new Ledger(tracksBorn, ids, transfers, received, delivered, ownership, sensorModels);
+    }
 
- public void write(ByteWriter out) {
+    public void write(ByteWriter out) {
         out.putVarint(tracksBorn);
         savedIds.write(out);
         out.putVarint(transfers.size());

@@ -106,7 +106,8 @@ final class ShardState {
         dependencies.write(head.putVarint(position.sequence()).putVarint(epoch).putLong(logTime));
         Supplier<TrackRows> rows = tracks.capture();
         Consumer<Consumer<IdSet>> ids = savedIds().snapshot();
-        var ledger = new Ledger(tracksBorn, new IdSet(), outbox.transfers(), received, outbox.delivered(), ownership, sensorModels);
+        var ledger = new Ledger(
+                tracksBorn, new IdSet(), outbox.transfers(), received, outbox.delivered(), ownership, sensorModels);
         return out -> {
             rows.get().write(out.putBytes(head.view()));
             ids.accept(saved -> ledger.with(saved).write(out));

@@ -1,6 +1,5 @@
 package harborwatch.stream.commit;
 
-import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.ByteReader;
@@ -9,6 +8,7 @@ import harborwatch.stream.commit.IdSet.Group;
 import harborwatch.stream.commit.IdSet.Match;
 import java.util.HashMap;
 import java.util.Random;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class IdSetTest {
@@ -50,10 +50,12 @@ class IdSetTest {
             assertThat(new IdSet().addGroup(committed, group)).isOne();
             snapshot = slice == 20 ? committed.snapshot() : snapshot;
         }
-        snapshot.accept(ids -> assertThat(ids.find(new Group(1, 18, "radar"), 1_800, 19)).isEqualTo(Match.REPEAT));
+        snapshot.accept(ids ->
+                assertThat(ids.find(new Group(1, 18, "radar"), 1_800, 19)).isEqualTo(Match.REPEAT));
     }
 
-    @Test void idsDoNotMultiplyAsACellGoesToAndFro() {
+    @Test
+    void idsDoNotMultiplyAsACellGoesToAndFro() {
         IdSet[] shards = {new IdSet(), new IdSet()};
         shards[0].add(GROUP, 5, 1);
         shards[1].add(GROUP, 5, 2);
