@@ -158,13 +158,16 @@ final class ShardReader {
         var paths = new Paths(question.from(), question.to(), question.stepMs());
         long first = Minute.of(question.from()) - MINUTES_BEFORE_A_SPAN;
         long last = Minute.of(question.to()) + MINUTES_AFTER_A_SPAN;
+        long lastBefore = Math.min(Minute.of(question.from()) - 1, view.lastArchivedMinute());
+        boolean hasEarlier = history.archive.minutes(first, lastBefore - 1).iterator().hasNext();
+ LongSet placed = hasEarlier ? placedIn(lastBefore, question) : LongSet.of();
         for (long minute : history.archive.minutes(first, Math.min(last, view.lastArchivedMinute()))) {
             if (mustStopBefore(minute, question, paths)) {
                 return answer(minute * Minute.LENGTH_MS - 1, paths);
             }
             for (long block : blocksFor(question, minute)) {
                 blocksRead += minute >= Minute.of(question.from()) ? 1 : 0;
-                history.archive.block(minute, block, id -> true).forEach(chunk -> collect(chunk, question, paths));
+                history.archive.block(minute, block, id -> minute >= lastBefore || !placed.contains(id)).forEach(chunk -> collect(chunk, question, paths));
             }
         }
         for (Minute minute : view.minutes()) {
@@ -176,6 +179,19 @@ final class ShardReader {
             }
         }
         return answer(question.to(), paths);
+    }
+
+    /** The tracks that a minute before the span places in the area. Their earlier minutes could only add to an emergency. */
+    private LongSet placedIn(long minute, Question.Area question) {
+        var placed = new LongOpenHashSet();
+        for (long block : blocksFor(question, minute)) {
+            for (Chunk chunk : history.archive.block(minute, block, _ -> true)) {
+                if (!pointsInside(chunk, question).isEmpty() && Distress.of(chunk).isEmpty()) {
+                    placed.add(chunk.id());
+                }
+            }
+        }
+        return placed;
     }
 
     private LongCollection blocksFor(Question.Area question, long minute) {
@@ -198,18 +214,23 @@ final class ShardReader {
 
     /** A chunk with no points here can still say that its track has ended or is hidden. */
     private void collect(Chunk chunk, Question.Area question, Paths paths) {
+        List<Point> inside = pointsInside(chunk, question);
+if (!inside.isEmpty()
+                || paths.has(chunk.id())
+                || isWanted(question, chunk.last().latE7(0), chunk.last().lonE7(0), chunk.identity())) {
+            paths.add(chunk.with(inside, List.of()));
+            Distress.of(chunk).ifPresent(distress::add);
+        }
+    }
+
+    private static List<Point> pointsInside(Chunk chunk, Question.Area question) {
         var inside = new ArrayList<Point>();
         for (Point point : chunk.points()) {
             if (isWanted(question, point.latE6() * 10, point.lonE6() * 10, point.identity())) {
                 inside.add(point);
             }
         }
-        if (!inside.isEmpty()
-                || paths.has(chunk.id())
-                || isWanted(question, chunk.last().latE7(0), chunk.last().lonE7(0), chunk.identity())) {
-            paths.add(chunk.with(inside, List.of()));
-            Distress.of(chunk).ifPresent(distress::add);
-        }
+        return inside;
     }
 
     private static boolean isWanted(Question.Area question, int latE7, int lonE7, @Nullable String identity) {
