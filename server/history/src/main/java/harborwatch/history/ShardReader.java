@@ -159,15 +159,18 @@ final class ShardReader {
         long first = Minute.of(question.from()) - MINUTES_BEFORE_A_SPAN;
         long last = Minute.of(question.to()) + MINUTES_AFTER_A_SPAN;
         long lastBefore = Math.min(Minute.of(question.from()) - 1, view.lastArchivedMinute());
-        boolean hasEarlier = history.archive.minutes(first, lastBefore - 1).iterator().hasNext();
- LongSet placed = hasEarlier ? placedIn(lastBefore, question) : LongSet.of();
+        boolean hasEarlier =
+                history.archive.minutes(first, lastBefore - 1).iterator().hasNext();
+        LongSet placed = hasEarlier ? placedIn(lastBefore, question) : LongSet.of();
         for (long minute : history.archive.minutes(first, Math.min(last, view.lastArchivedMinute()))) {
             if (mustStopBefore(minute, question, paths)) {
                 return answer(minute * Minute.LENGTH_MS - 1, paths);
             }
             for (long block : blocksFor(question, minute)) {
                 blocksRead += minute >= Minute.of(question.from()) ? 1 : 0;
-                history.archive.block(minute, block, id -> minute >= lastBefore || !placed.contains(id)).forEach(chunk -> collect(chunk, question, paths));
+                history.archive
+                        .block(minute, block, id -> minute >= lastBefore || !placed.contains(id))
+                        .forEach(chunk -> collect(chunk, question, paths));
             }
         }
         for (Minute minute : view.minutes()) {
@@ -186,7 +189,8 @@ final class ShardReader {
         var placed = new LongOpenHashSet();
         for (long block : blocksFor(question, minute)) {
             for (Chunk chunk : history.archive.block(minute, block, _ -> true)) {
-                if (!pointsInside(chunk, question).isEmpty() && Distress.of(chunk).isEmpty()) {
+                if (!pointsInside(chunk, question).isEmpty()
+                        && Distress.of(chunk).isEmpty()) {
                     placed.add(chunk.id());
                 }
             }
@@ -215,7 +219,7 @@ final class ShardReader {
     /** A chunk with no points here can still say that its track has ended or is hidden. */
     private void collect(Chunk chunk, Question.Area question, Paths paths) {
         List<Point> inside = pointsInside(chunk, question);
-if (!inside.isEmpty()
+        if (!inside.isEmpty()
                 || paths.has(chunk.id())
                 || isWanted(question, chunk.last().latE7(0), chunk.last().lonE7(0), chunk.identity())) {
             paths.add(chunk.with(inside, List.of()));

@@ -39,6 +39,14 @@ class ClusterSimulationTest {
     }
 
     @Test
+    void keepsEveryPromiseWhenStandbysGoBySummaries() {
+        assertThat(LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SEEDS, 100))
+                        .parallel()
+                        .map(seed -> new SimulatedCluster(seed, 3, 3, 800).run().commitsWithSummaries()))
+                .allMatch(commits -> commits > 2);
+    }
+
+    @Test
     void aSeedReplaysByteForByte() {
         assertThat(SimulatedCluster.runSmall(FIRST_SEED).digest())
                 .isEqualTo(SimulatedCluster.runSmall(FIRST_SEED).digest())

@@ -167,6 +167,13 @@ final class CommitRecord {
         return ids;
     }
 
+    long commitsWithSummaries() {
+        return commits.stream()
+                .flatMap(List::stream)
+                .filter(commit -> commit.summaryPiece().hasRemaining())
+                .count();
+    }
+
     int handoffs() {
         return handoffs;
     }
