@@ -26,11 +26,11 @@ checkpoint does not record how far the writing got: a restart writes it again.
 **Cost.** In a profile at 400,000/s, history was 8% of the nodes' Java samples. A quarter of that was adding each update's
 track to the set of those that had ever been live. A mark in the track's slot removed that, and looking all of a commit's
 tracks up before touching any lets the cache misses overlap. It then measured 4 to 6.6% in three runs on a busy machine,
-of which contributing sensors, counted on the worker's replica alone, are 1 to 2%. (Replicas now [skim](bytes-path.md#replicas-skim), in longer batches.) Sampling the shard's own table every 2 s
+of which contributing sensors, counted on the worker's replica alone, are 1 to 2%. (Replicas now [skim](bytes-path.md#replicas-skim), in longer batches, and [only the worker does](summaries.md).) Sampling the shard's own table every 2 s
 would be cheaper still, but loses the exact newest row, and was not built.
 
 **Batches.** A shard's tables leave the processor's cache between two commits, and a track is updated several times a second.
-`CommitBatch` therefore holds commits back for up to 500 ms, and a reader or a checkpoint applies them first. In one pair of
+Commits were therefore held back for up to 500 ms, and a reader or a checkpoint applied them first. In one pair of
 profiles, each with about 2,990 samples in the tracker, history fell from 356 samples to 269, and the shard's track table from 220
 to 138. That is about 0.1 cores of a cluster, which is less than whole runs differ by. We expected twice that; the held
 rows are probably cold themselves by then. One id lookup for both tables was not built: all such lookups now take under 0.05 cores.

@@ -30,3 +30,21 @@ The bitmaps were hash maps, which a standby merged word by word. They are now ru
 leaves out those that it knows.
 
 A cell move now carries 4 bytes an id where it carried about a fifth of one: some 10 MB for the harbor mouth.
+
+## What it cost
+
+8f2a239 against its parent, in three pairs at 400,000 a second, measured and scaled [as here](summaries.md). The figures are nanoseconds an observation over three nodes.
+
+| | before | with fingerprints |
+| --- | --- | --- |
+| Admission, and merging saved ids | 217, 211, 234 | 268, 272, 257 |
+| Checkpoints | 81, 77, 73 | 113, 122, 109 |
+| The collector | 135, 141, 137 | 280, 304, 262 |
+| p99 on the stream in two of the pairs, ms | 115, 115 | 244, 377 |
+
+That is about 230 ns, or 2.5% of the CPU, and **it doubled or trebled the p99**. We had counted the bytes, and not what the collector does with them. A node holds
+over 100 MB of ids in arrays that grew, and each young collection copied those again. Each checkpoint made four buffers of 20 to 40 MB. Together they made the
+heap grow inside a collection, for up to half a second.
+
+A checkpoint is now one buffer, filled off the shard's thread. What survives two collections is promoted, the first heap is larger, and the arrays of expired ids
+are filled again. [The figures](summaries.md#what-each-step-gained) are with those of the summaries.
