@@ -35,11 +35,6 @@ final class MinuteWriter {
     private final int era;
     private final long firstBlock;
     private final int[] slotsAlongCurve;
-
-    // The store takes keys in order for half the time, so each block comes with a share of the index of tracks.
-    private final long[] sortedIds;
-    private final long[] blocksOfIds;
-
     private int blocksWritten;
     private long bytesWritten;
 
@@ -69,10 +64,6 @@ final class MinuteWriter {
         long[] leaves = Cells.leavesAt(latE7, lonE7);
         slotsAlongCurve = IntStream.range(0, rows.size()).toArray();
         LongArrays.radixSortIndirect(slotsAlongCurve, leaves, true);
-        sortedIds = Arrays.stream(slotsAlongCurve).mapToLong(rows::id).toArray();
-        blocksOfIds = new long[sortedIds.length];
-        Arrays.setAll(blocksOfIds, place -> firstBlock + place / TRACKS_PER_BLOCK);
-        LongArrays.radixSort(sortedIds, blocksOfIds);
     }
 
     static long generationOf(long block) {
@@ -102,16 +93,13 @@ final class MinuteWriter {
         put(Keys.of(era, Table.BLOCK, minute, block), scratch.toBytes());
         writeBounds(block, chunks);
         for (Chunk chunk : chunks) {
-
+            put(Keys.of(era, Table.TRACK, chunk.id(), minute, block), EMPTY);
             for (long identity : chunk.identities()) {
                 index(identity, chunk.id());
             }
             if (chunk.last().status(0) == Status.MERGED) {
                 put(Keys.of(era, Table.MERGE, chunk.last().mergedInto(0), minute, chunk.id()), EMPTY);
             }
-        }
-        for (int at = from; at < to; at++) {
-            put(Keys.of(era, Table.TRACK, sortedIds[at], minute, blocksOfIds[at]), EMPTY);
         }
         store.accept(entries);
         entries.clear();
