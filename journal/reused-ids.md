@@ -47,4 +47,6 @@ over 100 MB of ids in arrays that grew, and each young collection copied those a
 heap grow inside a collection, for up to half a second.
 
 A checkpoint is now one buffer, filled off the shard's thread. What survives two collections is promoted, the first heap is larger, and the arrays of expired ids
-are filled again. [The figures](summaries.md#what-each-step-gained) are with those of the summaries.
+are filled again.
+That last change took admission from 248 and 274 to 221 and 243, and the collector from 288 and 244 to 264 and 191, in two pairs of later builds.
+Their p99 was 98 to 265 ms in three runs. **The collector still costs more than before fingerprints.** [The other figures](summaries.md#what-each-step-gained) are with those of the summaries.

@@ -38,7 +38,10 @@ Making and applying summaries of trails, the promises' watch and the bytes of a 
 | Checkpoints written on the keeper's thread, one run | 469 | 201 | 146 | 854 | 532 |
 | `Slots`, commits set aside, one buffer for a checkpoint, two runs | 389, 402 | 125, 134 | 80, 90 | 633, 652 | 294, 613 |
 | A first heap of 2.5 GiB, two runs | 382, 426 | 128, 135 | 91, 114 | 664, 689 | 91, 105 |
-@@MORE@@
+
+In `tessaly-storm` in JSON, the stage went from 1,419 and 1,431 to 1,042, in one run. It gains less there, since a track has a third of the reports.
+The builds before and after both had a p99 of about 4 s on the JSON stream in that pair.
+
 The three changes of the fourth row were not timed apart. In the profiles, `Slots` took the look-ups of one replica from about 90 ns to 50.
 
 **Summaries made the collections worse**, as the table shows. Commits now lived for 5 s, overflowed the survivors' space, and filled the old generation.
@@ -72,3 +75,4 @@ So the stage is at 2.5 times its floor, and misses the aim of 300.
 | Larger thresholds for `malloc`, so that RocksDB's memtables keep their pages | No gain. Faulting them in is still 45 ns. |
 | Promoting after one collection, and nothing else | The longest pause went from 408 to 269 ms in one pair, and the collector's CPU stayed. Two collections were kept. |
 | Growing a list with fastutil's `size(n)` | It grows by exactly one, which made a summary quadratic: 215 ns, and twice the collections. |
+| Writing a minute's index of tracks in order of id | No gain in two pairs: sorting took what the store saved. |
