@@ -15,6 +15,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -38,6 +39,9 @@ import picocli.CommandLine.Spec;
             "  harbor-watch worlds --seed 17 --only craft-1,radar-0,clutter --trace"
         })
 public final class WorldsCommand implements Callable<Integer> {
+    private static final Pattern PART =
+            Pattern.compile("([a-z]+-)?(craft-[0-9]+b?(-station)?|radar(-[0-9])?|receiver-[0-9]|relay)");
+
     @Option(names = "--seed", paramLabel = "N", description = "The first world's seed.")
     private long firstSeed = 1;
 
@@ -92,6 +96,7 @@ public final class WorldsCommand implements Callable<Integer> {
         if (worlds < 1 || threads < 1 || shrink < 0) {
             throw new UserError("--worlds and --threads must be at least 1, and --shrink at least 0");
         }
+        Sets.union(only, without).forEach(WorldsCommand::requireKnown);
         if (lines) {
             ObservationJson.write(firstWorld().observations(), System.out);
             System.out.flush();
@@ -101,6 +106,14 @@ public final class WorldsCommand implements Callable<Integer> {
         boolean holds = trace ? trace(out) : survey(out);
         out.flush();
         return holds ? 0 : 1;
+    }
+
+    private static void requireKnown(String name) {
+        List<String> effects = Stream.of(Effect.values()).map(Effect::label).toList();
+        if (!effects.contains(name) && !PART.matcher(name).matches()) {
+            throw new UserError("'%s' is no craft, sensor or effect. The effects are %s"
+                    .formatted(name, String.join(", ", effects)));
+        }
     }
 
     private Recipe recipe(long seed) {
