@@ -83,7 +83,7 @@ public final class Detections {
     }
 
     public int fetch(int slot) {
-        return entries[slot * STRIDE] + entries[slot * STRIDE + 4 * ENTRY];
+        return entries[slot * STRIDE] + entries[slot * STRIDE + 4 * ENTRY] + entries[slot * STRIDE + 7 * ENTRY];
     }
 
     public boolean hasAny(Track track) {

@@ -56,7 +56,7 @@ public final class Report {
     public long dueAwakeMs;
 
     private boolean late;
-    private boolean statesCondition;
+    private boolean statesMore;
     /** In s2. */
     public double timeVariance;
 
@@ -124,7 +124,6 @@ public final class Report {
         dueAwakeMs = clock.awakeMs() - latenessMs;
         scan = batch.scan[row];
         altM = batch.altM[row];
-        statesCondition = batch.condition[row] != Condition.NONE;
         if (kind.code() != batch.kind[row]) {
             kind = Kind.of(batch.kind[row]);
         }
@@ -135,6 +134,7 @@ public final class Report {
         boolean bearingsHold = Math.abs(position.latE7) < BEARINGS_HOLD_E7;
         readError(batch, bearingsHold);
         readVelocity(batch.speedMps[row], bearingsHold ? batch.courseDeg[row] : Float.NaN);
+        statesMore = hasVelocity() || !Float.isNaN(altM) || batch.condition[row] != Condition.NONE;
         isUnderRadar = isFused = false;
         if (!hasIdentity() && bearingsHold) {
             isUnderRadar = sensor.siting.place(this);
@@ -224,10 +224,7 @@ public final class Report {
 
     /** True if it tells a track anything but a place. */
     public boolean saysMoreOf(Track track) {
-        return hasVelocity()
-                || !Float.isNaN(altM)
-                || statesCondition
-                || (kind != Kind.UNKNOWN && track.kind == Kind.UNKNOWN);
+        return statesMore || (kind != Kind.UNKNOWN && track.kind == Kind.UNKNOWN);
     }
 
     public boolean isAirborne() {
