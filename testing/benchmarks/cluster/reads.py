@@ -50,7 +50,8 @@ def main() -> None:
     with fresh_cluster([options.launcher], options.base_port, []) as cluster:
         check = [options.launcher, "check", "--data", str(cluster.folder), "--scrutiny", "stream", "--no-score"]
         start = int(1000 * time.time()) + 40_000
-        with running([*check, "--seconds", str(options.seconds), *for_checker], Path(cluster.folder, "check.log"), CHECKER_OPTIONS) as checker:
+        check += ["--seconds", str(options.seconds), *for_checker]
+        with running(check, Path(cluster.folder, "check.log"), CHECKER_OPTIONS) as checker:
             checker.wait()
         minute = f"from={start}&to={start + 60_000}"
         reads = [
@@ -63,7 +64,8 @@ def main() -> None:
             for _ in range(3):
                 began, cpu = time.monotonic(), cluster.cpu_seconds()
                 count = read(cluster, query)
-                print(f"{name}: {count:,} in {time.monotonic() - began:.2f} s, for {cluster.cpu_seconds() - cpu:.1f} s of CPU", flush=True)
+                took, cpu = time.monotonic() - began, cluster.cpu_seconds() - cpu
+                print(f"{name}: {count:,} in {took:.2f} s, for {cpu:.1f} s of CPU", flush=True)
         whole = f"from={start}&to={start + 1000 * options.seconds}&bbox={HARBOR_MOUTH}"
         # A cell that moves still changes its tracks' last points.
         earlier, before = None, trails(cluster, whole)
@@ -73,7 +75,8 @@ def main() -> None:
         os.kill(cluster.pid(3), signal.SIGKILL)
         time.sleep(3)
         after = trails(cluster, whole)
-        print(f"{sum(after.get(track) != points for track, points in before.items())} of {len(before)} trails differ on the standbys")
+        differing = sum(after.get(track) != points for track, points in before.items())
+        print(f"{differing} of {len(before)} trails differ on the standbys")
 
 
 if __name__ == "__main__":
