@@ -2,6 +2,7 @@ package harborwatch.benchmarks.history;
 
 import harborwatch.history.ShardHistory;
 import harborwatch.model.CellMap;
+import harborwatch.model.Lineage;
 import harborwatch.model.PackedRows;
 import harborwatch.model.TrackRows;
 import harborwatch.node.config.ClusterFolder;
@@ -109,7 +110,7 @@ public final class FillHistory implements Callable<Integer> {
                 ShardCounters.ZERO,
                 PackedRows.of(updates),
                 new long[0],
-                none,
+                new Lineage().encode(),
                 none,
                 none,
                 none,
