@@ -76,6 +76,7 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | --- | --- | --- | --- |
 | [sensor-models](sensor-models.md) | How is a sensor learnt with no set-up? | In range and bearing about its site | Yes, and now revocably |
 | [local-learning-and-size](local-learning-and-size.md) | Why were moved radars and long ships doubled? | Learning was global, and objects were points | Yes |
+| [steady-reports](steady-reports.md) | Why were real objects hidden or frozen? | Rules had the last word; two invariants now have it | Yes |
 | [tracker-existence](tracker-existence.md), [doubles](doubles.md) | Which tracks are real? | Scores from scans, and fitted odds of a double | Yes, under the invariants |
 | [unconfirmed](unconfirmed.md) | Must doubt hide a ship? | No; a third state cut long doubles | Yes |
 | [census](census.md) | How is an anchorage counted? | As a whole, from ten scans | Yes |
@@ -88,3 +89,4 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [tracker-index](tracker-index.md) | How are candidates found? | By tiles | No; nor does its view on memory |
 | [tracker-work](tracker-work.md) | Is work bounded? | For every input | Yes |
 | [tracker-report-path](tracker-report-path.md), [tracker-upkeep](tracker-upkeep.md) | What do a report and a review cost? | About half, together | Yes, but not their view on memory |
+| [tracker-common-report](tracker-common-report.md) | Can most plots skip the filter? | Yes, by tallies; 0.88 of the time, where the aim was half | Yes |
