@@ -320,3 +320,38 @@ The third promise was kept narrowly in both runs on separate machines. Nothing w
 | `CensusTest`, a cold start (a174a47) | The 3% that are not live is a mean over 24 layouts, and no single layout has a limit. The other bound went from 1% each to a mean of 0.5%. | The old limits failed on 46 of 200 seeds. |
 | `RewoundShard` in the simulation (2d54a10) | It waits until no track is crossing an edge before it rewinds. | That case is a stated limit. |
 | `BalancerTest` (03e6aa5) | Gathering may take 50 s, where it had 20. | It is slower by design. |
+
+**Auditing 0.6.0.** The audit gained a flood from a plain client, a supervisor, a sensor that reuses its `seq`, two live feeds, a client that keeps replicas moving, and
+a start of the older release on upgraded folders. It now makes twelve checks. One machine means 8 cores. Separate machines have 4 cores each, with TLS and a client of 8.
+A power cut also clears `/dev/shm`, as a reboot does. For a cut of all nodes 28 s are left out, as before. Each run was made once.
+
+*Our own Raft, before it replaced Ratis.* Three machines grow to six and lose one, while each node in turn is drained and let back. Meanwhile they lose power
+one, two and all at a time, and are partitioned, also one way. The first two runs were of the branch that became 093597e.
+
+| run (seed) | changes of members | faults inside a move | saved | p99 | broken |
+| --- | --- | --- | --- | --- | --- |
+| The audit as it was (860101) | 553 | 9 of 13 | 415,326 | 1.30 s | None. With the two cuts of all nodes left in, p99 was 9.97 s. |
+| With the new clients (860202) | 451 | 8 of 9 | 349,945 | 0.91 s | Four distress reports got 429, under the old admission. |
+| 3f499a2 (860501) | 496 | 8 of 9 | 343,292 | 1.25 s | None |
+
+I had expected moves to last long enough for a timetable to hit them. One takes about half a second, and the first run's cut missed the removal. Since then each
+fault waits until `mover.jsonl` shows a move under way.
+
+*What the other runs found.*
+
+| finding | outcome |
+| --- | --- |
+| With workers moving, up to half of the harbor's ships turned unconfirmed again and again: 85% were live, against 100% before fb04799. | Fixed by 5faeffd; 98 to 99% since. |
+| In a flood, the screen had 2.3 tracks for each ship, the extra ones unconfirmed. A scan that came after later ones, 13 ms apart, was refused by every track. | Fixed by 3f499a2; 1.004 since. |
+| Under the old admission, 13 beacon fixes in the middle of large bodies got 429. | None has on four cores since 9efbbea. |
+| Three nodes on two cores stalled in the flood (860404). 96% of requests had no verdict in 3 s, and streams stood for 55 s. Distress got 429, and repeats of saved reports were refused. | At 195287c the last two were gone, but 90% had no verdict, and 13 ships were doubled afterwards. |
+| When the flood met a full storm's flush on three machines (860502), compressed streams fell 8 s behind at every node, and 8% of the run's reports took over 3 s. The nodes' send queues were mostly empty and the readers half idle, so this time it was not the links. | Addressed by 5fbb8ea; see the last runs. |
+| Two ships in the harbor were doubled, 45 s after all four nodes of one machine were killed (860503). | Counted, and not traced. |
+| A feed of 0.5.0 that ran through an upgrade gave up 18 reports as `unknown`, in one run of two. | That release's known fault. A feed that was restarted as 0.6.0 on the old spool lost none. |
+| Two different reports with one `seq`, 3 s apart, were both saved, where the manual's draft said that one is refused. | The answers were true; the 8 s are fixed windows. |
+
+The two-core runs also had 8 and 10 snapshots that lacked a live track. The judge assumes that no read is over 20 s ahead of every stream, and these streams were 40 to 55 s late.
+Given the true lag it finds none, so those reads were right. The limit stays.
+
+*The new checks were wrong four times.* They took the flood's unrecorded ships for invented reports, and two different reports under one id for one applied twice.
+They did not let a feed name `overload` for a report that it gave up at 30 s, and they killed a feed that had not yet started to read. Each correction allows only that case.
