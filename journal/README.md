@@ -85,7 +85,7 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [late-reports](late-reports.md) | What does a late report change? | The trail, by refiltering | Yes |
 | [corrections](corrections.md) | How does a correction last? | It is an observation | Yes |
 | [jipda-trial](jipda-trial.md) | Would one model do? | No, it lost | Yes |
-| [tracker-rules](tracker-rules.md) | Which rules pay? | 85 were switched off in turn, and six deleted | Yes |
+| [tracker-rules](tracker-rules.md) | Which rules pay? | 85 were switched off in turn, and eight deleted | Yes |
 | [tracker-index](tracker-index.md) | How are candidates found? | By tiles | No; nor does its view on memory |
 | [tracker-work](tracker-work.md) | Is work bounded? | For every input | Yes |
 | [tracker-report-path](tracker-report-path.md), [tracker-upkeep](tracker-upkeep.md) | What do a report and a review cost? | About half, together | Yes, but not their view on memory |

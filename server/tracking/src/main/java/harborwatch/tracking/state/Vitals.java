@@ -28,9 +28,6 @@ public abstract sealed class Vitals extends Estimate permits Track {
     /** Live or unconfirmed, so that history has it. */
     public boolean wasEverShown;
 
-    /** True once scans have told it from a near neighbour. It outlives a failover, which the scans do not. */
-    public boolean isProvenDistinct;
-
     public int flags;
 
     /** Its {@link Condition}, and when that was stated. */
