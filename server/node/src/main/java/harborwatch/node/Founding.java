@@ -47,11 +47,6 @@ final class Founding {
         return state.version() > 0 ? state.topology() : state.topology().withoutShards();
     }
 
-    /** Large nodes would rather spend a twentieth more CPU than wait twice as long. See journal/using-all-cores.md. */
-    static boolean isForSmallNodes(NodeConfig config, Topology topology) {
-        return policy(config, topology).shardsPerNode() <= FEWEST_SHARDS;
-    }
-
     /** A node that joins brings as many shards as a founder did, whatever its cores. */
     static Placer.Policy policy(NodeConfig config, Topology topology) {
         return config.tuning().policy(Math.max(1, topology.cells().foundingShards() / config.founders()));

@@ -129,8 +129,7 @@ public final class Node implements Closeable {
                         data.history(),
                         new PromiseWatch(metrics),
                         new QuarantineFolder(config.data(), metrics),
-                        config.tuning().tickMs(),
-                        () -> Founding.isForSmallNodes(config, copy.get().topology())));
+                        config.tuning().tickMs()));
         hosting = new Hosting(config.id(), logs, machines, shards);
         ControllerClient.serve(peers, machines::decide);
         ClusterView.serveVouching(peers, logs::vouch);

@@ -56,16 +56,6 @@ final class FoundingTest {
     }
 
     @Test
-    void onlySmallNodesSaveCpuWithALongerTick() throws IOException {
-        NodeConfig config = founder(separate(3), Map.of());
-
-        assertThat(Founding.isForSmallNodes(config, Founding.proposal(config, 4)))
-                .isTrue();
-        assertThat(Founding.isForSmallNodes(config, Founding.proposal(config, 8)))
-                .isFalse();
-    }
-
-    @Test
     void unlikeFoundersStartOnlyTheControllerAndAgreeOnItsPlace() throws IOException {
         NodeConfig config = founder(separate(11), Map.of());
         Topology started = Founding.decided(ClusterState.initial(Founding.untilDecided(config)));

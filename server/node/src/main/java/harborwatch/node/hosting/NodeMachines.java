@@ -28,7 +28,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the machine behind each replica: the controller, or a shard with the picture and history listening. */
@@ -42,8 +41,7 @@ public final class NodeMachines implements Hosting.Machines {
             History history,
             PromiseWatch promises,
             Evidence evidence,
-            int tickMs,
-            BooleanSupplier savesCpu) {}
+            int tickMs) {}
 
     private final LogServer logs;
     private final Controller.Context controllerContext;
@@ -111,12 +109,7 @@ public final class NodeMachines implements Hosting.Machines {
                 parts.evidence(),
                 parts.picture()::publishingLagMs,
                 background);
-        return new ShardReplica(
-                new ShardConfig(
-                        shard, founding, parts.tickMs(), parts.savesCpu().getAsBoolean()),
-                log,
-                context,
-                listener);
+        return new ShardReplica(new ShardConfig(shard, founding, parts.tickMs()), log, context, listener);
     }
 
     private record Listeners(List<CommitListener> inOrder) implements CommitListener {

@@ -140,6 +140,10 @@ final class Intake {
         return wantedRows >= stepRows || (backloggedMs > 0 && batches > 0);
     }
 
+    int rows() {
+        return wantedRows;
+    }
+
     boolean isStrained() {
         return isStrained;
     }

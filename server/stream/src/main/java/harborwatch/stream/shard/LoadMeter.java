@@ -53,8 +53,8 @@ final class LoadMeter {
         }
     }
 
-    double observationsPerSecond() {
-        return last.observationsPerSecond();
+    double busyFraction() {
+        return last.busyFraction();
     }
 
     Load load(boolean movingCell, StrainedAreas strained) {

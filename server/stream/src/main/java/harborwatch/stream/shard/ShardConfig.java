@@ -6,19 +6,14 @@ import harborwatch.model.CellMap;
  * A shard's fixed settings.
  *
  * @param foundingCells the cluster's cell map before any move; the same on every replica, for ever
- * @param tickMs the shortest time between two records, unless a backlog is waiting
- * @param savesCpu whether a heavy load doubles that time
+ * @param tickMs the time between two records, unless a burst or a backlog is waiting
  */
-public record ShardConfig(int shard, CellMap foundingCells, long tickMs, boolean savesCpu) {
+public record ShardConfig(int shard, CellMap foundingCells, long tickMs) {
     public static final long DEFAULT_TICK_MS = 25;
     /** A track id ends in the number of the shard where it was born. */
     static final int SHARD_BITS = 12;
 
     public static final int MAX_SHARDS = 1 << SHARD_BITS;
-
-    public ShardConfig(int shard, CellMap foundingCells, long tickMs) {
-        this(shard, foundingCells, tickMs, true);
-    }
 
     public ShardConfig {
         if (shard < 0 || shard >= MAX_SHARDS) {
