@@ -107,8 +107,7 @@ public final class HostedShards implements Backups.Workers, LocalShards {
     /** False if the shard is not here, or has too many waiting. */
     boolean deliver(Message.ToShard message) {
         Hosted hosted = shards.get(message.shard());
-        return hosted != null
-                && hosted.replica.post(_ -> hosted.shard.receive(message), hosted.shard.patienceMs(message));
+        return hosted != null && hosted.replica.post(_ -> hosted.shard.receive(message), hosted.shard.patienceMs());
     }
 
     <T> CompletableFuture<T> ask(int shard, Function<ShardReplica, T> question) {

@@ -140,10 +140,6 @@ final class Intake {
         return wantedRows >= stepRows || (backloggedMs > 0 && batches > 0);
     }
 
-    int rows() {
-        return wantedRows;
-    }
-
     boolean isStrained() {
         return isStrained;
     }

@@ -6,7 +6,7 @@ import harborwatch.model.CellMap;
  * A shard's fixed settings.
  *
  * @param foundingCells the cluster's cell map before any move; the same on every replica, for ever
- * @param tickMs the time between two records, unless a burst or a backlog is waiting
+ * @param tickMs the time between two records, unless the worker is short of time
  */
 public record ShardConfig(int shard, CellMap foundingCells, long tickMs) {
     public static final long DEFAULT_TICK_MS = 25;

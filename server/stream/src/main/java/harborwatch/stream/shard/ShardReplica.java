@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +30,6 @@ public final class ShardReplica implements LogMachine {
     private static final long STANDBY_POLL_MS = 1_000;
 
     private final ShardConfig config;
-    private final AtomicInteger rowsToWake = new AtomicInteger(Integer.MAX_VALUE);
     private final ReplicatedLog log;
     private final ShardContext context;
     private final CommitListener listener;
@@ -86,9 +84,7 @@ public final class ShardReplica implements LogMachine {
         if (worker != null && (worker.isStalled() || worker.isAheadOfTime())) {
             resign();
         }
-        long waitMs = worker == null ? STANDBY_POLL_MS : worker.poll();
-        rowsToWake.set(worker == null ? Integer.MAX_VALUE : worker.rowsShortOfABurst());
-        return waitMs;
+        return worker == null ? STANDBY_POLL_MS : worker.poll();
     }
 
     @Override
@@ -108,12 +104,8 @@ public final class ShardReplica implements LogMachine {
         listener.onRestore(state.position);
     }
 
-    /** How long a message may be left for a poll that is due anyway, since it would only wait for that tick. Any thread may ask, once for each message. */
-    public long patienceMs(Message.ToShard message) {
-        if (message instanceof Submit submit
-                && rowsToWake.addAndGet(-submit.observations().size()) <= 0) {
-            return 0;
-        }
+    /** How long a message may be left for a poll that is due anyway, since it would only wait for that tick. Any thread. */
+    public long patienceMs() {
         return Math.min(2 * config.tickMs(), Worker.IDLE_TICK_MS / 2);
     }
 

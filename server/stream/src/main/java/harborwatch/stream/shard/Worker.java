@@ -119,11 +119,6 @@ final class Worker {
         return Math.max(0, nextRecordAtMs() - context.monotonicMs());
     }
 
-    /** How many more rows could make a record due before the beat. */
-    int rowsShortOfABurst() {
-        return queue.rows() < Tick.BURST_ROWS ? Tick.BURST_ROWS - queue.rows() : Integer.MAX_VALUE;
-    }
-
     /** A tracker cannot go back in time, so it takes a new worker to do so. */
     boolean isAheadOfTime() {
         return context.time().disproves(stepper.composer().logTime());
@@ -220,9 +215,7 @@ final class Worker {
         if (unpublishedMs > 0) {
             return lastRecordAtMs + Math.min(tickMs + unpublishedMs, 2 * IDLE_TICK_MS);
         }
-        if (stepper.composer().hasTracker()
-                && (queue.hasFullStep() || hasBurst())
-                && recovery.mayAdmit(context.monotonicMs())) {
+        if (stepper.composer().hasTracker() && queue.hasFullStep() && recovery.mayAdmit(context.monotonicMs())) {
             return lastRecordAtMs;
         }
         if (!queue.isEmpty()
@@ -233,11 +226,6 @@ final class Worker {
             return lastRecordAtMs + tickMs;
         }
         return lastRecordAtMs + (mayRest() ? RESTING_TICK_MS : IDLE_TICK_MS);
-    }
-
-    private boolean hasBurst() {
-        long msToBeat = lastRecordAtMs + tickMs - context.monotonicMs();
-        return queue.rows() >= Tick.BURST_ROWS && Tick.mayCutEarly(config.tickMs(), msToBeat, meter.busyFraction());
     }
 
     private boolean mayRest() {
@@ -297,7 +285,7 @@ final class Worker {
                 stepper.composer().tracksBorn() - bornBefore,
                 context.monotonicMs());
         meter.noteStep(tookMs, !queue.plan().thinning().isEmpty(), context.monotonicMs());
-        tickMs = Tick.msToNext(clusterTime, config.tickMs());
+        tickMs = Tick.msToNext(clusterTime, config.tickMs(), meter.busyFraction());
     }
 
     private List<Slice> takeStep() {
