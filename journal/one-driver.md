@@ -28,12 +28,12 @@ What a thread sends in one *burst* leaves in one system call for each peer.
 The host made the machine wait nine times as long in the run of 1,628 as in any other. **The wrong guess** was a gain of 10 to 15% from losing Ratis's timers. Those went, and the
 selector's extra system call and our own clock took it back.
 
-Two small changes followed. Each ran against the commit before it on three machines, with three nodes taking 150,000 observations a second.
+Two small changes followed. Each ran against the commit before it twice on each of three machines, with three nodes taking 150,000 observations a second.
 
 | change | before | after |
 | --- | --- | --- |
 | The clock is not woken for a deadline that a write will end | 121 wake-ups and 10 to 13 ms of CPU a second | 21, and 3 ms |
-| A commit's answers, transfers and ghosts leave in one burst, and so does the gossip | 1,350 to 1,380 wake-ups of the links' threads | 1,140 to 1,160; the CPU is within the noise |
+| A commit's answers, transfers and ghosts leave in one burst, and so does the gossip | 1,350 to 1,380 wake-ups of the links' threads, and 146 to 177 ms | 1,080 to 1,160, and 114 to 146 ms. The worker now pays for its writes, so the whole is within the noise. |
 
 ## One write for a node: measured, and not built
 

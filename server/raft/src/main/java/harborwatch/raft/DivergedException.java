@@ -7,7 +7,7 @@ package harborwatch.raft;
 public final class DivergedException extends IllegalStateException {
     private static final long serialVersionUID = 1;
 
-    DivergedException(long index) {
+    public DivergedException(long index) {
         super("the leader's log differs at committed entry " + index);
     }
 }

@@ -3,6 +3,7 @@ package harborwatch.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.raft.Entry;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -50,6 +51,30 @@ class FollowingTest extends LogFixture {
             extend(leader, term, start, List.of(entry(term, index + 1, 2)), index);
             extend(leader, term + 1, start, List.of(), index + 1);
             assertThat(replica(1).status().commitIndex()).isEqualTo(index);
+        }
+    }
+
+    @Test
+    void whatTheMachineHasIsNotReplacedAfterTheLogIsOpenedAgain() throws Exception {
+        nodes.retention = new Retention(Duration.ofHours(1), 1 << 30, Duration.ofDays(1000));
+        nodes.giveFaultyDisk(1);
+        Entry start = startNodeOneAsALoneFollower();
+        long term = start.term();
+        long index = start.index();
+        Entry second = entry(term, index + 1, 2);
+
+        try (StandInLeader leader = new StandInLeader(nodes)) {
+            extend(leader, term, start, List.of(second), index + 1);
+            written.add(2L);
+            awaitComplete(1);
+            nodes.disk(1).failOnceAfter(0);
+            extend(leader, term, second, List.of(entry(term, index + 2, 3)), -1);
+
+            await("its stop", () -> {
+                assertThat(leader.send(term + 1, start, List.of(entry(term + 1, index + 1, 4)), -1))
+                        .isFalse();
+                return nodes.fatal.removeIf(why -> why.toString().contains("after a vouch"));
+            });
         }
     }
 

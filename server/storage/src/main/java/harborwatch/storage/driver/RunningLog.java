@@ -1,5 +1,6 @@
 package harborwatch.storage.driver;
 
+import harborwatch.raft.DivergedException;
 import harborwatch.raft.Effects;
 import harborwatch.raft.Entry;
 import harborwatch.raft.Mark;
@@ -287,6 +288,10 @@ public final class RunningLog implements Closeable {
 
         @Override
         public void write(Write write) {
+            // The machine outlives a run, so it may know of commits that this Raft has not yet heard of.
+            if (!write.entries().isEmpty() && write.entries().getFirst().index() <= parts.delivery.lastIndex()) {
+                throw new DivergedException(write.entries().getFirst().index());
+            }
             writing = true;
             writer.begin(write);
         }
