@@ -45,6 +45,7 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | entry | question | answer, and gain | stands? |
 | --- | --- | --- | --- |
 | [ticks-shards-and-collector](ticks-shards-and-collector.md) | Which tick, shards and collector? | 25 ms and G1 | Yes |
+| [when-to-cut-a-record](when-to-cut-a-record.md) | Should a record wait for the beat? | Yes, but for every one: a p99 of 60 ms for 92, at 15% more CPU | Yes |
 | [cpu-outside-the-tracker](cpu-outside-the-tracker.md) | Can latency buy CPU? | A longer tick under load saved a quarter | Partly: see the entry on the tick |
 | [using-all-cores](using-all-cores.md) | How are more cores used? | More shards and a fixed heap; twice the rate | Yes |
 | [cold-start](cold-start.md) | Why is a new node slow? | The compiler; so it rehearses, and inlines less | Yes |

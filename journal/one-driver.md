@@ -35,6 +35,8 @@ Two small changes followed. Each ran against the commit before it twice on each 
 | The clock is not woken for a deadline that a write will end | 121 wake-ups and 10 to 13 ms of CPU a second | 21, and 3 ms |
 | A commit's answers, transfers and ghosts leave in one burst, and so does the gossip | 1,350 to 1,380 wake-ups of the links' threads, and 146 to 177 ms | 1,080 to 1,160, and 114 to 146 ms. The worker now pays for its writes, so the whole is within the noise. |
 
+An idle cluster of three used 0.094 cores and woke 440 times a second, beside one of 0.5.0 with 0.165 and 1,097. That was one run of 30 s on a busy machine, a few minutes after the start. A fifth of ours was still the compilers.
+
 ## One write for a node: measured, and not built
 
 The disk is half of an append: three writes of about 200 µs, each of which sleeps three times. A journal for the whole node would save the writes that
@@ -64,4 +66,4 @@ What cannot be told apart is a blank sector in the very last write. Peers or the
 
 ## What the fault suite found
 
-A node that was frozen amid a write took that for a stalled disk, and was the last choice to lead for 20 s. When a second node was then lost, the third took all six shards, and refused 1.7% of reports. The core now leaves a pause out of a write's time.
+A node that was frozen amid a write took that for a stalled disk, and was the last choice to lead for 20 s. When a second node was then lost, the third took all six shards. One such run refused 1.7% of reports, probably for that reason. The core now leaves a pause out of a write's time.
