@@ -90,4 +90,5 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [tracker-index](tracker-index.md) | How are candidates found? | By tiles | No; nor does its view on memory |
 | [tracker-work](tracker-work.md) | Is work bounded? | For every input | Yes |
 | [tracker-report-path](tracker-report-path.md), [tracker-upkeep](tracker-upkeep.md) | What do a report and a review cost? | About half, together | Yes, but not their view on memory |
+| [tracker-births-and-reviews](tracker-births-and-reviews.md) | Can births and reviews cost less? | A little; not enough to pay for the invariants | Yes |
 | [tracker-common-report](tracker-common-report.md) | Can most plots skip the filter? | Yes, by tallies; 0.88 of the time, where the aim was half | Yes |

@@ -48,6 +48,9 @@ Only the last was built. Its cost is that a part's plots are listed on the hidde
 - I expected the misfit of two tracks to tell a split hull from two boats. It changed one world in 3,000, and was dropped.
 - Doubting any boat that keeps within 32 m of another's stern did not cure the double in the real radar's sixth scene, which is made of wake. It cost 0.8 points of live tracks there, and was dropped.
 
+**A trade-off.** In a crowd, a nameless track is doubted if a named neighbour gets clearly fewer plots than it does. That spares most long doubles of ships that state no size.
+In three storms of 10,000 objects with no long ships, it costs 0.12 points of live tracks, and 0.8 in the harbor. Waiting until the named track is 6 s old, and for four scans, won none of that back.
+
 What remains is mostly a hull that gives two plots in half of its scans, in its first seconds, which nothing tells from two boats.
 
 ## Times in 32 bits

@@ -13,6 +13,8 @@ The inputs were a storm of 20,000 objects with its cold start, the first 8 s of 
 
 Six full storms with all three had 99.91% of objects on the screen and 99.34% live, against 99.90% and 99.35% for 0.5.0.
 
+These gains do not pay for the new invariants. Against 0.5.0, on the same three inputs, the whole tracker takes 1.01 to 1.03 of the time in calm, 1.08 in the storm, and 1.2 at a cold start.
+
 ## What was not kept
 
 | idea | why |
@@ -20,6 +22,7 @@ Six full storms with all three had 99.91% of objects on the screen and 99.34% li
 | A settled anchorage rests for 18 s and not 8, and counts as settled sooner | 0.975 to 0.99 in calm, and the harbor scored the same. But 12 of 24 ships that vanished kept their tracks for over 10 s, where the test allows 10. |
 | The census keeps six scans of a radar and not ten | It settled less often, so it did more work. The harbor lost half a point of live tracks. |
 | Two passes of its belief propagation and not three | A third more brief doubles |
+| A stray is compared with lost tracks only if one is awaiting a plot | 0.99 to 1.01 |
 | Fewer searches of a silent track (not built) | They are 60% of the 60 to 110 µs that losing an object costs. But most long doubles begin among silent tracks. |
 
 **A wrong guess.** I expected upkeep to hold a large gain. In calm, 12,000 objects get 3,900 reviews a second. A third are of stray plots, and none of the kinds costs over 3% of the tracker's time.
