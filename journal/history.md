@@ -89,3 +89,8 @@ it has its answer. Most of a small request's time is the wait for the next commi
 
 The first three rows are from `testing/benchmarks/run requests.Requests --data DIR`. For the others, stop the cluster, run
 `testing/benchmarks/run history.FillHistory --data DIR --gigabytes 0.7 --shards 0,1,2,3,4,5`, start it, and add `--history`.
+
+## Playback of a short span
+
+Playback decoded the ten minutes before its span, to find where each track was. It now passes over the tracks that the last of those minutes places. On 40 minutes of Tessaly in two shards, a minute of the whole
+coast took 1.1 and 1.2 s for 1.9 and 1.6, as medians of two pairs. Ten minutes of the harbor mouth stayed at about 0.2 s. The tracks in the answers were the same. An emergency that ended over a minute before the span is no longer listed for such a track.

@@ -107,3 +107,36 @@ track ids start from a number made from the time, above any that another cluster
 We backed up three nodes five times during and after a storm of 10,000 objects, killed them, deleted their folders, and restored into two
 nodes. The export of 2,263,905 observations had the same checksum. Of 200 trails, 10 differed. In nine, two shards each had a point for the same
 millisecond, and the shards' order decided which stood; a rule now does. The tenth had one more point at its end, and we did not find out why.
+
+## Plots as columns
+
+Encoding observations took 270 ns, measured and scaled [as here](summaries.md). We believed that it waited for memory, so we first rewrote the encoder to take one pass, with a table of
+tracks a fifth the size. It gave the same bytes, 3 to 10% sooner alone and no sooner in a cluster (287 to 316 ns), and was dropped. The encoder is bound by its instructions: ten varints and three tests of a float.
+
+| on one recording of 67,000 a second, side by side | time, against the old encoder's | bytes an observation | a search for one ship reads |
+| --- | --- | --- | --- |
+| One by one, in 64 lanes | 1 | 13.0 | a 64th of a segment |
+| Plain columns in order of arrival; a prototype that takes all floats for tenths | 0.23 | 11.0 | all of it |
+| **A sensor's runs of 96 plots or more as columns, in 8 lanes by track; the rest one by one** | 0.6 | 12.6 | an eighth |
+
+Over four fifths of Tessaly's reports come in such runs, in a storm too. Short runs and named reports stay as they were, since a block of two rows would be all header. Blocks lie in the same lanes
+and use the same index, so the store and backups did not change. In a cluster, encoding went from between 263 and 282 ns to between 172 and 178. Packing narrow columns in twos, and lineage a byte at a time, took the rest of
+the record from 120 and 125 to 106 and 115.
+
+**The price is a slower search for one ship.** With an hour of Tessaly on one node, a track's hour took 691 ms at the median and 1,415 at worst, for 442 and 1,043. An identity's took 240 for 288, and
+five seconds of the harbor mouth 612 for 1,093. That was one run each, on two 8-core machines, with the files in the page cache.
+
+**The floor**, on the roofline's machine, is about 75 ns for the whole record: 27 for columns, 10 to index their tracks, 30 for the rows' 14 columns and 8 for lineage and ids. On that scale the record went from 260
+to 190, which misses the aim of 110. Plain columns would reach about 120, but need an index of rows by track, whose 3 or 4 bytes an observation would by our count cost what they save.
+
+## Reading back at a high rate
+
+At 400,000 a second a page of 50,000 lines is an eighth of a second, and late reports made each page decode half a minute of segments. A shard now makes twelve pages at once for a reader that goes on, and keeps them for 20 s.
+They come from finished segments only, and each page still scans the newer ones, so it misses nothing. Blocks are passed over by their times, and sorting is by radix.
+
+| `cluster/reads.py --rate 400000 --seconds 80`, three reads each | before, s | after, s | CPU before; after, s |
+| --- | --- | --- | --- |
+| 5 s of everything, 2.0 million lines | 19.8 to 23.0 | 7.5 to 8.1 | 76 to 92; 15 to 19 |
+| A minute of the harbor mouth, 630,000 lines | 8.8 to 10.4 | 2.8 to 4.0 | 33 to 38; 5 to 11 |
+
+Those three changes were not timed apart. One reader gets 260,000 lines a second, so it cannot keep up with such a load.

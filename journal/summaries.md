@@ -6,7 +6,7 @@ at each checkpoint. [Earlier work](bytes-path.md#replicas-skim) had tuned the sk
 
 All figures are nanoseconds an observation over three nodes, by `testing/benchmarks/cluster/cpu.py --rate 400000 --stages`, in seconds 40 to 100.
 The nodes and the checker shared an 8-core AMD EPYC virtual machine, whose speed changed by half between runs. So each run is **scaled to a tracker's
-time of 4,000 ns**; the tracker did not change between them. On that scale, the 670 ns of the roofline's quicker machine are 1,210. All these runs were short
+time of 4,000 ns**; the tracker's speed had not yet been worked on. That also removes an error in how `cpu.py` then counted observations. The roofline's machine had a tracker's time of 2,660. All these runs were short
 of CPU at the start, and refused 3 to 12% of reports.
 
 ## Options
@@ -49,7 +49,8 @@ Their bytes are now copied into blocks that are used again, for 17 ns. The longe
 [fingerprints](reused-ids.md#what-it-cost): the heap had to grow, inside a collection, onto pages that the host had not supplied yet. A node holds 640 MB
 at this rate, and its first heap is now large enough. An idle node pays 0.75 GiB for that.
 
-**Takeovers are no slower.** `faults kill --objects 12000` stalled for 381 ms, against 443 before, in one run each. `cluster/reads.py` kills a node after
+**Takeovers** now apply up to 7 s of commits first. The longest stall of `faults kill --objects 12000`, which includes the node's return, was 381, 436, 584 and 927 ms,
+against 443, 454 and 583 before. That is too noisy to show a difference, and takeovers at 400,000 a second were not timed. `cluster/reads.py` kills a node after
 a load and compares the trails that its standbys give: none of about 17,000 differed, in three runs at 300,000 a second. Until the cells have come to rest,
 two reads differ in a few last points with or without a failure, which at first looked like a fault of the summaries.
 
@@ -57,16 +58,17 @@ two reads differ in a few last points with or without a failure, which at first 
 
 The roofline's 115 ns left out the store, final minutes and checkpoints, and counted the skimming three times. This estimate is for its machine.
 
-| work | floor | now, on that machine's scale |
+| work | floor | now, scaled to its tracker |
 | --- | --- | --- |
-| One skim each for trails, the table and the watch | 47 | 120 |
-| Holding commits, and making and applying summaries | 25 | 70 |
-| Final minutes, at 3 µs a track and replica | 22 | 55 |
-| Storing observations: four copies and a fresh page, three times | 35 | 70 |
-| Checkpoints: two copies and a write of 26 bytes an observation | 15 | 50 |
-| all | 145 | 365 |
+| One skim each for trails, the table and the watch | 47 | 140 |
+| Holding commits, and making and applying summaries | 25 | 85 |
+| Final minutes, at 3 µs a track and replica | 22 | 65 |
+| Storing observations: four copies and a fresh page, three times | 35 | 85 |
+| Checkpoints: two copies and a write of 26 bytes an observation | 15 | 60 |
+| all | 145 | 435 |
 
-So the stage is at 2.5 times its floor, and misses the aim of 300.
+On that scale the stage went from 800 to 435. It is at three times its floor, and misses the aim of 300. Later builds gave 480 to 500, in seconds 70 to 130 and
+against a tracker that had become quicker.
 
 ## Tried, and not kept
 
