@@ -38,6 +38,11 @@ final class FakeCluster implements Directory {
     final Map<Long, Name> names = new HashMap<>();
     StrainedAreas strainedInShard0 = StrainedAreas.NONE;
     long nowMs = 1_800_000_000_000L;
+    /** How far the cluster's time has leapt, as it does after an outage. */
+    long leapMs;
+
+    /** Shards of which no replica gives a snapshot. */
+    final Set<Integer> slowToLoad = new HashSet<>();
 
     private final List<Node> nodes = new ArrayList<>();
     private final PriorityQueue<Event> events =
@@ -115,7 +120,7 @@ final class FakeCluster implements Directory {
     private void tick() {
         for (int shard = 0; shard < shardCount(); shard++) {
             if (world.shards.get(shard).hasQuorum) {
-                world.commit(shard, nowMs);
+                world.commit(shard, nowMs + leapMs);
             }
         }
         nodes.stream().filter(node -> !node.isFrozen).forEach(Node::tick);
@@ -141,7 +146,13 @@ final class FakeCluster implements Directory {
             this.id = id;
             Executor queue = task -> after(0, () -> runWhenAwake(task));
             var context = new PictureContext(
-                    this, this, FakeCluster.this, this::barrier, names::get, () -> nowMs * 1_000_000, () -> nowMs);
+                    this,
+                    this,
+                    FakeCluster.this,
+                    this::barrier,
+                    names::get,
+                    () -> nowMs * 1_000_000,
+                    () -> nowMs + leapMs);
             picture = new Picture(context, queue, queue);
         }
 
@@ -159,7 +170,7 @@ final class FakeCluster implements Directory {
 
         @Override
         public CompletableFuture<ShardSnapshot> snapshot(int shard) {
-            return applied(shard) == 0
+            return applied(shard) == 0 || slowToLoad.contains(shard)
                     ? CompletableFuture.failedFuture(new IOException("not hosted"))
                     : CompletableFuture.completedFuture(
                             world.shards.get(shard).snapshots.get(applied(shard) - 1));

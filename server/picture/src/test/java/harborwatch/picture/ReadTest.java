@@ -45,6 +45,43 @@ class ReadTest {
     }
 
     @Test
+    void aReadMissesNoTrackThatLeavesAShardWhichIsSlowToLoad() {
+        for (int seed = 0; seed < 40; seed++) {
+            cluster = new FakeCluster(seed, 4);
+            cluster.world.isCalm = true;
+            cluster.slowToLoad.add(0);
+            List<Long> live = liveIds(cluster.world.newest.rows());
+            var read = cluster.node(1).picture.tracks(Bbox.WORLD, false);
+            cluster.run(1_400);
+            cluster.node(1).stuck.add(1);
+            cluster.run(200);
+            cluster.slowToLoad.clear();
+
+            assertThat(liveIds(cluster.await(read).rows())).as("seed %d", seed).containsAll(live);
+        }
+    }
+
+    @Test
+    void aReadMissesNoTrackThatIsOnItsWayWhenTimeLeaps() {
+        cluster.world.isCalm = true;
+        tracks(cluster.node(4), Bbox.WORLD);
+        cluster.world.delivers = false;
+        cluster.run(500);
+        List<Long> live = liveIds(cluster.world.newest.rows());
+        cluster.leapMs = 600_000;
+        cluster.run(2_000);
+
+        assertThat(liveIds(tracks(cluster.node(4), Bbox.WORLD).rows())).containsAll(live);
+    }
+
+    private static List<Long> liveIds(TrackRows rows) {
+        return IntStream.range(0, rows.size())
+                .filter(row -> rows.status(row) == Status.LIVE)
+                .mapToObj(rows::id)
+                .toList();
+    }
+
+    @Test
     void aReadFailsForAShardWithoutQuorumUnlessItMayBePartial() {
         tracks(cluster.node(1), Bbox.WORLD);
         cluster.world.shards.get(2).hasQuorum = false;

@@ -51,6 +51,7 @@ final class World {
     int centreLon = 230_000_000;
     int tracksPerShard = 12;
     boolean handsOver = true;
+    boolean delivers = true;
     boolean isStill;
     /** Tracks keep their status, and move slowly. */
     boolean isCalm;
@@ -73,15 +74,16 @@ final class World {
         long sequence = shard.commits.size() + 1L;
         var changes = new TrackRows();
         var released = new LongArrayList();
-        shard.inbox.forEach(parcel -> shard.dependencies = shard.dependencies.raise(parcel.causes()));
+        List<Parcel> arrived = delivers ? shard.inbox : new ArrayList<>();
+        arrived.forEach(parcel -> shard.dependencies = shard.dependencies.raise(parcel.causes()));
         if (!isStill) {
             wander(number, changes, released, logTime);
         }
-        for (Parcel parcel : shard.inbox) {
+        for (Parcel parcel : arrived) {
             int row = changes.add(parcel.track(), 0);
             publish(number, changes, row, changes.status(row));
         }
-        shard.inbox.clear();
+        arrived.clear();
         var lineage = new Lineage();
         for (int row = 0; row < changes.size(); row++) {
             lineage.add(row, "radar-" + number, nextSeq++);

@@ -7,6 +7,7 @@ import harborwatch.model.CellMap;
 import harborwatch.model.Cells;
 import harborwatch.model.Lineage;
 import harborwatch.model.Observations;
+import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackTable;
 import harborwatch.stream.commit.Cargo;
@@ -47,6 +48,7 @@ final class CommitRecord {
     private final IdSet savedIds = new IdSet();
     private final Map<Long, Integer> owners = new HashMap<>();
     private final Map<Long, Release> inTransit = new HashMap<>();
+    private final Map<Long, Long> lastVersionNotLive = new HashMap<>();
     private final PictureScorer scorer;
     private final WrongClocks clocks;
     private final Set<Long> mayComeBack = new HashSet<>();
@@ -143,6 +145,11 @@ final class CommitRecord {
         return tracks.rows().version(tracks.rowOf(track));
     }
 
+    /** Whether that version of a track, and every later one, is live. */
+    boolean isLiveSince(long track, long version) {
+        return lastVersionNotLive.getOrDefault(track, -1L) < version;
+    }
+
     CellMap cells() {
         return cells;
     }
@@ -210,6 +217,9 @@ final class CommitRecord {
                     rows.version(row));
             checkOwner(commit, id);
             tracks.put(rows, row);
+            if (rows.status(row) != Status.LIVE) {
+                lastVersionNotLive.put(id, rows.version(row));
+            }
             if (rows.isOnScreen(row)) {
                 everShown.add(id);
             }

@@ -115,8 +115,7 @@ final class Officer {
         }
         for (int row = 0; row < committed.size(); row++) {
             long id = committed.id(row);
-            boolean liveThroughout =
-                    committed.status(row) == Status.LIVE && cluster.record.version(id) == committed.version(row);
+            boolean liveThroughout = cluster.record.isLiveSince(id, committed.version(row));
             require(!liveThroughout || listed.containsKey(id), Promise.FRESH_READS, "a snapshot lacks track %x", id);
         }
     }

@@ -15,6 +15,8 @@ final class Entry {
     @Nullable
     Transit transit;
 
+    int sweepsInTransit;
+
     @Nullable
     Name name;
 

@@ -30,6 +30,7 @@ final class Mirror {
         long logTime;
         long wantedAtAwakeMs;
         long loadAtMs = Long.MIN_VALUE;
+        int loads;
         int failedLoads;
     }
 
@@ -59,6 +60,12 @@ final class Mirror {
         return state == null || state.reader == null
                 ? 0
                 : state.reader.position().sequence();
+    }
+
+    /** How often a snapshot of it has been loaded. */
+    int loads(int shard) {
+        Shard state = shards.get(shard);
+        return state == null ? 0 : state.loads;
     }
 
     /** Of the last commit applied, or 0. */
@@ -134,6 +141,7 @@ final class Mirror {
         state.sequence = snapshot.position().sequence();
         state.logTime = snapshot.logTime();
         state.loadAtMs = feeds.loop().nowMs() + RETRY_MS;
+        state.loads++;
         state.failedLoads = 0;
     }
 

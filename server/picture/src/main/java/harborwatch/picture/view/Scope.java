@@ -24,10 +24,11 @@ final class Scope {
     private final Mirror mirror;
     private final Loop loop;
     private final Bbox box;
-    private final Barriers barriers;
     private final long cameAtMs;
     private final TreeSet<Integer> unconfirmed = new TreeSet<>();
     private final TreeSet<Integer> met = new TreeSet<>();
+    private Barriers barriers;
+    private int loads;
     private List<Integer> shards = List.of();
     private @Nullable CellMap cells;
     private int shardCount;
@@ -43,7 +44,7 @@ final class Scope {
     void poll(long nowMs) {
         followCellMap();
         shards.forEach(mirror::want);
-        // Snapshots are of different moments, so a track on its way can be in neither. A later barrier brings it.
+        startAgainAfterALoad(nowMs);
         if (nowMs - cameAtMs > LOAD_PATIENCE_MS || unconfirmed.stream().allMatch(shard -> mirror.sequence(shard) > 0)) {
             if (unconfirmed.removeIf(shard -> mirror.sequence(shard) >= barriers.sequence(shard))
                     && shards.size() < shardCount) {
@@ -88,6 +89,22 @@ final class Scope {
                 .filter(time -> time > 0)
                 .min()
                 .orElse(0);
+    }
+
+    /**
+     * Snapshots are of different moments, so a track on its way can be in neither. Only a barrier that is asked for after
+     * both brings it. Past the deadline only views are left, and their next frames do.
+     */
+    private void startAgainAfterALoad(long nowMs) {
+        if (isConfirmed() || isOverdue(nowMs)) {
+            return;
+        }
+        int loadsNow = shards.stream().mapToInt(mirror::loads).sum();
+        if (loadsNow != loads) {
+            loads = loadsNow;
+            barriers = new Barriers(loop);
+            unconfirmed.addAll(shards);
+        }
     }
 
     @SuppressWarnings("ReferenceEquality") // A map is immutable, and replaced when a cell moves.

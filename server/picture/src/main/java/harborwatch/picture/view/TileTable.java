@@ -36,8 +36,8 @@ import org.jspecify.annotations.Nullable;
 final class TileTable {
     /** A track that is in transit for this much log time leaves the screens, as nobody keeps it up. */
     private static final long TRANSIT_OVERDUE_MS = 5_000;
-    /** By now its new shard is one that this node does not follow. */
-    private static final long TRANSIT_LIMIT_MS = 120_000;
+    /** By now its new shard is one that this node does not follow. Log time would not do: it leaps after an outage. */
+    private static final int TRANSIT_LIMIT_SWEEPS = 120;
 
     private static final long NAME_REFRESH_MS = 2_000;
     private static final int SWEEPS_OF_DEPARTURES = 5;
@@ -197,7 +197,7 @@ final class TileTable {
         var decoded = new HashMap<Transit, Transit>();
         for (Entry entry : List.copyOf(inTransit)) {
             Transit transit = Objects.requireNonNull(entry.transit);
-            if (logTime - transit.logTime() > TRANSIT_LIMIT_MS) {
+            if (++entry.sweepsInTransit > TRANSIT_LIMIT_SWEEPS) {
                 lose(entry);
             } else if (logTime - transit.logTime() > TRANSIT_OVERDUE_MS && entry.tile != overdue) {
                 TrackRows rows = entry.tile.rows;
@@ -300,6 +300,7 @@ final class TileTable {
         Entry entry = entries.get(id);
         if (entry != null && entry.shard == transit.fromShard()) {
             entry.transit = transit;
+            entry.sweepsInTransit = 0;
             inTransit.add(entry);
         }
     }
