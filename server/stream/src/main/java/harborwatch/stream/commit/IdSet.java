@@ -19,10 +19,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IdSet {
     private static final long SLICE_MS = 8_192;
-    // No cell has these ids. In a group's place, one introduces the outline of the expired ids. The other says that the
-    // groups after it have fingerprints, which those of releases before 0.6.0 lack.
+    // No cell has these ids. In a group's place, the first introduces the outline of the expired ids. The second says
+    // that the groups after it have fingerprints, which those of releases before 0.6.0 lack. The third introduces the
+    // log time until which nothing expires.
     private static final long EXPIRED_MARK = 0;
     private static final long FINGERPRINTS_MARK = 2;
+    private static final long KEEP_ALL_MARK = 8;
 
     /** What a set knows of a report's id. Where several sets know it, the last of these holds. */
     public enum Match {
@@ -105,6 +107,7 @@ public final class IdSet {
                 groups.computeIfAbsent(group, this::withRoomFor).addAll(runs));
         recentGroup = null;
         addExpired(other);
+        keepAllUntil = Math.max(keepAllUntil, other.keepAllUntil);
     }
 
     /**
@@ -115,6 +118,7 @@ public final class IdSet {
         var copy = new IdSet();
         groups.forEach((group, runs) -> copy.groups.put(group, runs.snapshot()));
         copy.addExpired(this);
+        copy.keepAllUntil = keepAllUntil;
         unwrittenSnapshots.incrementAndGet();
         return reader -> {
             reader.accept(copy);
@@ -172,7 +176,11 @@ public final class IdSet {
     }
 
     public void write(ByteWriter out) {
-        out.putVarint((expired.isEmpty() ? 0 : 1) + (groups.isEmpty() ? 0 : 1 + groups.size()));
+        out.putVarint(
+                (keepAllUntil == 0 ? 0 : 1) + (expired.isEmpty() ? 0 : 1) + (groups.isEmpty() ? 0 : 1 + groups.size()));
+        if (keepAllUntil != 0) {
+            out.putLong(KEEP_ALL_MARK).putLong(keepAllUntil);
+        }
         if (!expired.isEmpty()) {
             expired.write(out.putLong(EXPIRED_MARK));
         }
@@ -190,6 +198,8 @@ public final class IdSet {
             long cell = in.getLong();
             if (cell == EXPIRED_MARK) {
                 ids.expired.addFrom(in);
+            } else if (cell == KEEP_ALL_MARK) {
+                ids.keepAllUntil = in.getLong();
             } else if (cell == FINGERPRINTS_MARK) {
                 hasFingerprints = true;
             } else {

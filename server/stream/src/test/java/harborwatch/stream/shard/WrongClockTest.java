@@ -37,6 +37,20 @@ final class WrongClockTest {
     }
 
     @Test
+    void aCheckpointDuringAJumpForgetsNoId() {
+        Observations batch = rig.reports("radar", 0, 3, 0);
+        assertThat(send(batch)).containsOnly(Verdict.SAVED);
+        runWithError(HOUR_MS, 1_000);
+        rig.replica.restore(rig.replica.checkpoint());
+        rig.replica.onLeader(++term);
+        runWithError(HOUR_MS, 9_000);
+        runWithError(0, 1_000);
+
+        assertThat(send(batch)).containsOnly(Verdict.SAVED);
+        assertThat(rig.appliedObservations()).isEqualTo(3);
+    }
+
+    @Test
     void whenATimeComesRoundAgainOnlyNewReportsAreApplied() {
         long errorMs = 300_000;
         rig.clockErrorMs = errorMs;
