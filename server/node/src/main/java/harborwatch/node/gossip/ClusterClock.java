@@ -38,8 +38,12 @@ public final class ClusterClock implements ClusterTime {
 
     private record Time(long offsetMs, Basis basis) {}
 
-    /** A node's newest word, and its wall clock's offset by its least delayed word of late. */
-    private record Peer(ClockNews news, long heardAtMs, long offsetMs, long measuredInReview) {
+    /**
+     * A node's newest word, and its wall clock's offset by its least delayed word of late.
+     *
+     * @param isSteady false while this is its only word of late
+     */
+    private record Peer(ClockNews news, long heardAtMs, long offsetMs, long measuredInReview, boolean isSteady) {
         long offsetOf(long itsTimeMs) {
             return offsetMs + itsTimeMs - news.wallMs();
         }
@@ -104,13 +108,16 @@ public final class ClusterClock implements ClusterTime {
         long nowMs = monotonicMs.getAsLong();
         long offsetMs = news.wallMs() - nowMs;
         Peer last = peers.get(node);
+        boolean isSteady = last != null
+                && nowMs - last.heardAtMs() < Gossip.DOWN_AFTER_MS
+                && (last.isSteady() || news.wallMs() != last.news().wallMs());
         if (last != null
                 && offsetMs < last.offsetMs()
                 && news.wallMs() >= last.news().wallMs()
                 && reviews - last.measuredInReview() < REVIEWS_TO_TRUST_BEST_READING) {
-            peers.put(node, new Peer(news, nowMs, last.offsetMs(), last.measuredInReview()));
+            peers.put(node, new Peer(news, nowMs, last.offsetMs(), last.measuredInReview(), isSteady));
         } else {
-            peers.put(node, new Peer(news, nowMs, offsetMs, reviews));
+            peers.put(node, new Peer(news, nowMs, offsetMs, reviews, isSteady));
         }
         if (inDoubt || time.basis() == Basis.NONE) {
             decide();
@@ -134,11 +141,14 @@ public final class ClusterClock implements ClusterTime {
     private void decide() {
         long nowMs = monotonicMs.getAsLong();
         decidedAtMs = nowMs;
+        long ownOffsetMs = wallMs.getAsLong() - nowMs;
+        // A lone word may have been held up for seconds, so it can only bear this node's clock out.
         List<Peer> live = peers.values().stream()
                 .filter(peer -> nowMs - peer.heardAtMs() < Gossip.DOWN_AFTER_MS)
+                .filter(peer -> peer.isSteady() || agree(peer.offsetMs(), ownOffsetMs))
                 .toList();
         long[] clocks = LongStream.concat(
-                        LongStream.of(wallMs.getAsLong() - nowMs), live.stream().mapToLong(Peer::offsetMs))
+                        LongStream.of(ownOffsetMs), live.stream().mapToLong(Peer::offsetMs))
                 .sorted()
                 .toArray();
         if (clocks.length < Math.min(members / 2 + 1, ENOUGH_CLOCKS)) {

@@ -105,6 +105,19 @@ final class ClusterClockTest {
     }
 
     @Test
+    void aFirstWordThatWasHeldUpIsNoMiddleClock() {
+        errorsMs[2] = -HOUR_MS;
+        start(3);
+        ClockNews old = node(3).review(3);
+        running.remove(3);
+        start(1, 2);
+        pass(4000);
+        report(1, 0);
+        node(1).hear(3, old);
+        assertThat(node(1).nowMs()).isEqualTo(trueTimeMs);
+    }
+
+    @Test
     void aNodeAloneKnowsNoTime() {
         start(1);
         pass(1000);
