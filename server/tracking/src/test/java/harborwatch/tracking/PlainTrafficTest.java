@@ -312,11 +312,11 @@ class PlainTrafficTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {500, 60_000, 600_000})
-    void neitherBlinksNorDoublesAfterAFailover(long outageMs) {
+    @CsvSource({"500, 2000", "60000, 2000", "600000, 10000"})
+    void neitherBlinksNorDoublesAfterAFailover(long outageMs, int apartM) {
         IntConsumer traffic = _ -> {
             for (int object = 0; object < 10; object++) {
-                desk.report("radar", 6e-3 * (desk.nowMs - Desk.START_MS) + noise(5), 10_000 * object + noise(5));
+                desk.report("radar", 6e-3 * (desk.nowMs - Desk.START_MS) + noise(5), apartM * object + noise(5));
             }
         };
         desk.play(0, 40, traffic);

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
@@ -131,6 +132,23 @@ final class PeerLinksTest {
         assertThat(member.isShutOut()).isFalse();
         assertThat(List.copyOf(heard)).containsOnly("4: hello");
         assertThat(node.nodes()).containsExactly(4);
+    }
+
+    @Test
+    void aNodeThatIsRemovedLosesItsOpenLinksAndIsNotAsked() throws Exception {
+        Address address = freeAddress();
+        PeerLinks node = start(credentials(1), address);
+        PeerLinks removed = start(credentials(3), freeAddress());
+        for (PeerLinks links : List.of(node, removed)) {
+            links.respond(CHANNEL, (_, request) -> CompletableFuture.completedFuture(request));
+        }
+        removed.connect(1, address);
+        await(() -> removed.isConnected(1) && node.isConnected(3));
+        assertThat(removed.request(1, CHANNEL, text("hello"), TIMEOUT_MS).get()).isEqualTo(text("hello"));
+
+        node.shutOut(3);
+        assertThatThrownBy(removed.request(1, CHANNEL, text("hello"), 500)::get).isInstanceOf(ExecutionException.class);
+        assertThatThrownBy(node.request(3, CHANNEL, text("hello"), 500)::get).isInstanceOf(ExecutionException.class);
     }
 
     @Test

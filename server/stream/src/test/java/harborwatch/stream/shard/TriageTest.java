@@ -23,11 +23,16 @@ class TriageTest {
         coast.forEach(radar -> radar.numbersScans = numbered);
         rig.run(20_000);
         coast.forEach(radar -> radar.at(rate / 6.0).heedsThinning = heeds);
-        for (int second = 0; second < 12; second++) {
+        for (int second = 0; second < 15; second++) {
+            if (second == 5) {
+                assertThat(rig.longestWaitMs()).isLessThan(1_500);
+                rig.resetCounts();
+            }
             rig.run(1_000);
             assertThat(coast).allSatisfy(radar -> assertThat(radar.shown()).isEqualTo(1));
         }
 
+        assertThat(rig.saved()).isGreaterThan(90_000);
         assertThat(rig.longestWaitMs()).isLessThan(1_500);
         assertThat(strained(rig).thinned()).isNotEmpty();
         assertThat(strained(rig).closed()).isEmpty();
