@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Each new worker checks that every cell has one owner, since a rewound log forgets the cells that it gave and got. It
- * collects all shards' maps. Only if two rounds agree, with no cell on its way in either, are they the maps of one moment, and only
- * then does it correct its own. The checking shard with the oldest state yields disputed cells and takes orphans.
+ * collects all shards' maps. Only if two rounds agree, with no cell on its way in either, are they the maps of one moment.
+ * Only then does it correct its own, or find all well, since a cell on its way hides one of two claimants. The checking
+ * shard with the oldest state yields disputed cells and takes orphans.
  */
 final class OwnershipCheck {
     private static final long FIRST_PAUSE_MS = 40;
@@ -37,7 +38,8 @@ final class OwnershipCheck {
     private Map<Integer, Long> lastRevisions = Map.of();
     private long stateTime;
     private long round;
-    private boolean mayBeWrong;
+    private boolean wouldCorrect;
+    private boolean isDisputed;
     private long askAtMs = Long.MIN_VALUE;
     private double backoff = 1;
 
@@ -58,24 +60,29 @@ final class OwnershipCheck {
         return stateTime;
     }
 
-    /** Whether the last round would change this shard's map, if another confirmed it. */
+    /** Whether another shard has claimed its cells, or the last round would change its map if another confirmed it. */
     boolean mayBeWrong() {
-        return mayBeWrong;
+        return isDisputed || wouldCorrect;
     }
 
-    void poll(long nowMs) {
+    /** It asks ever less often, unless reports wait for the outcome. */
+    void poll(long nowMs, boolean isAwaited) {
         if (stateTime != Claims.NOT_CHECKING && nowMs >= askAtMs) {
             askAtMs = nowMs + Math.round(backoff * pauseMs(context));
-            backoff = Math.min(1.25 * backoff, LONGEST_BACKOFF);
+            backoff = isAwaited ? 1 : Math.min(1.25 * backoff, LONGEST_BACKOFF);
             missing().forEach(other -> context.send(new ClaimQuery(other, shard, round)));
         }
     }
 
     @Nullable
-    Correction receive(Claims claims) {
+    Correction receive(Claims claims, CellMap own) {
         if (claims.round() != round) {
             return null;
         }
+        // One answer shows this, and the rest of the round may be slow to come.
+        isDisputed |= claims.fromShard() != shard
+                && (claimsCellsOf(own, shard, claims.ownership(), claims.fromShard())
+                        || claimsCellsOf(claims.ownership(), claims.fromShard(), own, shard));
         answers.put(claims.fromShard(), claims);
         if (answers.size() < context.directory().shardCount()
                 || missing().findAny().isPresent()) {
@@ -89,16 +96,22 @@ final class OwnershipCheck {
         // The moment lies between the rounds. A cell that was on its way then may arrive before its sender answers
         // again.
         lastRevisions = isCalm ? revisions : Map.of();
-        mayBeWrong = !judgement.corrected.equals(judgement.own);
-        backoff = mayBeWrong ? Math.min(backoff, 2) : backoff;
+        wouldCorrect = !judgement.corrected.equals(judgement.own);
+        backoff = wouldCorrect ? Math.min(backoff, 2) : backoff;
         answers.clear();
         round++;
-        if (judgement.isSound) {
+        if (isOneMoment && judgement.isSound) {
             stateTime = Claims.NOT_CHECKING;
         }
-        return isOneMoment && !judgement.corrected.equals(judgement.own)
-                ? new Correction(judgement.own, judgement.corrected)
-                : null;
+        return isOneMoment && wouldCorrect ? new Correction(judgement.own, judgement.corrected) : null;
+    }
+
+    /** Whether a cell that was assigned to one shard by its map is another's by that one's. */
+    private static boolean claimsCellsOf(CellMap map, int claimant, CellMap otherMap, int other) {
+        return map.assigned().stream()
+                .filter(run -> run.owner() == claimant)
+                .flatMap(run -> otherMap.runsIn(run.range()).stream())
+                .anyMatch(run -> run.owner() == other);
     }
 
     /** A map can name a shard that this node has not heard of yet. */

@@ -42,7 +42,7 @@ final class Recovery {
     }
 
     void receive(Claims claims) {
-        OwnershipCheck.Correction correction = ownershipCheck.receive(claims);
+        OwnershipCheck.Correction correction = ownershipCheck.receive(claims, state.ownership);
         if (correction != null) {
             stepper.composer().correct(correction);
         }
@@ -60,7 +60,7 @@ final class Recovery {
                 resumption = new Resumption(shard, state, context, skip);
             }
         }
-        ownershipCheck.poll(nowMs);
+        ownershipCheck.poll(nowMs, !mayAdmit(nowMs));
         if (resumption != null && resumption.poll(nowMs)) {
             stepper.rewrite(resumption.rewrites());
             resumption = null;
@@ -72,6 +72,12 @@ final class Recovery {
     boolean mayAdmit(long nowMs) {
         return ownershipCheck.stateTime() == Claims.NOT_CHECKING
                 || nowMs >= resumesByMs + (ownershipCheck.mayBeWrong() ? LONGEST_DISPUTE_MS : 0);
+    }
+
+    /** A cell that may be another's must not be passed on: its receiver would admit reports for it. */
+    boolean mayMoveCells(long nowMs) {
+        return ownershipCheck.stateTime() == Claims.NOT_CHECKING
+                || (hasStarted && nowMs >= resumesByMs + LONGEST_DISPUTE_MS);
     }
 
     boolean wantsRecord() {

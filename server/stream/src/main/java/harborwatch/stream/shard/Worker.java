@@ -184,6 +184,7 @@ final class Worker {
     boolean moveCells(CellSet cells, int receiver) {
         return receiver != config.shard()
                 && !cells.isEmpty()
+                && recovery.mayMoveCells(context.monotonicMs())
                 && stepper.composer()
                         .startMove(
                                 cells,

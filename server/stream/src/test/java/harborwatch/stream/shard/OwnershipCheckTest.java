@@ -3,9 +3,11 @@ package harborwatch.stream.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.CellMap;
+import harborwatch.model.CellSet;
 import harborwatch.model.Cells;
 import harborwatch.stream.cluster.SoleNodeDirectory;
 import harborwatch.stream.message.Message.Claims;
+import harborwatch.tracking.Tracker;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -22,6 +24,29 @@ class OwnershipCheckTest {
                 throw new AssertionError("no tracker is needed");
             }));
 
+    private CellMap own = BEFORE;
+
+    @Test
+    void oneAnswerThatClaimsItsCellIsEnoughForDoubt() {
+        own = BEFORE.assign(CELL, 0);
+        check.receive(new Claims(0, 2, 0, 1, false, Claims.NOT_CHECKING, BEFORE), own);
+        assertThat(check.mayBeWrong()).isFalse();
+
+        check.receive(new Claims(0, 1, 0, 1, false, Claims.NOT_CHECKING, BEFORE), own);
+        assertThat(check.mayBeWrong()).isTrue();
+    }
+
+    @Test
+    void aDisputeIsNotOverBecauseTheOthersCellIsOnItsWay() {
+        own = BEFORE.assign(CELL, 0);
+        check.receive(new Claims(0, 1, 0, 1, false, Claims.NOT_CHECKING, BEFORE), own);
+        round(0, true);
+        round(1, true);
+
+        assertThat(check.mayBeWrong()).isTrue();
+        assertThat(check.stateTime()).isNotEqualTo(Claims.NOT_CHECKING);
+    }
+
     @Test
     void aCellThatArrivesBetweenTwoAnswersIsNoOrphan() {
         assertThat(round(0, true)).isNull();
@@ -36,9 +61,29 @@ class OwnershipCheckTest {
                 .isZero();
     }
 
+    @Test
+    void afterAnOutageNoCellIsGivenAwayUntilTheOthersHaveAnsweredOrHadTheirTime() {
+        var rig = new ShardRig();
+        CellMap cells = BEFORE.assign(CELL, 0);
+        var context = new ShardContext(
+                () -> rig.nowMs * 1_000_000,
+                () -> rig.nowMs,
+                (_, _) -> {},
+                new SoleNodeDirectory(cells, 3),
+                Tracker::new);
+        var replica = new ShardReplica(new ShardConfig(0, cells, 25), rig, context, _ -> {});
+        replica.onLeader(1);
+        replica.poll();
+        rig.nowMs += 9_000;
+        assertThat(replica.moveCells(CellSet.of(CELL), 1)).isFalse();
+
+        rig.nowMs += 1_000;
+        assertThat(replica.moveCells(CellSet.of(CELL), 1)).isTrue();
+    }
+
     private OwnershipCheck.@Nullable Correction round(long round, boolean releasing) {
-        check.receive(new Claims(0, 0, round, 1, false, 1, BEFORE));
-        check.receive(new Claims(0, 2, round, 1, false, Claims.NOT_CHECKING, BEFORE));
-        return check.receive(new Claims(0, 1, round, 2, releasing, Claims.NOT_CHECKING, AFTER));
+        check.receive(new Claims(0, 0, round, 1, false, 1, own), own);
+        check.receive(new Claims(0, 2, round, 1, false, Claims.NOT_CHECKING, BEFORE), own);
+        return check.receive(new Claims(0, 1, round, 2, releasing, Claims.NOT_CHECKING, AFTER), own);
     }
 }
