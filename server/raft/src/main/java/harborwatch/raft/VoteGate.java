@@ -142,7 +142,7 @@ final class VoteGate {
         }
         if (raft.nowMs >= askAtMs) {
             askAtMs = raft.nowMs + ASK_EVERY_MS;
-            nodesToAsk.addAll(witnesses(Raft.NEVER).voters());
+            nodesToAsk.addAll(witnesses(Raft.NEVER).possibleHolders());
             calledMs.values().removeIf(atMs -> raft.nowMs - atMs > CALL_COUNTS_FOR_MS);
             nodesToAsk.addAll(calledMs.keySet());
             nodesToAsk.remove(raft.self);
@@ -212,7 +212,7 @@ final class VoteGate {
     }
 
     private Set<Integer> silent(Witnesses fresh) {
-        Set<Integer> silent = new TreeSet<>(witnesses(Raft.NEVER).voters());
+        Set<Integer> silent = witnesses(Raft.NEVER).possibleHolders();
         silent.addAll(calledMs.keySet());
         silent.removeAll(fresh.reports().keySet());
         return silent;

@@ -5,7 +5,9 @@ import harborwatch.raft.Message.Trust;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 
 /**
@@ -42,15 +44,29 @@ record Witnesses(int self, List<Integer> placed, Map<Integer, Report> reports) {
         return best.voters();
     }
 
+    /**
+     * The voters, and the nodes that a blank one was told hold the log. Its copy may have been deleted because the log
+     * moved on to those.
+     */
+    Set<Integer> possibleHolders() {
+        Set<Integer> holders = new TreeSet<>(voters());
+        voters().stream()
+                .map(reports::get)
+                .filter(report -> report != null && report.end().equals(LogEnd.EMPTY))
+                .forEach(report -> holders.addAll(report.voters()));
+        return holders;
+    }
+
     /** Whether every majority, of these members or of the next ones, has a witness that has forgotten nothing. */
     boolean areEnough() {
         List<Integer> voters = voters();
         boolean allHeard = reports.keySet().containsAll(voters);
         // An unproven disk may be an old copy, so it counts only when no better witness can exist.
+        boolean noneBetter = reports.keySet().containsAll(possibleHolders());
         long sound = voters.stream()
                 .map(reports::get)
                 .filter(Objects::nonNull)
-                .filter(report -> report.trust() == Trust.CURRENT || (allHeard && report.trust() == Trust.UNPROVEN))
+                .filter(report -> report.trust() == Trust.CURRENT || (noneBetter && report.trust() == Trust.UNPROVEN))
                 .count();
         // Half will do, so that a log of two can mend one disk. But half may have missed the next change of members,
         // and all that followed, so the nodes that hold the log now must be heard as well.

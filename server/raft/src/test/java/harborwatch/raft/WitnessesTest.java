@@ -64,6 +64,17 @@ class WitnessesTest {
         assertThat(new Witnesses(1, List.of(4), heard.reports()).areEnough()).isFalse();
     }
 
+    /** The log left node 3 for node 4, and node 3 is now joining again. */
+    @Test
+    void anOldDiskIsNoWitnessWhileANodeThatABlankOneNamesIsSilent() {
+        Report old = report(UNPROVEN, THREE);
+        Report behind = report(CURRENT, THREE);
+        var rejoining = new Report(0, 0, LogEnd.EMPTY, INCOMPLETE, List.of(1, 2, 4), false);
+
+        assertThat(heard(old, behind, rejoining).areEnough()).isFalse();
+        assertThat(heard(old, behind, rejoining, behind).areEnough()).isTrue();
+    }
+
     @Test
     void onlyALeaderWhoseVotersAreAllHeardSparesTheFence() {
         Report follower = report(CURRENT, FIVE);
