@@ -34,6 +34,7 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [checkpoints](checkpoints.md) | What does a checkpoint hold? | The state, but not the store | Yes |
 | [reused-ids](reused-ids.md) | Is it a repeat? | A fingerprint says, for 4 bytes an id | Yes |
 | [rewound-shards](rewound-shards.md) | What if a shard loses records? | Every outage is treated as if it had | Yes; failed transfers are now salvaged |
+| [rare-seeds](rare-seeds.md) | What do thousands of seeds find? | Six faults were mended, and the rest are listed | Yes |
 | [clocks](clocks.md) | What if clocks are wrong? | The median of live ones, and a jump can be undone | Yes |
 | [controller](controller.md) | Who places replicas? | A small log of goals, off the data path | Yes |
 | [links-and-gossip](links-and-gossip.md) | How do routers learn of a new worker? | The winner tells them | Yes; the links are new |

@@ -60,9 +60,10 @@ Every write, message, election and commit is checked as it happens: one leader a
 never change, and nothing promised before it is on disk. Completeness is checked in advance too: at each commit, no disk that lacks the entry may be able to win an election.
 Four times a run the leader is lost for good, and any majority that is left must commit.
 
-**Seeds 1 to 100,000 break no rule.** They hold 46.8 million commits, 857,000 elections, 582,000 changes of members, 321,000 copied checkpoints and
+**Seeds 1 to 100,000 break no rule of safety.** They hold 46.8 million commits, 857,000 elections, 582,000 changes of members, 321,000 copied checkpoints and
 397,000 harmed disks, and take under three minutes on 8 cores. They are the seeds that found the faults below, run again after the repairs.
-Another 100,000 from 1,000,001, which had not been run before, break none either. CI runs 400.
+Another 100,000 from 1,000,001, which had not been run before, broke none either. CI runs 400.
+Since [a later repair of the gate](rare-seeds.md), 37 of the first 100,000 fail the check of recovery, for none before.
 
 ```sh
 mvn -q -B -pl testing/cluster-simulation -am test -Dtest='RaftSimulationTest#keeps*' -Dseeds=100000
@@ -117,9 +118,7 @@ A seed costs about the same as with the stand-in: 2,000 took 162 s on 8 cores, f
 - A worker that took over just after an outage did not wait for that check.
 - The time for which it does wait counted as overload.
 
-Of 2,000 seeds, 3 to 5 still fail, for 3 with the stand-in, none of them on a rule of the log. In one or two, a snapshot read just after a restart of all nodes lacked a track.
-We suspect a track on its way between two shards that are loaded more than a second after the read came, but have not shown it.
-Of 400 seeds that rewind a shard, one applied a report twice, three seconds after the restart.
+Seeds beyond those of CI found more, and one fault of the gate. [Rare seeds](rare-seeds.md) has them.
 
 ## Calling a move off
 
