@@ -21,11 +21,13 @@ import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -183,6 +185,24 @@ class IngestTest {
         Observations batch = batchOf(3);
         batch.identity[1] = Identity.mmsi(974_000_001);
         assertThat(postBinary(encode(batch)).body()).startsWith("{\"saved\":3,");
+    }
+
+    @Test
+    void anEventLoopThatGetsNoTimeDoesNotHoldUpTheNextSender() throws InterruptedException {
+        var isHeld = new CountDownLatch(1);
+        var held = new CompletableFuture<Outcome>();
+        server.workers = _ -> {
+            isHeld.countDown();
+            return CompletableFuture.completedFuture(held.join());
+        };
+        try {
+            var _ = server.sendAsync(server.post(PATH, ADMIN, line("r", 1)));
+            isHeld.await();
+            var next = server.request("/metrics", ADMIN).timeout(Duration.ofSeconds(20));
+            assertThat(server.send(next).statusCode()).isEqualTo(200);
+        } finally {
+            held.complete(new Outcome(List.of()));
+        }
     }
 
     @Test

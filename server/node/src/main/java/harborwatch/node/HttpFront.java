@@ -43,7 +43,9 @@ import java.util.stream.Stream;
 
 /** A node's client port, with every endpoint on it. */
 final class HttpFront implements AutoCloseable {
-    private final Vertx vertx = Vertx.vertx(new VertxOptions().setPreferNativeTransport(true));
+    private final Vertx vertx = Vertx.vertx(new VertxOptions()
+            .setPreferNativeTransport(true)
+            .setEventLoopPoolSize(Math.max(ApiServer.EVENT_LOOPS, VertxOptions.DEFAULT_EVENT_LOOP_POOL_SIZE)));
     private final PrometheusRegistry metrics;
     private final Limits limits;
     private final NodeConfig config;

@@ -22,8 +22,13 @@ import org.slf4j.LoggerFactory;
 
 /** One node's HTTP port. */
 public final class ApiServer implements AutoCloseable {
+    /**
+     * Even on one core. A busy machine shares its time among threads, and a single loop beside the workers and compilers gets too
+     * little of it to refuse a flood (journal/overload.md).
+     */
+    public static final int EVENT_LOOPS = 4;
+
     private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
-    private static final int EVENT_LOOPS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
     private static final int IDLE_TIMEOUT_S = 120;
     private static final int MAX_URL_BYTES = 16 << 10;
     private static final int PIECE_BYTES = 64 << 10;

@@ -100,9 +100,7 @@ public final class IngestEndpoints implements Endpoints {
         long arrivedAtMs = monotonicMs() - lagMs;
         var reading = new CompletableFuture<Supplier<Submission>>();
         CompletableFuture<Submitted> submitted = reading.thenApply(lines -> {
-            if (request.response().closed()) {
-                throw new CancellationException("the sender has gone");
-            }
+            checkStillWaiting(request);
             Submission submission = lines.get();
             memory.force((long) submission.batch().size() * BYTES_PER_ROW);
             screenSensors(submission, caller);
@@ -112,6 +110,7 @@ public final class IngestEndpoints implements Endpoints {
         Runnable read = () -> reading.complete(body::read);
         Runnable refuse = () -> {
             try {
+                checkStillWaiting(request);
                 Submission distress = onlyDistress(sender, body.readDistress());
                 Runnable takeAlone = () -> reading.complete(() -> distress);
                 if (distress.refusals().isEmpty() || memory.isFarOverBudget()) {
@@ -130,6 +129,12 @@ public final class IngestEndpoints implements Endpoints {
             unread.add(sender, read, refuse);
         }
         return submitted;
+    }
+
+    private static void checkStillWaiting(RoutingContext request) {
+        if (request.response().closed()) {
+            throw new CancellationException("the sender has gone");
+        }
     }
 
     private Submission onlyDistress(int sender, @Nullable Submission submission) {

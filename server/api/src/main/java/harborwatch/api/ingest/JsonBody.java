@@ -1,7 +1,5 @@
 package harborwatch.api.ingest;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import harborwatch.model.ObservationFormat;
 import harborwatch.model.ObservationLines;
 import harborwatch.model.Observations;
@@ -11,21 +9,10 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** JSON Lines. */
 final class JsonBody implements Body, ObservationLines.Listener {
-    /**
-     * A line of distress has one of these: an emergency, a beacon's identity, or either hidden by spaces or escapes. Each begins
-     * with a byte that other lines seldom have.
-     */
-    private static final Pattern SIGN_OF_DISTRESS = Pattern.compile(
-            "y(?<=ncy)\"\\s*:\\s*\"(?!none\")|y\"\\s*:\\s*\"mmsi:97[024]|y\"[\\s:]{8}|\\\\u00(3[0-9aA]|[4-7])");
-
-    private static final int BEFORE_A_SIGN = 2;
-    private static final int LONGEST_SIGN = 20;
-
     private static final int SHORT_LINE_BYTES = 120;
     private static final byte[] BLANK_LINE = {'\n'};
 
@@ -56,11 +43,44 @@ final class JsonBody implements Body, ObservationLines.Listener {
     public @Nullable Submission readDistress() {
         var signs = new BitSet();
         for (int at = find(0, 'y', '\\'); at < bytes.length; at = find(at + 1, 'y', '\\')) {
-            int from = Math.max(0, at - BEFORE_A_SIGN);
-            String around = new String(bytes, from, Math.min(bytes.length, at + LONGEST_SIGN) - from, ISO_8859_1);
-            signs.set(at, SIGN_OF_DISTRESS.matcher(around).find());
+            if (isSignOfDistress(at)) {
+                signs.set(at);
+            }
         }
         return signs.isEmpty() ? null : new JsonBody(bytes).readLinesAt(signs);
+    }
+
+    /**
+     * A line of distress has an emergency, a beacon's identity, or an escape that could hide either. Both fields' names end in
+     * a byte that lines seldom have. This runs for every fix of a flood, and at first in the interpreter, so it makes no objects.
+     */
+    private boolean isSignOfDistress(int at) {
+        if (bytes[at] == '\\') {
+            return has(at, "\\u00") && at + 4 < bytes.length && bytes[at + 4] >= '3' && bytes[at + 4] <= '7';
+        }
+        if (at == 0 || !has(at, "y\"")) {
+            return false;
+        }
+        int value = at + 2;
+        while (value < bytes.length && (bytes[value] == ':' || (bytes[value] <= ' ' && bytes[value] != '\n'))) {
+            value++;
+        }
+        return bytes[at - 1] == 'c'
+                ? has(value, "\"") && !has(value, "\"none\"")
+                : has(value + 6, "97") && has(value, "\"mmsi:");
+    }
+
+    private boolean has(int at, String text) {
+        int length = text.length();
+        if (at + length > bytes.length) {
+            return false;
+        }
+        for (int i = 0; i < length; i++) {
+            if (bytes[at + i] != text.charAt(i)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private Submission readLinesAt(BitSet signs) {

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** What a gateway does when it has no time to read. */
@@ -34,6 +36,28 @@ class RefusingTest {
     }
 
     @Test
+    void distressIsFoundHoweverItIsSpacedAndUsualFixesAreNotRead() {
+        for (String gap : List.of(":", ": ", "\t:\r", " ".repeat(30) + ":" + " ".repeat(30))) {
+            for (String field : List.of("\"identity\"%s\"mmsi:974000001\"", "\"emergency\"%s\"sart\"")) {
+                assertThat(distressIn(LINE.formatted(1, "," + field.formatted(gap))))
+                        .isNotNull();
+            }
+            String usual = ",\"identity\"%1$s\"mmsi:240000097\",\"emergency\"%1$s\"none\"".formatted(gap);
+            assertThat(distressIn(LINE.formatted(1, usual))).isNull();
+        }
+        assertThat(distressIn(LINE.formatted(1, ",\"emergenc\\u0079\":\"sart\"")))
+                .isNotNull();
+    }
+
+    @Test
+    void aBodyMayBeCutAnywhereInASign() {
+        String body = "y\" \"identity\" : \"mmsi:24\",\"name\":\"\\u00e9\",\"emergency\":null";
+        for (int end = 0; end <= body.length(); end++) {
+            assertThat(distressIn(body.substring(0, end))).isNull();
+        }
+    }
+
+    @Test
     void aLoopThatStaysBehindRefusesTheFloodButNotAModestSender() {
         turn(600);
         assertThat(lag.refuses(1, 100_000)).as("after one pause").isFalse();
@@ -54,6 +78,10 @@ class RefusingTest {
         lag.onRequest(loop::add);
 
         assertThat(lag.refuses(1, 100_000)).isFalse();
+    }
+
+    private static @Nullable Submission distressIn(String body) {
+        return new JsonBody(body.getBytes(UTF_8)).readDistress();
     }
 
     private void turn(long ms) {
