@@ -79,12 +79,35 @@ between the two builds, and the cause was not traced.
 With all eight cores, `tessaly-storm` refused nothing for overload, at a p99 of 89 ms. A new cluster took an ordinary day in JSON with no refusal.
 Beside a stuck sensor at 100,000 a second, an ordinary feed of 150,000 lost nothing.
 
+## The stall on two cores
+
+The tables above were made with one event loop for each node. The outside audit's flood (450,000 a second in bodies of 1,000 lines, a timeout of 3 s and
+one retry) stalled three such nodes on two cores. We guessed that the search for distress filled the loops. A profile gave it only about a tenth of their
+samples, and the rest was spread over HTTP and new connections.
+
+The kernel's `schedstat` showed the cause. In 30 s the three loops ran for 10 s and waited for a core for 70 s. The kernel shares time among threads, and a
+node has six workers, two compilers and its links beside its one loop. With a ninth of a core, the loop fell 3 s behind. Every request was then sent twice,
+on new connections, and the loop never caught up.
+
+So every node now has four loops, as one with eight cores already had. The search for distress also compares bytes, where it made a string and ran
+a regular expression for every fix. Each row is one run of the audit's flooding client on a new cluster, beside a storm of 3,000 objects.
+
+| build | answered after 2 s or never | longest pause of a stream, s | beacons' requests unanswered | last refusal or timeout after the flood, s |
+| --- | --- | --- | --- | --- |
+| one loop, one node profiled | 99% | 11.4 | 1,632 of 1,634 | 13 |
+| one loop | 98% | 5.9 | 1,565 of 1,593 | 5.2 |
+| four loops | 5.2% | 0.7 | 1 of 864, and 17 got 503 | 0.4 |
+| four loops and the plain search, one node profiled | 0.9% | 0.8 | 0 of 846 | 0.4 |
+| the same, and no search for a sender that has gone | 0.4% | 0.3 | 0 of 846 | 0 |
+
+What four loops cost a small node on an ordinary day was not measured. Pausing a flooding sender's sockets was not tried, since its distress would wait in them too.
+
 ## Not cured
 
-- **Plain JSON can still swamp the event loops.** Looking for distress means reading every body. Where that alone takes a loop's whole share of the CPU, as at
-  ten times capacity on one core, requests go unanswered, distress with them, and streams stand still. The outside audit's flood of 450,000 a second on two cores
-  did this on one machine, with 90% of requests unanswered; on another its p99 was 4 s. Refusing such a sender from the headers, or reading
-  its sockets on a thread that publishing does not need, was not tried.
+- **Plain JSON can still swamp the event loops,** at some rate. Every body is received and searched for distress, and streams share the loops
+  with uploads. Four loops moved that point past 450,000 a second on two cores. Ten times capacity on one core was not measured again.
+- A gateway with no time to read cannot tell a repeat. If the repeat shares a body with distress, the body gets a turn of its own. If that
+  turn does not come in time either, the distress is taken alone, and the repeat's line is refused as `overload` although it was saved before.
 - A flood's first seconds, and a handover during one, take longer than 1.5 s on starved nodes. The compilers are then at work on code that has never run.
 - Refused JSON is still parsed, unless the gateway is behind. So what a plain sender gets saved falls as it offers more.
 - A report in doubt is sent until it is saved or late. After a pause in a flood, some are saved 20 s after they were first sent.
