@@ -28,7 +28,7 @@ Those reports could as well have come from a log that had moved on, so we chose 
 **What is left.**
 
 - If the owner of a disputed cell stays silent for the first 2 s, both shards admit. Waiting for every shard would let one dead shard stop all others.
-- About one seed in 2,000 still refuses as `future` a report that is 3 to 4 s ahead. In those that we traced, two nodes had restarted and one had a wrong clock. Either the only reports
+- About one seed in 1,000 still refuses as `future` a report that is 3 to 4 s ahead. In those that we traced, two nodes had restarted and one had a wrong clock. Either the only reports
   were too early for both clocks, or a word that was held up passed for the wrong clock's correction. We could not measure a gain from the remedy above.
 - About one seed in 2,000 shows an object twice for 11 to 22 s. In the four that we looked at, one of the two tracks was 0.3 to 4 km off and dated about 10 s back. We have not traced them.
 - One seed commits a record 11 s after a wrong clock dated it, and the judge allows 10 s.
