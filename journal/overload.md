@@ -100,12 +100,15 @@ a regular expression for every fix. Each row is one run of the audit's flooding 
 | four loops and the plain search, one node profiled | 0.9% | 0.8 | 0 of 846 | 0.4 |
 | the same, and no search for a sender that has gone | 0.4% | 0.3 | 0 of 846 | 0 |
 
+The whole audit, with its other clients and readers, still fails this check: 266 of 14,093 requests had no verdict in 3 s, where 90% had none before.
+Accepted reports of the flood had a p99 of 2.0 s, refusals ended 2.0 s after it, and its ships all stayed on the screen. That is one run.
+
 What four loops cost a small node on an ordinary day was not measured. Pausing a flooding sender's sockets was not tried, since its distress would wait in them too.
 
 ## Not cured
 
 - **Plain JSON can still swamp the event loops,** at some rate. Every body is received and searched for distress, and streams share the loops
-  with uploads. Four loops moved that point past 450,000 a second on two cores. Ten times capacity on one core was not measured again.
+  with uploads. At 450,000 a second on two cores, the audit still has 2% unanswered. Ten times capacity on one core was not measured again.
 - A gateway with no time to read cannot tell a repeat. If the repeat shares a body with distress, the body gets a turn of its own. If that
   turn does not come in time either, the distress is taken alone, and the repeat's line is refused as `overload` although it was saved before.
 - A flood's first seconds, and a handover during one, take longer than 1.5 s on starved nodes. The compilers are then at work on code that has never run.
