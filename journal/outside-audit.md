@@ -345,9 +345,9 @@ fault waits until `mover.jsonl` shows a move under way.
 | In a flood, the screen had 2.3 tracks for each ship, the extra ones unconfirmed. A scan that came after later ones, 13 ms apart, was refused by every track. | Fixed by 3f499a2; 1.004 since. |
 | Under the old admission, 13 beacon fixes in the middle of large bodies got 429. | None has on four cores since 9efbbea. |
 | Three nodes on two cores stalled in the flood (860404). 96% of requests had no verdict in 3 s, and streams stood for 55 s. Distress got 429, and repeats of saved reports were refused. | At 195287c the last two were gone, but 90% had no verdict, and 13 ships were doubled afterwards. |
-| When the flood met a full storm's flush on three machines (860502), compressed streams fell 8 s behind at every node, and 8% of the run's reports took over 3 s. The nodes' send queues were mostly empty and the readers half idle, so this time it was not the links. | Addressed by 5fbb8ea; see the last runs. |
+| When the flood met a full storm's flush on three machines (860502), compressed streams fell 8 s behind at every node, and 8% of the run's reports took over 3 s. The nodes' send queues were mostly empty, and the readers used half a core each. | 4b0ea7b did not cure it; see below. |
 | Two ships in the harbor were doubled, 45 s after all four nodes of one machine were killed (860503). | Counted, and not traced. |
-| A feed of 0.5.0 that ran through an upgrade gave up 18 reports as `unknown`, in one run of two. | That release's known fault. A feed that was restarted as 0.6.0 on the old spool lost none. |
+| A feed of 0.5.0 that ran through an upgrade gave up 18 reports as `unknown`, in one run of two, and 126 in the last audit. | That release's known fault. A feed that was restarted as 0.6.0 on the old spool lost none. |
 | Two different reports with one `seq`, 3 s apart, were both saved, where the manual's draft said that one is refused. | The answers were true; the 8 s are fixed windows. |
 
 The two-core runs also had 8 and 10 snapshots that lacked a live track. The judge assumes that no read is over 20 s ahead of every stream, and these streams were 40 to 55 s late.
@@ -355,3 +355,24 @@ Given the true lag it finds none, so those reads were right. The limit stays.
 
 *The new checks were wrong four times.* They took the flood's unrecorded ships for invented reports, and two different reports under one id for one applied twice.
 They did not let a feed name `overload` for a report that it gave up at 30 s, and they killed a feed that had not yet started to read. Each correction allows only that case.
+
+**The last audit of 0.6.0** (15096a1). Each run was made once. The two that had failed before kept their seeds, and the others had new ones. No run found a saved report lost or
+applied twice, a wrong answer, a refused distress report, or an object with two live tracks for over 10 s. The third promise was broken in two.
+
+| run (seed) | storm | saved | p99 | broken |
+| --- | --- | --- | --- | --- |
+| One machine: 15 crashes, freezes and bad disks (870001) | 20,000 | 493,835 | 1.29 s | None |
+| One machine: upgrade from 0.5.0 with live feeds, going back, a restore (870002) | 20,000 | 224,707 | 0.17 s | None |
+| One machine: slow links, slow nodes, wrong clocks (870004) | 20,000 | 150,998 | 0.57 s | None |
+| One machine: 143 moves of replicas, with partitions and kills (870005) | 10,000 | 144,904 | 1.27 s | None |
+| A flood, with three nodes on four cores (870003) | 10,000 | 118,240 | 0.39 s | None, but nothing was refused, so it did not overload them. |
+| A flood, with three nodes on two cores (860404) | 3,000 | 97,596 | 2.74 s | **3: 2.5% of the flood's requests had no verdict in 3 s** |
+| Three to six machines: 252 moves, and all nine power cuts and partitions inside one (870006) | 20,000 | 344,198 | 1.33 s | None |
+| Three machines: a flood during the storm's flush, then partitions and power cuts (860502) | full | 362,392 | 10.89 s | **3: 10.7% over 3 s** |
+
+*On two cores* the stall is gone since a22a8a2. Two thirds of the flood were refused, what was saved had a p99 of 1.79 s, every ship stayed on the screen, and refusals ended 0.4 s after it.
+The cluster's first seconds under load still had reports that took up to 8.6 s.
+
+*On three machines* all but 527 of the 36,042 slow reports came in the 30 s after the flood met the flush, when the cluster was offered about 850,000 reports a second. Those 527 took up to 3.8 s, in a one-way partition.
+The compressed JSON streams lagged in all six tries of this flood, three of them after 4b0ea7b, by 7 to 13 s at the worst node. The cause is not proven. The nodes were 16 to 38% idle with short send queues, and admission
+does not count a reader's lag. But the client's machine was only 8 to 32% idle, so it may have added to the lag. The next step is to run the readers on a machine of their own, and to record `behind_ms`.
