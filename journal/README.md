@@ -54,6 +54,7 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [bytes-path](bytes-path.md) | What do encoding and applying cost? | About half, with rows kept packed | Partly: summaries |
 | [summaries](summaries.md) | Must three replicas each make trails? | No; 45% off that stage | Yes |
 | [gateway](gateway.md) | How are observations taken in? | HTTP/1.1, with JSON read by a library | Partly: a quick reader came later |
+| [figures-of-0.6.0](figures-of-0.6.0.md) | What do 0.6.0's changes add up to? | A third or more off p99, and the same CPU | Yes |
 | [wire](wire.md) | Can requests and JSON be cheaper? | About 2% of all CPU | Yes |
 | [overload-earlier](overload-earlier.md) | Where is the queue? | At the worker; close whole areas | No, and its used cluster was a mistake |
 | [overload](overload.md) | What is refused, and when? | By the whole path's delay; scans before areas | Yes |

@@ -46,12 +46,16 @@ their floors.
 ## Frames
 
 Views followed a beat of 50 ms, and a whole coast got a frame every 250. Once busy workers committed on every 25 ms beat, frames were made to follow that, and a
-whole coast gets one every 125 ms. That nearly doubles a whole coast's bytes.
+whole coast gets one every 125 ms. At 400,000 a second with 200 officers, that took a whole coast from 2.7 to 3.7 MB a second. Together with the shorter
+beat, p99 fell from 106 to 123 ms to 68 to 76 for local views, and from 303 to 327 to 166 to 178 for the whole coast. The two were not timed apart.
 
 ## Streams that fell behind with cores idle
 
 In a flood of 750,000 a second, compressed JSON streams fell 8 s behind while the nodes were a fifth idle. A stream that was behind encoded 2 MB, waited for its
 compression, and then waited for the write. Compression now begins as soon as a piece exists, and the few streams that are catching up may have 16 MB under way.
+
+**That did not cure it.** In three later audits the streams still fell 8 to 12 s behind. The nodes had idle CPU and short send queues, and the readers' machine was
+nearly full, so the cause is not known.
 
 ## A mistake in the measuring
 
