@@ -29,3 +29,21 @@ spent on the [shorter beat](when-to-cut-a-record.md) (about 15%), on more frames
 
 Logs and links are now 30% of the CPU, and the tracker 40%. One frame and one fsync a beat for each node was not built, nor were flat columns for settled tracks.
 They are the two changes that could reach the aim, and the first would also pay for the 40 ms.
+
+## Fault cases on the last build
+
+Four groups of `faults` first ran at once on 8 cores each, beside a quality run. There `amid-moves` and `torn-tail` refused 8.9% and 3.8% of timely reports, where 1% is
+allowed, and `calm` had a p99 to an answer of 1.7 s. To tell a full machine from a fault, both versions then ran side by side on 16 cores each, once.
+
+| case | 0.5.0 | 0.6.0 |
+| --- | --- | --- |
+| `amid-moves` | none refused; p99 to an answer 671 ms | none refused; 975 ms |
+| `torn-tail` | none refused; 162 ms | none refused; 107 ms |
+| `overload` | **fails**: 29% refused, no long double | **fails**: 32% refused, and **7 long doubles** (5 in the first run) |
+
+The doubles are new in 0.6.0, and are not traced. Skipped scans are the first suspect: [overload](overload.md) saw false fast tracks in its floods.
+
+## A soak of 48 minutes
+
+`soak.py` on 8 cores: threads and files were flat. Native memory rose from 416 to 447 MiB on one node and from 440 to 461 on the other, and by 11 and 4 MiB in the last
+8 minutes, so it is not shown to level off. A run of 12 minutes on 0.5.0 did not reveal that version's leak.
