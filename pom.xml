@@ -15,6 +15,7 @@
   </licenses>
 
   <modules>
+    <module>testing/support</module>
     <module>server/model</module>
     <module>server/tracking</module>
     <module>server/stream</module>
@@ -36,12 +37,19 @@
   </modules>
 
   <properties>
+    <junit.version>6.1.3</junit.version>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
   </properties>
 
   <dependencyManagement>
     <dependencies>
+      <dependency>
+        <groupId>org.harborwatch</groupId>
+        <artifactId>harbor-watch-test-support</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
+      </dependency>
       <dependency>
         <groupId>tools.jackson</groupId>
         <artifactId>jackson-bom</artifactId>
@@ -113,7 +121,7 @@
     <dependency>
       <groupId>org.junit.jupiter</groupId>
       <artifactId>junit-jupiter</artifactId>
-      <version>6.1.3</version>
+      <version>${junit.version}</version>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -67,6 +67,10 @@
       <version>1.5.1</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.harborwatch</groupId>
+      <artifactId>harbor-watch-test-support</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

@@ -47,5 +47,9 @@
       <version>2.0</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.harborwatch</groupId>
+      <artifactId>harbor-watch-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>

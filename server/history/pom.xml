@@ -22,5 +22,9 @@
       <artifactId>harbor-watch-stream</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>org.harborwatch</groupId>
+      <artifactId>harbor-watch-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>

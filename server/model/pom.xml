@@ -28,5 +28,9 @@
       <groupId>com.google.guava</groupId>
       <artifactId>guava</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.harborwatch</groupId>
+      <artifactId>harbor-watch-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -54,5 +54,9 @@
         </exclusion>
       </exclusions>
     </dependency>
+    <dependency>
+      <groupId>org.harborwatch</groupId>
+      <artifactId>harbor-watch-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>
