@@ -10,7 +10,7 @@ FLOATS = ("err_m", "err_minor_m", "err_axis_deg", "alt_m", "err_alt_m", "speed_m
 KINDS = (None, "vessel", "aircraft", "drone")
 STATUSES = ("tentative", "live", "merged", "ended")
 NAV_STATUSES = (None, *"under_way at_anchor not_under_command restricted_manoeuvrability constrained_by_draught".split(),
-                *"moored aground fishing sailing towing pushing beacon_test".split())
+                *"moored aground fishing sailing towing pushing beacon_test distress_cancelled".split())
 EMERGENCIES = (None, *"sart man_overboard epirb squawk_7500 squawk_7600 squawk_7700 distress".split())
 UPDATES_V2 = b"\2\1"
 BLOCK_ROWS, COLUMNS, NO_VALUES = 64, 14, 127

@@ -47,11 +47,18 @@ public final class Condition {
         return (condition & HEADING_MASK) - 1;
     }
 
-    /** A distress beacon signals an emergency by transmitting at all, unless it says that this is a test. */
+    /** A distress beacon signals an emergency by transmitting at all, unless it says that this is a test, or cancels. */
     public static char withBeacon(char condition, long identity) {
-        return emergency(condition) == Emergency.NONE && navStatus(condition) != NavStatus.BEACON_TEST
+        return emergency(condition) == Emergency.NONE
+                        && navStatus(condition) != NavStatus.BEACON_TEST
+                        && !cancels(condition)
                 ? with(condition, Emergency.ofBeacon(identity))
                 : condition;
+    }
+
+    /** True if it withdraws a distress, and signals none. */
+    public static boolean cancels(char condition) {
+        return navStatus(condition) == NavStatus.DISTRESS_CANCELLED && emergency(condition) == Emergency.NONE;
     }
 
     static boolean isValid(char condition) {

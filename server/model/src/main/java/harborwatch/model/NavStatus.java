@@ -17,7 +17,9 @@ public enum NavStatus {
     TOWING,
     PUSHING,
     /** A distress beacon that is only being tested. */
-    BEACON_TEST;
+    BEACON_TEST,
+    /** The sender withdraws its distress. Only an observation says this; its track just loses its emergency. */
+    DISTRESS_CANCELLED;
 
     private final String label = name().toLowerCase(Locale.ROOT);
 

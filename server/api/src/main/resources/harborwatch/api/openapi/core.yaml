@@ -325,7 +325,7 @@ components:
         heading_deg: {type: number, minimum: -360, maximum: 360}
         nav_status:
           type: string
-          enum: [under_way, at_anchor, not_under_command, restricted_manoeuvrability, constrained_by_draught, moored, aground, fishing, sailing, towing, pushing, beacon_test]
+          enum: [under_way, at_anchor, not_under_command, restricted_manoeuvrability, constrained_by_draught, moored, aground, fishing, sailing, towing, pushing, beacon_test, distress_cancelled]
         emergency: {type: string, enum: [sart, man_overboard, epirb, squawk_7500, squawk_7600, squawk_7700, distress]}
         to_bow_m: {type: number, minimum: 0, maximum: 1022, description: 'From the reported position to the bow, as in AIS. Kept in whole metres, up to 511. Zero means that the place of the antenna is unknown.'}
         to_stern_m: {type: number, minimum: 0, maximum: 1022, description: 'Kept up to 511.'}
