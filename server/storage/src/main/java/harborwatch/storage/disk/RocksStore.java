@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -116,6 +118,7 @@ public final class RocksStore implements KeyValueStore, Closeable {
     private final Path folder;
     private final ReadWriteLock lifetime = new ReentrantReadWriteLock();
     private final List<ColumnFamilyHandle> families = new ArrayList<>();
+    private final Queue<List<byte[]>> seriesToDelete = new ConcurrentLinkedQueue<>();
     private @Nullable RocksDB db;
     private volatile @Nullable String damage;
     private volatile boolean waitsForRoom = true;
@@ -211,6 +214,11 @@ public final class RocksStore implements KeyValueStore, Closeable {
     /** What was found wrong, if anything. A damaged store takes no writes, answers no scan and must be replaced. */
     public @Nullable String damage() {
         return damage;
+    }
+
+    @Override
+    public void markDamaged(String why) {
+        damage = why;
     }
 
     @Override
@@ -324,7 +332,12 @@ public final class RocksStore implements KeyValueStore, Closeable {
     /** Makes all writes so far durable. Writes carry on meanwhile. */
     void flush() throws IOException {
         use(db -> {
+            List<List<byte[]>> ranges = List.copyOf(seriesToDelete);
             db.flush(WAIT, families);
+            for (List<byte[]> range : ranges) {
+                db.deleteFilesInRanges(families.get(SERIES), range, false);
+                seriesToDelete.remove(range);
+            }
             return db;
         });
     }
@@ -368,6 +381,7 @@ public final class RocksStore implements KeyValueStore, Closeable {
         try {
             if (db != null) {
                 families.clear();
+                seriesToDelete.clear();
                 db.close();
                 db = null;
             }
@@ -382,13 +396,10 @@ public final class RocksStore implements KeyValueStore, Closeable {
             RocksStore.this.put(SERIES, key, value);
         }
 
-        /** Drops whole files. A tombstone would overlap all that is kept, and have it rewritten. */
+        /** Drops whole files, at the next flush. A tombstone would overlap all that is kept, and have it rewritten. */
         @Override
         public void deleteRange(byte[] from, byte[] to) {
-            write(db -> {
-                db.deleteFilesInRanges(families.get(SERIES), List.of(from, to), false);
-                return db;
-            });
+            seriesToDelete.add(List.of(from, to));
         }
 
         @Override
@@ -399,6 +410,11 @@ public final class RocksStore implements KeyValueStore, Closeable {
         @Override
         public long bytesOnDisk() {
             return RocksStore.this.bytesOnDisk(SERIES);
+        }
+
+        @Override
+        public void markDamaged(String why) {
+            RocksStore.this.markDamaged(why);
         }
     }
 }

@@ -104,8 +104,11 @@ final class RocksStoreTest {
         try (store) {
             store.open(40);
             assertThat(written).hasSize(20).allMatch(Files::exists);
+            store.series().deleteRange(key(0), key(15));
+            assertThat(written).as("until earlier writes are durable").allMatch(Files::exists);
             while (store.series().bytesOnDisk() > 600_000) {
                 store.series().deleteRange(key(0), key(15));
+                store.flush();
                 Thread.sleep(20);
             }
             var keys = new ArrayList<byte[]>();

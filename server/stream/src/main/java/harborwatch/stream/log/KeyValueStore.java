@@ -26,9 +26,15 @@ public interface KeyValueStore {
 
     long bytesOnDisk();
 
+    /** On any thread: something that was written is missing. A replica then takes a peer's store in place of this. */
+    default void markDamaged(String why) {
+        throw new IllegalStateException(why);
+    }
+
     /**
      * Where to keep bulky values whose keys only rise, and are deleted from the lowest on, so that the store need never
-     * rewrite them. A deletion there may leave the end of its range in place. Their keys must differ from all others.
+     * rewrite them. A deletion there may leave the end of its range in place, and takes effect only once all earlier
+     * writes are durable. Their keys must differ from all others.
      */
     default KeyValueStore series() {
         return this;
