@@ -15,6 +15,7 @@ public final class ViewReader {
     private static final int GONE = 3;
     private static final int UNCONFIRMED_TILE = 4;
     private static final int OVERLOAD = 5;
+    private static final int IN_DISTRESS = 8;
 
     /** A track on the screen. It changes in place as frames are read. */
     public static final class Track {
@@ -33,7 +34,10 @@ public final class ViewReader {
         public float northMps;
         public float errM;
         public float altM;
+        /** Of {@link TrackRows}: identity conflict, coasting and unconfirmed. They are not the frame's own byte. */
         public int flags;
+
+        public boolean inDistress;
     }
 
     /** What a frame says besides its tracks. Each stale area is a shard and four corners of latitude, longitude. */
@@ -136,6 +140,7 @@ public final class ViewReader {
         track.errM = (float) Math.pow(2, in.getByte() / 16.0) / 4;
         int flags = in.getByte();
         track.flags = (flags & 3) | (tile.section() == UNCONFIRMED_TILE ? TrackRows.FLAG_UNCONFIRMED : 0);
+        track.inDistress = (flags & IN_DISTRESS) != 0;
         track.altM = (flags & 4) != 0 ? (float) in.getSignedVarint() : Float.NaN;
     }
 }

@@ -57,6 +57,7 @@ final class Screen {
         }
         assertThat(connection.endedFor).isNull();
         assertThat(shown()).isNotEmpty().isEqualTo(expected);
+        assertThat(binary.tracks()).allMatch(track -> track.inDistress == World.isInDistress(track.id));
     }
 
     private void readBinary(byte[] written) {

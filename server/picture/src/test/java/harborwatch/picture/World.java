@@ -1,6 +1,8 @@
 package harborwatch.picture;
 
 import harborwatch.model.ByteWriter;
+import harborwatch.model.Condition;
+import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Lineage;
@@ -69,6 +71,10 @@ final class World {
         return nextSeq;
     }
 
+    static boolean isInDistress(long track) {
+        return track % 7 == 0;
+    }
+
     void commit(int number, long logTime) {
         Shard shard = shards.get(number);
         long sequence = shard.commits.size() + 1L;
@@ -124,6 +130,9 @@ final class World {
             int row = changes.add(nextId++);
             changes.setHead(row, random.nextInt(300), Status.TENTATIVE, Kind.VESSEL, 0);
             changes.setIdentity(row, Identity.mmsi(240_000_000 + (int) changes.id(row)), null);
+            if (isInDistress(changes.id(row))) {
+                changes.setCondition(row, Condition.with(Condition.NONE, Emergency.DISTRESS));
+            }
             place(changes, row, logTime, random.nextInt(-REACH, REACH), random.nextInt(-REACH, REACH));
             publish(number, changes, row, random.nextBoolean() ? Status.LIVE : Status.TENTATIVE);
         }
