@@ -7,6 +7,8 @@ import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 
 /** Reads an endless reply on a thread of its own, and moves to another node when one fails, falls silent or lags. */
 public final class Follower implements AutoCloseable {
@@ -15,6 +17,8 @@ public final class Follower implements AutoCloseable {
 
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
     private static final long MOST_PATIENCE_MS = 2_000;
+    /** An interrupt would close any channel that the consumer is writing, so its last call gets this long to end. */
+    private static final long LAST_CALL_S = 5;
 
     /** What is followed. */
     interface Source {
@@ -38,6 +42,7 @@ public final class Follower implements AutoCloseable {
     private final Patience patience;
     private final LagWatch lag = new LagWatch();
     private final CompletableFuture<Void> done = new CompletableFuture<>();
+    private final Lock delivering = new ReentrantLock();
     private final Thread thread;
 
     Follower(Nodes nodes, Source source, Duration leastPatience) throws IOException {
@@ -61,12 +66,33 @@ public final class Follower implements AutoCloseable {
     public void close() {
         done.complete(null);
         if (!thread.equals(Thread.currentThread())) {
-            thread.interrupt();
             try {
+                interruptBetweenCalls();
                 thread.join();
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
             }
+        }
+    }
+
+    private void interruptBetweenCalls() throws InterruptedException {
+        try {
+            if (delivering.tryLock(LAST_CALL_S, TimeUnit.SECONDS)) {
+                delivering.unlock();
+            }
+        } finally {
+            thread.interrupt();
+        }
+    }
+
+    private void deliver(Message message) {
+        delivering.lock();
+        try {
+            if (!done.isDone()) {
+                message.delivery.run();
+            }
+        } finally {
+            delivering.unlock();
         }
     }
 
@@ -95,7 +121,7 @@ public final class Follower implements AutoCloseable {
         ImpatientStream wire = connection.reply.wire();
         try (InputStream _ = connection.reply.body()) {
             for (Message message = connection.first; !done.isDone(); message = connection.messages.next()) {
-                message.delivery.run();
+                deliver(message);
                 long nowMs = nowMs();
                 if (lag.shouldLeave(message.logTime, wire.takeWaitedMs(), nowMs) && nodes.hasSeveral()) {
                     break;

@@ -5,10 +5,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -40,7 +38,10 @@ public final class HarborClient implements AutoCloseable {
         this(addresses, () -> token, tls);
     }
 
-    /** For a token that is replaced while the client runs. It is asked for at each request, from any thread. */
+    /**
+     * For a token that is replaced while the client runs. It is asked for at each request, from any thread. While the
+     * supplier throws or gives no token, the last one serves.
+     */
     public HarborClient(List<URI> addresses, Supplier<String> token, SSLContext tls) {
         this(addresses, token, HttpClient.newBuilder().sslContext(tls));
     }
@@ -49,17 +50,8 @@ public final class HarborClient implements AutoCloseable {
         if (addresses.isEmpty() || !addresses.stream().allMatch(HarborClient::isHttp)) {
             throw new IllegalArgumentException("need addresses such as http://127.0.0.1:8401, not " + addresses);
         }
-        checked(token.get());
         builder.version(HttpClient.Version.HTTP_1_1).connectTimeout(CONNECT_TIMEOUT);
-        nodes = new Nodes(builder.build(), addresses, () -> checked(token.get()));
-    }
-
-    /** The JDK's own complaint about a bad header would quote the token. */
-    private static String checked(String token) {
-        if (!token.strip().matches("\\p{Graph}+")) {
-            throw new IllegalArgumentException("a token is one word of letters, digits and punctuation");
-        }
-        return token.strip();
+        nodes = new Nodes(builder.build(), addresses, new Token(token));
     }
 
     /** Trusts the certificates in a PEM file, such as a cluster's own authority, and no others. */
@@ -97,7 +89,7 @@ public final class HarborClient implements AutoCloseable {
     }
 
     /**
-     * The body of a reply, from the first node that gives one.
+     * The body of a reply, from the first node that gives one. A node is left after 15 s of silence.
      *
      * @throws RefusedException if the request was turned down
      */
@@ -107,8 +99,13 @@ public final class HarborClient implements AutoCloseable {
 
     /** Like {@link #get}, for an endless reply. A read fails when the reply ends, or after 15 s of silence. */
     public InputStream open(String pathAndQuery) throws IOException {
+        return open(pathAndQuery, CALL_TIMEOUT);
+    }
+
+    /** Like {@link #open(String)}, for a reply that is never silent for as long as {@code patience}. */
+    public InputStream open(String pathAndQuery, Duration patience) throws IOException {
         return nodes.firstToAnswer(
-                node -> nodes.open(node, pathAndQuery, CALL_TIMEOUT).body());
+                node -> nodes.open(node, pathAndQuery, patience).body());
     }
 
     /** Like {@link #get}. A node that fails to answer may have acted all the same. */
@@ -127,13 +124,8 @@ public final class HarborClient implements AutoCloseable {
     }
 
     private byte[] call(String method, String path, BodyPublisher body) throws IOException {
-        return nodes.firstToAnswer(node -> {
-            HttpRequest request = Gzip.askIfRemote(node, nodes.request(node, path))
-                    .method(method, body)
-                    .timeout(CALL_TIMEOUT)
-                    .build();
-            return Nodes.bodyOf(nodes.http().send(request, HttpResponse.BodyHandlers.ofByteArray()));
-        });
+        return nodes.firstToAnswer(
+                node -> nodes.call(node, nodes.request(node, path).method(method, body), CALL_TIMEOUT));
     }
 
     private static boolean isHttp(URI address) {

@@ -15,20 +15,35 @@ import java.util.concurrent.Flow;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 
-/** An endless reply as a stream whose reads time out, which the JDK's own cannot. Its end is a failure too. */
+/** A reply as a stream whose reads time out, which the JDK's own cannot. */
 final class ImpatientStream extends InputStream implements Flow.Subscriber<List<ByteBuffer>> {
     private static final int READ_AHEAD = 64;
 
-    private record Arrival(List<ByteBuffer> buffers, boolean ended) {}
+    private enum End {
+        NOT_YET,
+        WHOLE,
+        BROKEN
+    }
+
+    private record Arrival(List<ByteBuffer> buffers, End end) {}
 
     private final BlockingQueue<Arrival> arrivals = new LinkedBlockingQueue<>();
     private final Queue<ByteBuffer> unread = new ArrayDeque<>();
     private final CompletableFuture<Flow.Subscription> subscription = new CompletableFuture<>();
+    private final Runnable onFailure;
     private Duration patience;
+    private boolean isEndless;
+    private boolean ended;
     private long waitedNanos;
 
-    ImpatientStream(Duration patience) {
+    ImpatientStream(Duration patience, Runnable onFailure) {
         this.patience = patience;
+        this.onFailure = onFailure;
+    }
+
+    /** From now on, the reply's end is a failure too. */
+    void expectNoEnd() {
+        isEndless = true;
     }
 
     void setPatience(Duration patience) {
@@ -44,7 +59,7 @@ final class ImpatientStream extends InputStream implements Flow.Subscriber<List<
 
     @Override
     public int read() throws IOException {
-        return current().get() & 0xff;
+        return fill() ? unread.element().get() & 0xff : -1;
     }
 
     @Override
@@ -52,7 +67,10 @@ final class ImpatientStream extends InputStream implements Flow.Subscriber<List<
         if (length == 0) {
             return 0;
         }
-        ByteBuffer buffer = current();
+        if (!fill()) {
+            return -1;
+        }
+        ByteBuffer buffer = unread.element();
         int count = Math.min(length, buffer.remaining());
         buffer.get(into, offset, count);
         return count;
@@ -71,26 +89,27 @@ final class ImpatientStream extends InputStream implements Flow.Subscriber<List<
 
     @Override
     public void onNext(List<ByteBuffer> buffers) {
-        arrivals.add(new Arrival(buffers, false));
+        arrivals.add(new Arrival(buffers, End.NOT_YET));
     }
 
     @Override
     public void onError(Throwable failure) {
-        onComplete();
+        arrivals.add(new Arrival(List.of(), End.BROKEN));
     }
 
     @Override
     public void onComplete() {
-        arrivals.add(new Arrival(List.of(), true));
+        arrivals.add(new Arrival(List.of(), End.WHOLE));
     }
 
-    private ByteBuffer current() throws IOException {
-        while (unread.isEmpty() || !unread.element().hasRemaining()) {
+    /** False at the end. */
+    private boolean fill() throws IOException {
+        while (!ended && (unread.isEmpty() || !unread.element().hasRemaining())) {
             if (unread.poll() == null) {
                 unread.addAll(await());
             }
         }
-        return unread.element();
+        return !ended;
     }
 
     private List<ByteBuffer> await() throws IOException {
@@ -99,11 +118,14 @@ final class ImpatientStream extends InputStream implements Flow.Subscriber<List<
             Arrival arrival = arrivals.poll(patience.toMillis(), TimeUnit.MILLISECONDS);
             waitedNanos += System.nanoTime() - fromNanos;
             if (arrival == null) {
+                onFailure.run();
                 throw new HttpTimeoutException("silent for " + patience.toMillis() + " ms");
             }
-            if (arrival.ended) {
-                throw new IOException("the stream ended");
+            if (arrival.end == End.BROKEN || (arrival.end == End.WHOLE && isEndless)) {
+                onFailure.run();
+                throw new IOException(isEndless ? "the stream ended" : "the reply broke off");
             }
+            ended = arrival.end == End.WHOLE;
             subscription.join().request(1);
             return arrival.buffers;
         } catch (InterruptedException e) {

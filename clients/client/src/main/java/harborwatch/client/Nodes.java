@@ -7,7 +7,6 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandler;
 import java.net.http.HttpResponse.BodySubscribers;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -75,6 +74,23 @@ final class Nodes {
                 .header("User-Agent", agent);
     }
 
+    /** Never throws, since that would end the timer that calls it. Cancelling the result breaks the exchange off. */
+    CompletableFuture<HttpResponse<byte[]>> sendAsync(Supplier<HttpRequest> request) {
+        try {
+            return http.sendAsync(request.get(), HttpResponse.BodyHandlers.ofByteArray());
+        } catch (RuntimeException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    /** Gives up unless the whole reply comes in that time. */
+    CompletableFuture<HttpResponse<byte[]>> sendAsync(Supplier<HttpRequest> request, Duration timeout) {
+        CompletableFuture<HttpResponse<byte[]>> exchange = sendAsync(request);
+        return exchange.copy()
+                .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
+                .whenComplete((reply, failure) -> exchange.cancel(true));
+    }
+
     /** Tries each node once, those that failed longest ago or never first. A refusal ends the round. */
     <T> T firstToAnswer(Call<T> call) throws IOException {
         var failures = new ArrayList<String>();
@@ -113,18 +129,9 @@ final class Nodes {
 
     /** Opens an endless reply. */
     Endless open(URI node, String pathAndQuery, Duration patience) throws IOException, InterruptedException {
-        var stream = new ImpatientStream(patience);
-        BodyHandler<byte[]> handler = head -> head.statusCode() == 200
-                ? BodySubscribers.mapping(BodySubscribers.ofPublisher(), body -> {
-                    body.subscribe(stream);
-                    return new byte[0];
-                })
-                : BodySubscribers.ofByteArray();
-        HttpRequest request = Gzip.askIfRemote(node, request(node, pathAndQuery))
-                .timeout(patience)
-                .build();
-        HttpResponse<byte[]> reply = http.send(request, handler);
-        requireSuccess(reply);
+        HttpResponse<ImpatientStream> reply = exchange(node, request(node, pathAndQuery), patience);
+        ImpatientStream stream = reply.body();
+        stream.expectNoEnd();
         try {
             return new Endless(stream, Gzip.decode(reply.headers(), stream));
         } catch (IOException e) {
@@ -133,18 +140,33 @@ final class Nodes {
         }
     }
 
-    /** Throws unless the reply is a success. */
-    static byte[] bodyOf(HttpResponse<byte[]> reply) throws IOException {
-        requireSuccess(reply);
-        return Gzip.decode(reply.headers(), reply.body());
+    /** The whole body of a reply. */
+    byte[] call(URI node, HttpRequest.Builder request, Duration patience) throws IOException, InterruptedException {
+        return readAll(exchange(node, request, patience));
     }
 
-    private static void requireSuccess(HttpResponse<byte[]> reply) throws IOException {
+    /** Throws unless the reply is a success. A request's own timeout ends with the headers, so the body has its own. */
+    private HttpResponse<ImpatientStream> exchange(URI node, HttpRequest.Builder request, Duration patience)
+            throws IOException, InterruptedException {
+        HttpResponse<ImpatientStream> reply = http.send(
+                Gzip.askIfRemote(node, request).timeout(patience).build(),
+                _ -> BodySubscribers.mapping(BodySubscribers.ofPublisher(), body -> {
+                    var stream = new ImpatientStream(patience, () -> onFailure(node));
+                    body.subscribe(stream);
+                    return stream;
+                }));
         if (reply.statusCode() / 100 != 2) {
-            byte[] body = Gzip.decode(reply.headers(), reply.body());
+            byte[] body = readAll(reply);
             throw RefusedException.isFinal(reply.statusCode())
                     ? new RefusedException(reply.statusCode(), body)
                     : new IOException(RefusedException.explanation(body));
+        }
+        return reply;
+    }
+
+    private static byte[] readAll(HttpResponse<ImpatientStream> reply) throws IOException {
+        try (InputStream body = reply.body()) {
+            return Gzip.decode(reply.headers(), body.readAllBytes());
         }
     }
 
@@ -199,11 +221,10 @@ final class Nodes {
     /** Asks whether a node can save observations, unless that is being asked, or was a moment ago. */
     void probe(URI node, Runnable ifReady) {
         if (probing.add(node)) {
-            var _ = http.sendAsync(
-                            HttpRequest.newBuilder(node.resolve("/readyz"))
-                                    .timeout(PROBE_TIMEOUT)
+            var _ = sendAsync(
+                            () -> HttpRequest.newBuilder(node.resolve("/readyz"))
                                     .build(),
-                            HttpResponse.BodyHandlers.discarding())
+                            PROBE_TIMEOUT)
                     .thenAccept(reply -> {
                         if (reply.statusCode() == 200) {
                             ifReady.run();

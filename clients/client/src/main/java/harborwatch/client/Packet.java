@@ -91,11 +91,12 @@ final class Packet {
                 || (refusal == Verdict.FUTURE && observations.time[row] - now < Verdict.REPEAT_WINDOW_MS);
     }
 
-    /** After an attempt of unknown outcome: true if a row is now late only because its saved copy is forgotten. */
+    /** After an attempt of unknown outcome: true if a refusal does not show that the row has no saved copy. */
     boolean mayHaveBeenSaved(int row, Verdict refusal, long now) {
         long time = observations.time[row];
-        return refusal == Verdict.LATE
+        boolean forgotten = refusal == Verdict.LATE
                 && sentAt - time < Verdict.LATE_AFTER_MS + CLOCK_MARGIN_MS
                 && now - time > Verdict.REPEAT_WINDOW_MS - CLOCK_MARGIN_MS;
+        return forgotten || refusal.ignoresRepeats();
     }
 }

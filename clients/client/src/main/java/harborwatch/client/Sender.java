@@ -25,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
+import java.util.function.LongSupplier;
 
 /**
  * Sends observations in batches, several requests at a time, each straight to the node that works on them. What
@@ -61,12 +62,17 @@ public final class Sender implements AutoCloseable {
             Thread.ofPlatform().name("harbor-sender").daemon().factory());
     private volatile Routes routes = Routes.UNKNOWN;
 
-    @SuppressWarnings("FutureReturnValueIgnored") // Both run until the timer is shut down.
     Sender(Nodes nodes, Format format, InstantSource clock) {
+        this(nodes, format, clock, Sender::monotonicMs);
+    }
+
+    /** {@code silenceClockMs} measures how long a node has been silent. */
+    @SuppressWarnings("FutureReturnValueIgnored") // Both run until the timer is shut down.
+    Sender(Nodes nodes, Format format, InstantSource clock, LongSupplier silenceClockMs) {
         this.nodes = nodes;
         this.format = format;
         this.clock = clock;
-        watchdog = new Watchdog(Sender::monotonicMs);
+        watchdog = new Watchdog(silenceClockMs);
         timer.scheduleWithFixedDelay(this::refreshRoutes, 0, ROUTES_INTERVAL_MS, MILLISECONDS);
         timer.scheduleWithFixedDelay(this::dispatch, 0, BATCH_INTERVAL_MS, MILLISECONDS);
     }
@@ -80,13 +86,15 @@ public final class Sender implements AutoCloseable {
      * @return fails only with a {@link RefusedException}, as for a bad token
      */
     public CompletableFuture<Receipt> send(Observations observations) {
-        if (timer.isShutdown()) {
-            throw new IllegalStateException("the sender is closed");
-        }
         var packet = new Packet(observations, clock.millis());
         Part valid = packet.validRows();
         int rows = Math.min(observations.size(), MAX_UNSETTLED_ROWS);
         room.acquireUninterruptibly(rows);
+        // Only now, since closing needs all the room.
+        if (timer.isShutdown()) {
+            room.release(rows);
+            throw new IllegalStateException("the sender is closed");
+        }
         var _ = packet.result.whenComplete((receipt, failure) -> room.release(rows));
         enqueue(valid);
         return packet.result;
@@ -178,10 +186,7 @@ public final class Sender implements AutoCloseable {
         long sentAtMs = monotonicMs();
         boolean isDetour = lane.detour.isTaken(sentAtMs);
         URI node = isDetour ? nodes.otherThan(direct) : direct;
-        var exchange = nodes.http()
-                .sendAsync(
-                        shipment.toRequest(nodes.request(node, "/v1/observations"), format),
-                        HttpResponse.BodyHandlers.ofByteArray());
+        var exchange = nodes.sendAsync(() -> shipment.toRequest(nodes.request(node, "/v1/observations"), format));
         var _ = watchdog.watch(
                         node,
                         exchange,
@@ -249,12 +254,7 @@ public final class Sender implements AutoCloseable {
     private void refreshRoutes() {
         nodes.probeFailed();
         URI node = nodes.choose(null);
-        var _ = nodes.http()
-                .sendAsync(
-                        nodes.request(node, "/v1/routes")
-                                .timeout(ROUTES_TIMEOUT)
-                                .build(),
-                        HttpResponse.BodyHandlers.ofByteArray())
+        var _ = nodes.sendAsync(() -> nodes.request(node, "/v1/routes").build(), ROUTES_TIMEOUT)
                 .whenComplete((reply, failure) -> {
                     if (failure != null) {
                         nodes.onFailure(node);

@@ -6,6 +6,7 @@ import harborwatch.model.ViewReader;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 
 /** A binary view of a box, as the console asks for it. */
 record ViewSource(Bbox box, ViewListener listener) implements Follower.Source {
@@ -22,10 +23,12 @@ record ViewSource(Bbox box, ViewListener listener) implements Follower.Source {
         var view = new ViewReader();
         return () -> {
             ByteBuffer body = UpdateFrame.readBody(stream);
-            ViewReader.Frame frame = view.read(body, listener::onChange);
-            return new Follower.Message(
-                    frame.staleShards().isEmpty() ? frame.logTime() : 0,
-                    () -> listener.onFrame(view, frame, Integer.BYTES + body.capacity()));
+            var changed = new ArrayList<ViewReader.Track>();
+            ViewReader.Frame frame = view.read(body, changed::add);
+            return new Follower.Message(frame.staleShards().isEmpty() ? frame.logTime() : 0, () -> {
+                changed.forEach(listener::onChange);
+                listener.onFrame(view, frame, Integer.BYTES + body.capacity());
+            });
         };
     }
 }

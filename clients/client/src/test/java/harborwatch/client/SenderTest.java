@@ -19,9 +19,11 @@ import it.unimi.dsi.fastutil.ints.Int2IntMaps;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.net.http.HttpClient;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -30,11 +32,16 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class SenderTest {
@@ -144,16 +151,69 @@ class SenderTest {
     @Test
     void waitsForANodeThatIsSlowButReady() {
         var probes = new Semaphore(0);
+        var elapsedMs = new AtomicLong();
         first.on("/readyz", exchange -> {
             probes.release();
             reply(exchange, 200, "{}");
         });
         first.on(PATH, exchange -> {
+            elapsedMs.addAndGet(100);
             probes.acquireUninterruptibly(10);
             save(exchange);
         });
         second.on(PATH, exchange -> reply(exchange, 403, "{}"));
-        assertThat(sender.send(packet(3)).join().saved()).isEqualTo(3);
+        // Each sign of life is noted off the timer's thread, and is then 100 ms old however slow the machine is.
+        LongSupplier silence =
+                () -> elapsedMs.getAndAdd(Thread.currentThread().getName().equals("harbor-sender") ? 0 : 100);
+        try (var patient = new Sender(nodes, Format.BINARY, () -> Instant.ofEpochMilli(START), silence)) {
+            assertThat(patient.send(packet(3)).join().saved()).isEqualTo(3);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"muted", "forbidden"})
+    void aRefusalAtTheGatewayLeavesARowInDoubt(String reason) {
+        bothNodes(exchange -> reply(exchange, attempts.incrementAndGet() == 1 ? 503 : 200, refusing(0, 1, reason)));
+
+        assertThat(sender.send(packet(1)).join().verdict(0)).isNull();
+        assertThat(sender.send(packet(1)).join().verdict(0)).hasToString(reason.toUpperCase(Locale.ROOT));
+    }
+
+    @Test
+    void aPacketThatMeetsTheCloseIsRefusedOrAnswered() {
+        bothNodes(this::save);
+        var closing = new CompletableFuture<Sender>();
+        Thread caller = Thread.currentThread();
+        // The clock is read after a packet is taken, and before it has its room.
+        var racing = new Sender(nodes, Format.BINARY, () -> {
+            if (Thread.currentThread().equals(caller)) {
+                closing.join().close();
+            }
+            return Instant.ofEpochMilli(START);
+        });
+        closing.complete(racing);
+
+        assertThatThrownBy(() -> racing.send(packet(1))).hasMessage("the sender is closed");
+    }
+
+    @Test
+    void theLastTokenServesWhileItsSupplierFails() throws Exception {
+        bothNodes(exchange -> {
+            assertThat(exchange.getRequestHeaders().getFirst("Authorization")).isEqualTo("Bearer good");
+            save(exchange);
+        });
+        Supplier<String> token = () -> switch (attempts.getAndIncrement() % 3) {
+            case 0 -> "good";
+            case 1 -> "";
+            default -> throw new IllegalStateException("the vault is away");
+        };
+        try (var client = new HarborClient(List.of(first.url()), token, SSLContext.getDefault())) {
+            Sender outlasting = client.sender(Format.BINARY);
+            for (int packets = 0; packets < 10; packets++) {
+                assertThat(outlasting.send(packet(1))).succeedsWithin(Duration.ofSeconds(20));
+            }
+            outlasting.close();
+        }
     }
 
     @Test

@@ -17,6 +17,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
@@ -37,6 +38,26 @@ class UpdateReaderTest {
 
     @AutoClose
     private final HarborClient client = new HarborClient(List.of(first.url(), second.url()), "t");
+
+    @Test
+    void closingLetsTheConsumerFinishItsCall() throws Exception {
+        first.on(PATH, exchange -> stream(exchange, update(Format.JSON, 1), cursor(Format.JSON, "a+1")));
+        var called = new CompletableFuture<Boolean>();
+        var finished = new CompletableFuture<Boolean>();
+        UpdateReader reader = client.updates(new UpdateQuery(Format.JSON, true, List.of(), null), _ -> {
+            called.complete(true);
+            try {
+                Thread.sleep(300);
+                finished.complete(true);
+            } catch (InterruptedException e) {
+                finished.complete(false);
+            }
+        });
+        called.join();
+        reader.close();
+
+        assertThat(finished).isCompletedWithValue(true);
+    }
 
     @ParameterizedTest
     @CsvSource({"JSON,true", "JSON,false", "BINARY,true", "BINARY,false"})

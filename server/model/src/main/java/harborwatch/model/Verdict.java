@@ -33,6 +33,11 @@ public enum Verdict {
         return (byte) ordinal();
     }
 
+    /** True for a refusal that can be given before anyone has looked for a saved copy. */
+    public boolean ignoresRepeats() {
+        return this == FORBIDDEN || this == MUTED || this == OVERLOAD;
+    }
+
     /** What a reply gives as the reason. Senders know only those that the interface lists. */
     public String reason() {
         return (this == REUSED ? INVALID : this).label;

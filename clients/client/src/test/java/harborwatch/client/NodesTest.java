@@ -1,0 +1,65 @@
+package harborwatch.client;
+
+import static harborwatch.client.FakeNode.reply;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.http.HttpClient;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+class NodesTest {
+    private static final Duration SHORT = Duration.ofMillis(500);
+    private static final Duration LONG = Duration.ofSeconds(30);
+
+    @AutoClose
+    private final FakeNode first = new FakeNode();
+
+    @AutoClose
+    private final FakeNode second = new FakeNode();
+
+    private final Nodes nodes = new Nodes(
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build(),
+            List.of(first.url(), second.url()),
+            "t");
+
+    @ParameterizedTest
+    @ValueSource(ints = {200, 401, 503})
+    void aReplyThatFreezesHalfWayIsAskedOfTheNextNode(int status) throws IOException {
+        first.on("/page", exchange -> freeze(exchange, status));
+        second.on("/page", exchange -> reply(exchange, 200, "whole"));
+
+        byte[] page = nodes.firstToAnswer(
+                node -> nodes.call(node, nodes.request(node, "/page"), node.equals(first.url()) ? SHORT : LONG));
+
+        assertThat(page).asString(UTF_8).isEqualTo("whole");
+    }
+
+    @Test
+    void aStreamThatFallsSilentIsNotTheFirstToBeAskedAgain() throws Exception {
+        first.on("/stream", exchange -> freeze(exchange, 200));
+        Nodes.Endless stream = nodes.open(first.url(), "/stream", LONG);
+        stream.wire().setPatience(SHORT);
+        try (InputStream body = stream.body()) {
+            assertThatThrownBy(body::readAllBytes).hasMessageContaining("silent");
+        }
+
+        assertThat(nodes.choose(null)).isEqualTo(second.url());
+    }
+
+    private static void freeze(HttpExchange exchange, int status) throws IOException {
+        exchange.sendResponseHeaders(status, 0);
+        exchange.getResponseBody().write("half".getBytes(UTF_8));
+        exchange.getResponseBody().flush();
+    }
+}
