@@ -9,6 +9,7 @@ import harborwatch.feeds.live.Endpoint;
 import harborwatch.feeds.live.Outlet;
 import java.io.IOException;
 import java.net.URLEncoder;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -39,7 +40,8 @@ final class CotCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         try (HarborClient client = cluster.connect();
                 var outlet = new Outlet(Endpoint.parse(socket))) {
-            CotRelay.run(client, "/v1/cot?interval_s=" + interval + "&bbox=" + URLEncoder.encode(bbox, UTF_8), outlet);
+            String path = "/v1/cot?interval_s=" + interval + "&bbox=" + URLEncoder.encode(bbox, UTF_8);
+            CotRelay.run(client, path, Duration.ofSeconds(Math.max(1, interval)), outlet);
         }
         return 0;
     }

@@ -4,35 +4,95 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import harborwatch.client.HarborClient;
 import harborwatch.client.RefusedException;
+import harborwatch.model.CotEnvelope;
+import harborwatch.model.CotIds;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Carries a cluster's Cursor-on-Target stream to TAK, which speaks plain TCP and UDP but not HTTP. */
+/**
+ * Carries a cluster's Cursor-on-Target stream to TAK, which speaks plain TCP and UDP but not HTTP. A node knows only what
+ * it sent on one connection, so the relay removes the tracks that ended between two.
+ */
 public final class CotRelay {
     private static final Logger log = LoggerFactory.getLogger(CotRelay.class);
     private static final long RETRY_MS = 1_000;
+    /** Beyond the interval. A round waits for every shard, which can take an election. */
+    private static final Duration PATIENCE = Duration.ofSeconds(5);
 
-    private CotRelay() {}
+    private static final Pattern HEAD = Pattern.compile("<event [^>]*?uid=\"" + Pattern.quote(CotIds.OWN_UID_PREFIX)
+            + "(\\w+)[^>]*?type=\"([^\"]*)\"[^>]*? time=\"([^\"]*)\"");
+
+    private final Consumer<String> tak;
+    private final Set<String> shown = new HashSet<>();
+    /** Those that were shown before this connection, which has not named them yet. */
+    private final Set<String> unheard = new HashSet<>();
+
+    CotRelay(Consumer<String> tak) {
+        this.tak = tak;
+    }
 
     /** Runs until it is interrupted or the cluster refuses it. {@code path} is that of the stream, with its query. */
-    public static void run(HarborClient client, String path, Outlet outlet) throws IOException, InterruptedException {
+    public static void run(HarborClient client, String path, Duration interval, Outlet outlet)
+            throws IOException, InterruptedException {
+        var relay = new CotRelay(event -> {
+            try {
+                outlet.send(event.getBytes(UTF_8));
+            } catch (IOException e) {
+                log.warn("event-unsent detail=\"{}\"", e.getMessage());
+            }
+        });
         while (true) {
-            try (var events = new BufferedReader(new InputStreamReader(client.open(path), UTF_8))) {
-                for (String event = events.readLine(); event != null; event = events.readLine()) {
-                    // A stream that breaks can end in half an event.
-                    if (event.endsWith("</event>")) {
-                        outlet.send((event + "\n").getBytes(UTF_8));
-                    }
-                }
+            try (var events =
+                    new BufferedReader(new InputStreamReader(client.open(path, interval.plus(PATIENCE)), UTF_8))) {
+                relay.follow(events);
             } catch (RefusedException e) {
                 throw e;
             } catch (IOException e) {
                 log.warn("relay-interrupted detail=\"{}; trying again\"", e.getMessage());
             }
             Thread.sleep(RETRY_MS);
+        }
+    }
+
+    /** Passes on one connection's events. */
+    void follow(BufferedReader events) throws IOException {
+        unheard.addAll(shown);
+        for (String event = events.readLine(); event != null; event = events.readLine()) {
+            // A stream that breaks can end in half an event.
+            if (event.endsWith("</event>")) {
+                note(event);
+                tak.accept(event + "\n");
+            }
+        }
+    }
+
+    private void note(String event) {
+        Matcher head = HEAD.matcher(event);
+        if (!head.lookingAt()) {
+            return;
+        }
+        unheard.remove(head.group(1));
+        switch (head.group(2)) {
+            case CotEnvelope.REMOVAL_TYPE -> shown.remove(head.group(1));
+            case CotEnvelope.PING_TYPE -> {
+                if (!event.contains(CotEnvelope.PARTIAL)) {
+                    long nowMs = Instant.parse(head.group(3)).toEpochMilli();
+                    unheard.forEach(track -> tak.accept(CotEnvelope.removal(track, nowMs)));
+                    shown.removeAll(unheard);
+                    unheard.clear();
+                }
+            }
+            default -> shown.add(head.group(1));
         }
     }
 }

@@ -1,6 +1,7 @@
 package harborwatch.api.standards;
 
 import com.google.common.collect.Iterators;
+import harborwatch.model.CotEnvelope;
 import harborwatch.model.TrackRows;
 import harborwatch.picture.view.TrackList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -13,7 +14,7 @@ import java.util.stream.Stream;
 /** What one TAK client has been told, and so which events bring it up to date. */
 final class CotChanges {
     /** A moored ship may not change for minutes, and must not go stale meanwhile. */
-    private static final long REPEAT_AFTER_MS = CotEvents.STALE_AFTER_MS / 3;
+    private static final long REPEAT_AFTER_MS = CotEnvelope.STALE_AFTER_MS / 3;
 
     private record Told(long version, long atMs) {}
 
@@ -33,18 +34,20 @@ final class CotChanges {
             }
             told.put(rows.id(row), last);
         }
-        if (!tracks.missingShards().isEmpty()) {
+        boolean partial = !tracks.missingShards().isEmpty();
+        if (partial) {
             // These may only be out of sight. They go stale by themselves, and are judged when all shards are back.
-            gone.values().removeIf(last -> nowMs - last.atMs > 10 * CotEvents.STALE_AFTER_MS);
+            gone.values().removeIf(last -> nowMs - last.atMs > 10 * CotEnvelope.STALE_AFTER_MS);
             told.putAll(gone);
             gone.clear();
         }
         Stream<String> changes =
                 due.build().mapToObj(row -> CotEvents.track(TrackProperties.of(tracks, row), rows.kind(row), nowMs));
-        Stream<String> removals = gone.keySet().longStream().mapToObj(id -> CotEvents.removal(id, nowMs));
+        Stream<String> removals =
+                gone.keySet().longStream().mapToObj(id -> CotEnvelope.removal(TrackRows.idText(id), nowMs));
         return Iterators.concat(
                 changes.iterator(),
                 removals.iterator(),
-                List.of(CotEvents.ping(nowMs)).iterator());
+                List.of(CotEnvelope.ping(nowMs, partial)).iterator());
     }
 }

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.Resources;
 import harborwatch.model.Degrees;
+import harborwatch.model.TimeText;
 import harborwatch.model.TrackRows;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -95,7 +96,7 @@ record OgcDocuments(String origin) {
         }
         return MAPPER.writeValueAsBytes(MAPPER.createObjectNode()
                 .put("type", "FeatureCollection")
-                .put("timeStamp", TrackProperties.timeText(selection.tracks().logTime()))
+                .put("timeStamp", TimeText.of(selection.tracks().logTime()))
                 .put("numberMatched", selection.size())
                 .put("numberReturned", to - from)
                 .putPOJO("links", links)

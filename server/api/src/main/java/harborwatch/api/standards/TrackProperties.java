@@ -8,12 +8,9 @@ import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Name;
 import harborwatch.model.NavStatus;
+import harborwatch.model.TimeText;
 import harborwatch.model.TrackRows;
 import harborwatch.picture.view.TrackList;
-import java.time.Instant;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** One track in the units and spelling that the standards use. Null is unknown. */
@@ -40,9 +37,6 @@ record TrackProperties(
         @Nullable Integer shipType,
         @Nullable Integer lengthM,
         @Nullable Integer beamM) {
-    private static final DateTimeFormatter MILLISECONDS =
-            new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
-
     static TrackProperties of(TrackList tracks, int row) {
         TrackRows rows = tracks.rows();
         Name name = tracks.names()[row];
@@ -53,7 +47,7 @@ record TrackProperties(
         return new TrackProperties(
                 TrackRows.idText(rows.id(row)),
                 rows.version(row),
-                timeText(rows.time(row)),
+                TimeText.of(rows.time(row)),
                 Degrees.fromE7(rows.latE7(row)),
                 Degrees.fromE7(rows.lonE7(row)),
                 tenths(rows.altM(row)),
@@ -77,10 +71,6 @@ record TrackProperties(
                 unless(0, hull.shipType()),
                 unless(0, hull.lengthM()),
                 unless(0, hull.beamM()));
-    }
-
-    static String timeText(long timeMs) {
-        return MILLISECONDS.format(Instant.ofEpochMilli(timeMs));
     }
 
     private static @Nullable Integer unless(int unknown, int value) {
