@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import harborwatch.cli.UserError;
 import harborwatch.cli.access.ClientOptions;
 import harborwatch.client.HarborClient;
-import harborwatch.client.RefusedException;
 import harborwatch.feeds.live.Endpoint;
 import harborwatch.feeds.live.Feed;
 import harborwatch.feeds.live.LiveInputs;
@@ -77,13 +76,6 @@ final class FeedCommand implements Callable<Integer> {
         List<Feed.Input> inputs = sources.stream()
                 .map(source -> source.equals("-") ? live.stream("stdin", System.in) : live.at(Endpoint.parse(source)))
                 .toList();
-        try {
-            checkToken(client);
-        } catch (RefusedException e) {
-            throw e;
-        } catch (IOException e) {
-            System.err.println("note: " + e.getMessage() + "; spooling until one does");
-        }
         String source = String.join(" ", sources);
         return FeedRun.run(client, spoolFor(source), source, inputs);
     }
@@ -91,14 +83,13 @@ final class FeedCommand implements Callable<Integer> {
     private boolean replay(HarborClient client, Path file) throws IOException, InterruptedException {
         String path = file.toRealPath().toString();
         String source = path + " " + Files.size(file) + " " + Files.getLastModifiedTime(file);
-        checkToken(client);
+        // A recording can wait, so a wrong address ends the command at once. Unanswered reports cannot.
+        if (!Feed.hasUnanswered(spoolFor(path))) {
+            client.get("/v1/whoami");
+        }
         try (Timeline timeline = options.timeline(file)) {
             return FeedRun.replay(client, spoolFor(path), source, timeline);
         }
-    }
-
-    private static void checkToken(HarborClient client) throws IOException {
-        client.get("/v1/whoami");
     }
 
     private Path spoolFor(String source) {

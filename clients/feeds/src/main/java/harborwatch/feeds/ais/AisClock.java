@@ -44,7 +44,7 @@ final class AisClock {
     private record Dated(Fix fix, long timeMs) {}
 
     /** How long a ship took between two fixes, by its own account. */
-    private record Run(double ms, double errorMs) {
+    record Run(double ms, double errorMs) {
         static final Run UNKNOWN = new Run(0, Double.POSITIVE_INFINITY);
     }
 
@@ -89,7 +89,7 @@ final class AisClock {
     }
 
     static long timeOfFix(int second, long receivedMs) {
-        return second < NO_SECOND ? Units.timeOfFix(receivedMs, second * 1000L, Units.MINUTE) : receivedMs;
+        return second < NO_SECOND ? Units.timeOfFix(receivedMs, receivedMs, second * 1000L, Units.MINUTE) : receivedMs;
     }
 
     /** The time of the next report of a log without times. */
@@ -131,7 +131,7 @@ final class AisClock {
     }
 
     /** Negative if the second fix lies astern of the first. A turn or a change of speed makes it less sure. */
-    private static Run run(Fix from, Fix to) {
+    static Run run(Fix from, Fix to) {
         if (!(Math.min(from.speedMps, to.speedMps) >= SAILING_MPS)) {
             return Run.UNKNOWN;
         }

@@ -140,7 +140,7 @@ public final class AisDecoder extends LineDecoder {
 
     private void onPayload(byte[] bytes, int from, int to, long receivedMs) {
         if (unarmour(bytes, from, to)) {
-            messages.decode(bits, envelope.source(), receivedMs);
+            messages.decode(bits, envelope.source(), receivedMs, envelope.timeMs() == NO_TIME);
         } else {
             skip(BAD_PAYLOAD);
         }

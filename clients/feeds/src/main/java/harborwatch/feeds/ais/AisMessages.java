@@ -47,6 +47,8 @@ final class AisMessages {
     private static final int FIRST_YEAR = 2000;
     /** A base station states the time every 10 s, in which a busy channel carries 750 reports. */
     private static final int MAX_UNDATED = 10_000;
+
+    private static final int MAX_BURST = 200_000;
     /** The middle of the minute in which the last waiting report is taken to lie, before the first date. */
     private static final long USUAL_WAIT_MS = 25_000;
 
@@ -62,7 +64,7 @@ final class AisMessages {
             Skip.noPosition("a distress call or its end, which goes with the ship's next positions");
     private static final Skip OTHER_TYPE = Skip.noPosition("another type of AIS message");
 
-    /** A message that waits for the log's first date. */
+    /** A message that waits for the log's first date, or for the end of its burst. */
     private record Undated(Bits bits, String source, String place) {}
 
     private final Decoding out;
@@ -72,23 +74,28 @@ final class AisMessages {
     private final Outlines outlines = new Outlines();
     private final Distress distress = new Distress();
     private final List<Undated> undated = new ArrayList<>();
+    private final LinkClock link = new LinkClock();
+    private final List<Undated> burst = new ArrayList<>();
+    private final List<LinkClock.Arrival> arrivals = new ArrayList<>();
 
     AisMessages(Decoding out, Supplier<String> place) {
         this.out = out;
         this.place = place;
     }
 
-    void decode(Bits bits, String source, long receivedMs) {
+    /** {@code byArrival} if {@code receivedMs} is only when the message came here. */
+    void decode(Bits bits, String source, long receivedMs, boolean byArrival) {
         dateWaitingReports(receivedMs);
         clock.onReception(receivedMs);
         if (!hasBits(bits, HEADER_BITS)) {
             return;
         }
         switch (type(bits)) {
-            case 1, 2, 3, 9, 18, LONG_RANGE, ADDRESSED_TEXT, BROADCAST_TEXT -> onTimed(bits, source, receivedMs);
+            case 1, 2, 3, 9, 18, LONG_RANGE, ADDRESSED_TEXT, BROADCAST_TEXT ->
+                onTimed(bits, source, receivedMs, byArrival);
             case 19 -> {
                 name(bits, bits.text(143, 20), "", hull(bits, 263, 271));
-                onTimed(bits, source, receivedMs);
+                onTimed(bits, source, receivedMs, byArrival);
             }
             case 5 -> staticData(bits, 232, bits.text(112, 20), bits.text(70, 7), hull(bits, 232, 240));
             case 24 -> classBStaticData(bits);
@@ -164,12 +171,14 @@ final class AisMessages {
         undated.clear();
     }
 
-    private void onTimed(Bits bits, String source, long receivedMs) {
+    private void onTimed(Bits bits, String source, long receivedMs, boolean byArrival) {
         int needed = isText(bits) ? textAt(bits) : type(bits) == LONG_RANGE ? LONG_RANGE_BITS : secondAt(bits) + 6;
         if (!hasBits(bits, needed)) {
             return;
         }
-        if (receivedMs != NO_TIME) {
+        if (receivedMs != NO_TIME && byArrival) {
+            onArrival(bits, source, new LinkClock.Arrival(fix(bits), receivedMs));
+        } else if (receivedMs != NO_TIME) {
             onDated(bits, source, AisClock.timeOfFix(second(bits), receivedMs), place);
         } else if (clock.isSet()) {
             onDated(bits, source, follow(clock, bits), place);
@@ -181,13 +190,43 @@ final class AisMessages {
         }
     }
 
+    private void onArrival(Bits bits, String source, LinkClock.Arrival arrival) {
+        if (!out.isInBurst()) {
+            onDated(bits, source, link.date(arrival), place);
+            return;
+        }
+        if (burst.isEmpty()) {
+            out.atEndOfBurst(this::dateBurst);
+        }
+        burst.add(new Undated(bits.copy(), source, place.get()));
+        arrivals.add(arrival);
+        if (burst.size() == MAX_BURST) {
+            dateBurst();
+        }
+    }
+
+    private void dateBurst() {
+        if (!burst.isEmpty()) {
+            long[] times = link.dateBurst(arrivals, out.earliestMs());
+            for (int i = 0; i < times.length; i++) {
+                onDated(burst.get(i).bits, burst.get(i).source, times[i], burst.get(i)::place);
+            }
+            burst.clear();
+            arrivals.clear();
+        }
+    }
+
     private static long follow(AisClock clock, Bits bits) {
+        return isText(bits) || type(bits) == LONG_RANGE ? clock.nowMs() : clock.follow(fix(bits));
+    }
+
+    private static AisClock.Fix fix(Bits bits) {
         if (isText(bits) || type(bits) == LONG_RANGE) {
-            return clock.nowMs();
+            return new AisClock.Fix(mmsi(bits), NO_SECOND, Double.NaN, Double.NaN, Double.NaN, Double.NaN);
         }
         boolean placed = !AisValues.isNotAvailable(lat(bits), lon(bits));
-        return clock.follow(new AisClock.Fix(
-                mmsi(bits), second(bits), lat(bits), lon(bits), placed ? speedMps(bits) : Double.NaN, courseDeg(bits)));
+        return new AisClock.Fix(
+                mmsi(bits), second(bits), lat(bits), lon(bits), placed ? speedMps(bits) : Double.NaN, courseDeg(bits));
     }
 
     private void onDated(Bits bits, String source, long timeMs, Supplier<String> where) {

@@ -8,8 +8,10 @@ import harborwatch.model.Name;
 import harborwatch.model.ObservationRules;
 import harborwatch.model.Observations;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -44,10 +46,12 @@ public final class Decoding {
     private final DecodeOptions options;
     private final LocalDate assumedDate;
     private final Sink sink;
-    private final Observations batch = new Observations(BATCH_ROWS);
+    private final Observations batch = new Observations();
     private final Map<String, Sensor> sensors = new HashMap<>();
     private final Set<String> assumptions = new HashSet<>();
+    private final List<Runnable> atEndOfBurst = new ArrayList<>();
     private long arrivalMs = NO_TIME;
+    private long burstSinceMs = NO_TIME;
     private String link = "";
 
     /** {@code assumedDate} is the best guess at the day of a recording that has no dates. */
@@ -68,6 +72,32 @@ public final class Decoding {
 
     public void setArrival(long timeMs) {
         arrivalMs = timeMs;
+    }
+
+    /** What is read from now on came after a silence on a live link, and may have been held up since that began. */
+    public void beginBurst(long silentSinceMs) {
+        burstSinceMs = silentSinceMs;
+    }
+
+    public boolean isInBurst() {
+        return burstSinceMs != NO_TIME;
+    }
+
+    /** In a burst, the earliest time at which the bytes now being read can have been sent. */
+    public long earliestMs() {
+        return burstSinceMs;
+    }
+
+    /** For a decoder that holds a burst's messages until it has seen them all. */
+    public void atEndOfBurst(Runnable release) {
+        atEndOfBurst.add(release);
+    }
+
+    public void endBurst() {
+        atEndOfBurst.forEach(Runnable::run);
+        atEndOfBurst.clear();
+        flush();
+        burstSinceMs = NO_TIME;
     }
 
     /** Who sent the bytes now being read, as in "10.0.0.7:14550"; empty for a file. */

@@ -11,8 +11,8 @@ public final class Units {
     public static final long DAY = 24 * HOUR;
 
     // Beyond these, a transponder's clock is more likely wrong than the reception so early or late.
-    private static final long MAX_LEAD_MS = 3_000;
-    private static final long MAX_DELAY_MS = 25_000;
+    public static final long MAX_LEAD_MS = 3_000;
+    public static final long MAX_DELAY_MS = 25_000;
 
     private Units() {}
 
@@ -21,10 +21,14 @@ public final class Units {
         return near + Math.floorMod(phase - near + period / 2, period) - period / 2;
     }
 
-    /** The time of a fix that states only its phase in a period, or that of its reception if the two disagree. */
-    public static long timeOfFix(long receivedMs, long phase, long period) {
+    /**
+     * The time of a fix that states only its phase in a period, or that of its reception if the two disagree.
+     *
+     * @param earliestMs before which it cannot have been sent
+     */
+    public static long timeOfFix(long earliestMs, long receivedMs, long phase, long period) {
         long fixMs = nearest(receivedMs, phase, period);
-        return fixMs - receivedMs <= MAX_LEAD_MS && receivedMs - fixMs <= MAX_DELAY_MS ? fixMs : receivedMs;
+        return fixMs - receivedMs <= MAX_LEAD_MS && earliestMs - fixMs <= MAX_DELAY_MS ? fixMs : receivedMs;
     }
 
     /** Degrees clockwise from north, from 0 to below 360. */

@@ -145,7 +145,8 @@ final class RemoteIds {
         long ofHourMs = isStated ? Math.round(secondOfHour * 1000.0) : 0;
         if (receivedMs != NO_TIME) {
             // Transmitters without a clock send zero for ever.
-            return ofHourMs == 0 ? receivedMs : Units.timeOfFix(receivedMs, ofHourMs, Units.HOUR);
+            long earliestMs = out.isInBurst() ? out.earliestMs() : receivedMs;
+            return ofHourMs == 0 ? receivedMs : Units.timeOfFix(earliestMs, receivedMs, ofHourMs, Units.HOUR);
         }
         if (lastMs == NO_TIME) {
             lastMs = out.firstMidnightMs("Remote ID has times within the hour, but no hours or dates") + ofHourMs;

@@ -12,6 +12,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import jdk.net.ExtendedSocketOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,7 +23,11 @@ public record Endpoint(String scheme, String host, int port) {
     private static final int CONNECT_TIMEOUT_MS = 5_000;
     private static final long FIRST_RETRY_MS = 100;
     private static final long LAST_RETRY_MS = 2_000;
-    private static final int MAX_CONNECTIONS = 256;
+    private static final int MAX_CONNECTIONS = 2_048;
+    // A peer that died without a goodbye gives up its place after a minute.
+    private static final int KEEP_ALIVE_IDLE_S = 30;
+    private static final int KEEP_ALIVE_INTERVAL_S = 10;
+    private static final int KEEP_ALIVE_PROBES = 3;
 
     public interface Conversation {
         /** The socket is closed afterwards. {@code peer} names the other end, for messages. */
@@ -42,6 +47,10 @@ public record Endpoint(String scheme, String host, int port) {
         return scheme.equals("udp");
     }
 
+    public boolean isListening() {
+        return scheme.equals("tcp-listen");
+    }
+
     /** Looked up anew each time, since a host's address can change. */
     public InetSocketAddress resolve() {
         return new InetSocketAddress(host, port);
@@ -52,10 +61,10 @@ public record Endpoint(String scheme, String host, int port) {
      * connection ends only that one. Only a virtual thread can be interrupted while it waits on a socket.
      */
     public void forEachConnection(Conversation conversation) throws IOException, InterruptedException {
-        if (scheme.equals("tcp")) {
-            connect(conversation);
+        if (isListening()) {
+            listen(conversation, MAX_CONNECTIONS);
         } else {
-            listen(conversation);
+            connect(conversation);
         }
     }
 
@@ -81,15 +90,23 @@ public record Endpoint(String scheme, String host, int port) {
         }
     }
 
-    private void listen(Conversation conversation) throws IOException, InterruptedException {
-        var room = new Semaphore(MAX_CONNECTIONS);
+    void listen(Conversation conversation, int maxConnections) throws IOException {
+        var room = new Semaphore(maxConnections);
         ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
         try (var server = new ServerSocket()) {
-            server.bind(resolve());
+            server.bind(resolve(), MAX_CONNECTIONS);
             log.info("listening at={}", this);
             while (true) {
-                room.acquire();
                 Socket socket = server.accept();
+                if (!room.tryAcquire()) {
+                    log.warn(
+                            "connection-refused peer={} detail=\"{} has its {} connections already; use a second port\"",
+                            socket.getRemoteSocketAddress(),
+                            this,
+                            maxConnections);
+                    socket.close();
+                    continue;
+                }
                 threads.execute(() -> {
                     try {
                         converse(conversation, socket, String.valueOf(socket.getRemoteSocketAddress()));
@@ -108,6 +125,9 @@ public record Endpoint(String scheme, String host, int port) {
     private static void converse(Conversation conversation, Socket socket, String peer) {
         try (socket) {
             socket.setKeepAlive(true);
+            socket.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, KEEP_ALIVE_IDLE_S);
+            socket.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, KEEP_ALIVE_INTERVAL_S);
+            socket.setOption(ExtendedSocketOptions.TCP_KEEPCOUNT, KEEP_ALIVE_PROBES);
             log.info("connected peer={}", peer);
             conversation.hold(socket, peer);
             log.info("disconnected peer={}", peer);

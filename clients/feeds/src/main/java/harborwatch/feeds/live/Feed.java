@@ -1,7 +1,9 @@
 package harborwatch.feeds.live;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import harborwatch.client.Format;
 import harborwatch.client.HarborClient;
+import harborwatch.client.RefusedException;
 import harborwatch.client.Sender;
 import harborwatch.feeds.decode.Skip;
 import harborwatch.feeds.decode.SkipTally;
@@ -12,11 +14,14 @@ import harborwatch.model.Observations;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -29,6 +34,7 @@ public final class Feed implements AutoCloseable {
     private static final long SPOOL_INTERVAL_MS = 20;
     private static final long NAME_INTERVAL_MS = 500;
     private static final long STATUS_INTERVAL_MS = 5_000;
+    private static final Duration READER_ENDS_WITHIN = Duration.ofMillis(500);
     private static final int MAX_UNWRITTEN_LOG_BYTES = 1 << 20;
 
     /** A source of reports. */
@@ -49,6 +55,7 @@ public final class Feed implements AutoCloseable {
         void run() throws IOException, InterruptedException;
     }
 
+    private final HarborClient client;
     private final Spool spool;
     private final Sender sender;
     private final InstantSource clock;
@@ -58,26 +65,38 @@ public final class Feed implements AutoCloseable {
     private final Resumption resumption;
     private final SkipTally skips = new SkipTally();
     private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+    private final List<Thread> readers = new CopyOnWriteArrayList<>();
+    private volatile boolean stopping;
 
     /** {@code source} tells one input from another, so that only the same one is resumed. */
     public Feed(HarborClient client, Path spoolFolder, String source, InstantSource clock, RandomGenerator random)
             throws IOException {
+        this(client, spoolFolder, Disk.of(spoolFolder), source, clock, random);
+    }
+
+    Feed(HarborClient client, Path spoolFolder, Disk disk, String source, InstantSource clock, RandomGenerator random)
+            throws IOException {
+        this.client = client;
         this.clock = clock;
-        spool = new Spool(spoolFolder);
+        spool = new Spool(spoolFolder, disk);
         Batch newest = spool.newest();
         resumption = newest != null && newest.progress().source().equals(source)
                 ? new Resumption(
                         newest.progress().reports(),
                         newest.rows().time[newest.rows().size() - 1])
                 : new Resumption(0, 0);
-        // Starting anywhere in 2^52 keeps apart feeds that share a sensor's name, and runs whose spool was lost.
         long nextSeq =
-                newest == null ? random.nextLong(1L << 52) : newest.progress().nextSeq();
+                newest == null ? Progress.firstSeq(random) : newest.progress().nextSeq();
         sender = client.sender(Format.BINARY);
-        refusals = new RefusalLog(spoolFolder.resolve("refused.jsonl"), clock);
+        refusals = new RefusalLog(spoolFolder.resolve("refused.jsonl"), disk, clock);
         names = new NameForwarder(client, clock);
         var start = new Progress(source, resumption.reports, nextSeq);
-        forwarder = new Forwarder(spool, start, sender, refusals, clock, ended::completeExceptionally);
+        forwarder = new Forwarder(spool, start, sender, refusals, clock, random, ended::completeExceptionally);
+    }
+
+    /** Whether an earlier run left reports in this spool. */
+    public static boolean hasUnanswered(Path spoolFolder) throws IOException {
+        return Files.isDirectory(spoolFolder) && !Spool.waitingIn(spoolFolder).isEmpty();
     }
 
     /** Returns when every input has ended and every report has its answer, or when {@link #stop} is called. */
@@ -85,21 +104,24 @@ public final class Feed implements AutoCloseable {
         List<Thread> threads = new ArrayList<>();
         try {
             forwarder.resendRecovered();
-            List<Thread> readers =
-                    inputs.stream().map(input -> start(() -> input.run(this))).toList();
-            threads.addAll(readers);
+            inputs.forEach(input -> readers.add(start(() -> input.run(this))));
+            threads.add(start(this::checkToken));
             threads.add(repeat(SPOOL_INTERVAL_MS, this::writeOut));
             threads.add(repeat(NAME_INTERVAL_MS, names::flush));
             threads.add(repeat(STATUS_INTERVAL_MS, () -> logStatus(inputs)));
-            threads.add(start(() -> finishAfter(readers)));
+            threads.add(start(this::finish));
             ended.get();
         } catch (ExecutionException e) {
+            if (e.getCause() instanceof RefusedException) {
+                stop();
+            }
             switch (e.getCause()) {
                 case IOException cause -> throw cause;
                 case RuntimeException cause -> throw cause;
                 case null, default -> throw new IllegalStateException(e);
             }
         } finally {
+            readers.forEach(Thread::interrupt);
             threads.forEach(Thread::interrupt);
             logStatus(inputs);
         }
@@ -107,6 +129,10 @@ public final class Feed implements AutoCloseable {
 
     /** Ends the run. All that was read is in the spool when this returns, and the next run sends it. */
     public void stop() throws IOException {
+        stopping = true;
+        // A reader hands on the burst that it holds as it ends. One that waits on standard input holds none.
+        readers.forEach(Thread::interrupt);
+        readers.forEach(reader -> Uninterruptibles.joinUninterruptibly(reader, READER_ENDS_WITHIN));
         writeOut();
         ended.complete(false);
     }
@@ -146,6 +172,11 @@ public final class Feed implements AutoCloseable {
         }
     }
 
+    /** For a report that is not sent at all. */
+    void refuse(String reason, String detail, Observations rows, int row) {
+        refusals.addObservation(reason, detail, rows, row);
+    }
+
     void submit(Name name) {
         names.submit(name);
     }
@@ -166,19 +197,32 @@ public final class Feed implements AutoCloseable {
         }
     }
 
+    /** Tells of a bad token though no report has come yet. Nothing waits for this, since a frozen node would hold it up. */
+    private void checkToken() throws RefusedException {
+        try {
+            client.get("/v1/whoami");
+        } catch (RefusedException e) {
+            throw e;
+        } catch (IOException e) {
+            if (!ended.isDone()) {
+                log.warn("cluster-unreachable detail=\"{}; spooling until one does\"", e.getMessage());
+            }
+        }
+    }
+
     private void writeOut() throws IOException {
         forwarder.flush();
         refusals.flush();
     }
 
-    private void finishAfter(List<Thread> readers) throws IOException, InterruptedException {
+    private void finish() throws IOException, InterruptedException {
         for (Thread reader : readers) {
             reader.join();
         }
         while (forwarder.unanswered() > 0) {
             Thread.sleep(SPOOL_INTERVAL_MS);
         }
-        if (!ended.isDone()) {
+        if (!ended.isDone() && !stopping) {
             names.flush();
             refusals.flush();
             forwarder.forgetPosition();
@@ -210,12 +254,14 @@ public final class Feed implements AutoCloseable {
         return Thread.ofVirtual().name("feed").start(() -> guard(task));
     }
 
-    /** A failure ends the run. Threads are interrupted only once it has ended, so what they throw then is ignored. */
+    /** A failure ends the run. Threads are interrupted only as it ends, so what they throw then is ignored. */
     private void guard(Task task) {
         try {
             task.run();
-        } catch (IOException | InterruptedException | RuntimeException e) {
-            ended.completeExceptionally(e);
+        } catch (IOException | InterruptedException | RuntimeException | Error e) {
+            if (!stopping) {
+                ended.completeExceptionally(e);
+            }
         }
     }
 }

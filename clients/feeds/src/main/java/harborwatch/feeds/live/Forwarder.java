@@ -12,13 +12,19 @@ import harborwatch.model.Verdict;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.InstantSource;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Numbers reports, spools them, and sends them until each is saved or logged as refused. Thread-safe. */
 final class Forwarder {
+    private static final Logger log = LoggerFactory.getLogger(Forwarder.class);
     /** Past this, readers wait, and TCP holds the sensor back. */
     private static final int MAX_UNSPOOLED_ROWS = 50_000;
 
@@ -27,7 +33,10 @@ final class Forwarder {
     /** The cluster forgets a saved id a minute after its time. The rest allows for a difference in clocks. */
     private static final long SURELY_REMEMBERED_MS = Verdict.REPEAT_WINDOW_MS - 5_000;
 
+    private record Pending(@Nullable Batch spooled, int rows) {}
+
     private final Spool spool;
+    private final RandomGenerator random;
     private final Sender sender;
     private final RefusalLog refusals;
     private final InstantSource clock;
@@ -36,7 +45,9 @@ final class Forwarder {
     private final Map<String, long[]> nextSeqBySensor = new Recent<>(MAX_SENSORS);
     private final LongAdder saved = new LongAdder();
     private Observations unspooled = new Observations();
+    private BitSet unnumbered = new BitSet();
     private Progress progress;
+    private boolean isDiskFull;
     private long unanswered;
 
     Forwarder(
@@ -45,12 +56,14 @@ final class Forwarder {
             Sender sender,
             RefusalLog refusals,
             InstantSource clock,
+            RandomGenerator random,
             Consumer<Throwable> onFailure) {
         this.spool = spool;
         this.progress = start;
         this.sender = sender;
         this.refusals = refusals;
         this.clock = clock;
+        this.random = random;
         this.onFailure = onFailure;
     }
 
@@ -59,7 +72,7 @@ final class Forwarder {
             synchronized (this) {
                 unanswered += batch.rows().size();
             }
-            send(batch, batch.rows(), true);
+            send(new Pending(batch, batch.rows().size()), batch.rows(), true);
         }
     }
 
@@ -68,42 +81,51 @@ final class Forwarder {
         while (unspooled.size() >= MAX_UNSPOOLED_ROWS) {
             wait();
         }
-        int first = unspooled.size();
-        unspooled.addAll(rows);
-        long nextSeq = progress.nextSeq();
-        for (int row = first; row < unspooled.size() && !haveIds; row++) {
-            long[] next = nextSeqBySensor.computeIfAbsent(unspooled.sensor[row], _ -> new long[] {progress.nextSeq()});
-            unspooled.seq[row] = next[0]++;
-            nextSeq = Math.max(nextSeq, next[0]);
+        if (!haveIds) {
+            unnumbered.set(unspooled.size(), unspooled.size() + rows.size());
         }
-        progress = new Progress(progress.source(), progress.reports() + rows.size(), nextSeq);
+        unspooled.addAll(rows);
         unanswered += rows.size();
     }
 
-    /** Spools and sends what has been submitted. */
+    /** Spools and sends what has been submitted. While the disk is full, it only sends. */
     void flush() throws IOException {
         Batch batch;
+        Observations rows;
         synchronized (spooling) {
-            Observations rows;
-            Progress reached;
+            BitSet toNumber;
             synchronized (this) {
                 if (unspooled.size() == 0) {
                     return;
                 }
                 rows = unspooled;
-                reached = progress;
+                toNumber = unnumbered;
                 unspooled = new Observations();
+                unnumbered = new BitSet();
                 notifyAll();
             }
-            batch = spool.append(reached, rows);
+            progress = new Progress(progress.source(), progress.reports() + rows.size(), progress.nextSeq());
+            number(rows, toNumber);
+            batch = spool.append(progress, rows);
+            if (batch == null && !isDiskFull) {
+                log.warn("spool-full detail=\"reports are sent unspooled, so a crash would lose the unanswered\"");
+                // The next run goes on from the last number that was spooled, and must not meet these.
+                nextSeqBySensor.clear();
+                progress = new Progress(progress.source(), progress.reports(), Progress.firstSeq(random));
+                number(rows, toNumber);
+            }
+            isDiskFull = batch == null;
         }
-        send(batch, batch.rows(), false);
+        send(new Pending(batch, rows.size()), rows, false);
     }
 
     /** Records that the source was read to its end, so that the next run begins it anew. */
     void forgetPosition() throws IOException {
         synchronized (spooling) {
-            spool.settle(spool.append(new Progress("", 0, nextSeq()), new Observations(0)));
+            Batch empty = spool.append(new Progress("", 0, progress.nextSeq()), new Observations(0));
+            if (empty != null) {
+                spool.settle(empty);
+            }
         }
     }
 
@@ -115,12 +137,19 @@ final class Forwarder {
         return unanswered;
     }
 
-    private synchronized long nextSeq() {
-        return progress.nextSeq();
+    private void number(Observations rows, BitSet which) {
+        long firstFree = progress.nextSeq();
+        long nextSeq = firstFree;
+        for (int row = which.nextSetBit(0); row >= 0; row = which.nextSetBit(row + 1)) {
+            long[] next = nextSeqBySensor.computeIfAbsent(rows.sensor[row], _ -> new long[] {firstFree});
+            rows.seq[row] = next[0]++;
+            nextSeq = Math.max(nextSeq, next[0]);
+        }
+        progress = new Progress(progress.source(), progress.reports(), nextSeq);
     }
 
     /** {@code inDoubt} if an earlier run may have sent the rows. */
-    private void send(Batch batch, Observations rows, boolean inDoubt) {
+    private void send(Pending batch, Observations rows, boolean inDoubt) {
         var _ = sender.send(rows)
                 .thenAccept(receipt -> onReceipt(batch, rows, receipt, inDoubt))
                 .exceptionally(failure -> {
@@ -129,7 +158,7 @@ final class Forwarder {
                 });
     }
 
-    private void onReceipt(Batch batch, Observations rows, Receipt receipt, boolean inDoubt) {
+    private void onReceipt(Pending batch, Observations rows, Receipt receipt, boolean inDoubt) {
         var again = new Observations();
         long now = clock.millis();
         for (int row = 0; row < rows.size(); row++) {
@@ -141,8 +170,12 @@ final class Forwarder {
                 again.add(rows, row);
             } else if (verdict == null) {
                 refusals.addObservation("unknown", receipt.detail(row), rows, row);
-            } else if (inDoubt && (verdict == Verdict.OVERLOAD || ageMs > SURELY_REMEMBERED_MS)) {
-                refusals.addObservation("unknown", "it may have been saved before this feed restarted", rows, row);
+            } else if (inDoubt && (verdict.ignoresRepeats() || ageMs > SURELY_REMEMBERED_MS)) {
+                refusals.addObservation(
+                        "unknown",
+                        "it may have been saved before this feed restarted; now it is " + verdict.label(),
+                        rows,
+                        row);
             } else {
                 refusals.addObservation(verdict.label(), receipt.detail(row), rows, row);
             }
@@ -155,15 +188,17 @@ final class Forwarder {
         }
     }
 
-    private void settle(Batch batch) {
+    private void settle(Pending batch) {
         try {
             refusals.flush();
-            spool.settle(batch);
+            if (batch.spooled != null) {
+                spool.settle(batch.spooled);
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         synchronized (this) {
-            unanswered -= batch.rows().size();
+            unanswered -= batch.rows;
         }
     }
 }

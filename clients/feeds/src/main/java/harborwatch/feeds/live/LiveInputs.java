@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  */
 public record LiveInputs(@Nullable Format format, DecodeOptions options) {
     private static final Logger log = LoggerFactory.getLogger(LiveInputs.class);
-    /** A link that died without a goodbye looks just like a silent one. */
+    /** A receiver that hangs may serve a new connection. A sender that connected to us is left alone, however quiet. */
     private static final int SILENCE_TIMEOUT_MS = 300_000;
 
     private static final int UDP_BUFFER_BYTES = 8 << 20;
@@ -30,7 +30,7 @@ public record LiveInputs(@Nullable Format format, DecodeOptions options) {
             return feed -> receiveDatagrams(feed, endpoint);
         }
         return feed -> endpoint.forEachConnection((socket, peer) -> {
-            socket.setSoTimeout(SILENCE_TIMEOUT_MS);
+            socket.setSoTimeout(endpoint.isListening() ? 0 : SILENCE_TIMEOUT_MS);
             new Receiver(feed, peer, format, options)
                     .readStream(socket.getInputStream(), Datagrams.linkOf((InetSocketAddress)
                             socket.getRemoteSocketAddress()));

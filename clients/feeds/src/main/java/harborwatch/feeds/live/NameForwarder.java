@@ -61,6 +61,7 @@ final class NameForwarder {
                 }
             } catch (RefusedException e) {
                 log.warn("names refused count={} detail=\"{}\"", names.size(), e.getMessage());
+                sendWhenNextHeard(names);
             } catch (IOException e) {
                 log.debug("names wait detail=\"{}\"", e.getMessage());
                 return;
@@ -82,6 +83,10 @@ final class NameForwarder {
 
     private synchronized List<Name> peek() {
         return unsent.values().stream().limit(NAMES_PER_REQUEST).toList();
+    }
+
+    private synchronized void sendWhenNextHeard(List<Name> refused) {
+        refused.forEach(name -> heard.computeIfPresent(name.identity(), (_, last) -> new Heard(last.name, 0)));
     }
 
     private synchronized void forget(List<Name> sent) {

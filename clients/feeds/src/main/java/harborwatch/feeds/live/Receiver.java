@@ -7,37 +7,60 @@ import harborwatch.feeds.decode.DecodeOptions;
 import harborwatch.feeds.decode.Decoding;
 import harborwatch.feeds.decode.Sink;
 import harborwatch.feeds.decode.Skip;
+import harborwatch.feeds.decode.Units;
 import harborwatch.model.Name;
 import harborwatch.model.Observations;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
+import java.net.SocketTimeoutException;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Decodes one connection or UDP socket into a feed, dating what arrives by the feed's clock. */
+/**
+ * Decodes one connection or UDP socket into a feed, dating what arrives by the feed's clock. What comes first, or after a
+ * silence, may have been held up on the way. It is gathered as a burst, and dated when that ends.
+ */
 final class Receiver implements Sink {
     private static final Logger log = LoggerFactory.getLogger(Receiver.class);
     private static final int MAX_DATAGRAM_BYTES = 65_535;
+    private static final long SILENCE_MS = 3_000;
+    /** A burst ends with a pause this long. */
+    private static final int PAUSE_MS = 100;
+
+    private static final int POLL_MS = 5;
+    private static final long LONGEST_BURST_MS = 1_000;
+    /** How much a sender is taken to have kept from before it connected. */
+    private static final long LONGEST_BACKLOG_MS = Units.HOUR / 2;
+
+    private static final Set<Format> OFTEN_UNTIMED =
+            Set.of(Format.SBS, Format.MODE_S, Format.MAVLINK, Format.REMOTE_ID);
 
     private final Feed feed;
     private final String origin;
     private final @Nullable Format named;
     private final Decoding decoding;
-    private boolean haveIds;
+    private final Backlog backlog = new Backlog();
+    private @Nullable Format format;
+    private long lastArrivalMs;
+    private long burstFromMs;
+    private boolean foundBacklog;
 
     Receiver(Feed feed, String origin, @Nullable Format named, DecodeOptions options) {
         this.feed = feed;
         this.origin = origin;
         this.named = named;
         this.decoding = new Decoding(options, LocalDate.ofInstant(feed.clock().instant(), ZoneOffset.UTC), this);
+        lastArrivalMs = feed.clock().millis() - LONGEST_BACKLOG_MS;
     }
 
     /** {@code link} is as {@link Decoding#link} gives it. */
@@ -47,27 +70,48 @@ final class Receiver implements Sink {
             @Override
             public int read(byte[] into, int offset, int length) throws IOException {
                 // The read may wait for long, and what came before must not wait with it.
-                decoding.flush();
+                passOn();
+                if (decoding.isInBurst() && pauses(in)) {
+                    endBurst(true);
+                }
                 int read = super.read(into, offset, length);
-                decoding.setArrival(feed.clock().millis());
+                onArrival();
                 return read;
             }
         };
         decoding.setArrival(feed.clock().millis());
-        AnyFormat.decode(arriving, named, decoding, format -> {
-            log.info("receiving from={} format={}", origin, format);
-            onFormat(format);
-        });
+        try {
+            AnyFormat.decode(arriving, named, decoding, format -> {
+                log.info("receiving from={} format={}", origin, format);
+                onFormat(format);
+            });
+        } finally {
+            endBurst(true);
+        }
     }
 
     /** Reads until the socket is closed. */
     void readDatagrams(DatagramSocket socket) throws IOException {
+        try {
+            receive(socket);
+        } finally {
+            endBurst(true);
+        }
+    }
+
+    private void receive(DatagramSocket socket) throws IOException {
         var datagrams = new Datagrams(decoding, named, this::onFormat);
         var packet = new DatagramPacket(new byte[MAX_DATAGRAM_BYTES], MAX_DATAGRAM_BYTES);
         while (true) {
             packet.setLength(MAX_DATAGRAM_BYTES);
-            socket.receive(packet);
-            decoding.setArrival(feed.clock().millis());
+            socket.setSoTimeout(decoding.isInBurst() ? PAUSE_MS : 0);
+            try {
+                socket.receive(packet);
+            } catch (SocketTimeoutException e) {
+                endBurst(true);
+                continue;
+            }
+            onArrival();
             long flow = (long) packet.getAddress().hashCode() << 16 | packet.getPort();
             datagrams.decode(
                     flow,
@@ -76,13 +120,17 @@ final class Receiver implements Sink {
                     0,
                     packet.getLength(),
                     () -> "from " + packet.getSocketAddress());
-            decoding.flush();
+            passOn();
         }
     }
 
     @Override
     public void onObservations(Observations batch) {
-        feed.submit(batch, haveIds);
+        if (decoding.isInBurst() && format != null && OFTEN_UNTIMED.contains(format)) {
+            backlog.add(batch);
+        } else {
+            feed.submit(batch, format == Format.OBSERVATIONS);
+        }
     }
 
     @Override
@@ -100,7 +148,62 @@ final class Receiver implements Sink {
         log.warn("assumed from={} detail=\"{}\"", origin, message);
     }
 
-    private void onFormat(Format format) {
-        haveIds = format == Format.OBSERVATIONS;
+    private void onFormat(Format next) {
+        format = next;
+    }
+
+    private void onArrival() {
+        long nowMs = feed.clock().millis();
+        if (nowMs - lastArrivalMs >= SILENCE_MS) {
+            endBurst(true);
+            beginBurst(lastArrivalMs, nowMs);
+        }
+        lastArrivalMs = nowMs;
+        decoding.setArrival(nowMs);
+    }
+
+    private void passOn() {
+        decoding.flush();
+        if (decoding.isInBurst() && Math.abs(lastArrivalMs - burstFromMs) >= LONGEST_BURST_MS) {
+            long sinceMs = decoding.earliestMs();
+            endBurst(false);
+            if (foundBacklog) {
+                beginBurst(sinceMs, lastArrivalMs);
+            }
+        }
+    }
+
+    private void beginBurst(long silentSinceMs, long nowMs) {
+        burstFromMs = nowMs;
+        decoding.beginBurst(silentSinceMs);
+    }
+
+    private void endBurst(boolean caughtUp) {
+        foundBacklog = false;
+        if (!backlog.isEmpty()) {
+            feed.submit(backlog.release(burstFromMs, caughtUp, this::refuse), false);
+        }
+        // What a decoder still holds is AIS, whose reports get numbers here.
+        Format reading = format;
+        format = Format.AIS;
+        decoding.endBurst();
+        format = reading;
+    }
+
+    private void refuse(Observations rows, int row) {
+        foundBacklog = true;
+        feed.refuse("late", "it was held up on the way from " + origin + ", and has no time of its own", rows, row);
+    }
+
+    private static boolean pauses(InputStream in) throws IOException {
+        try {
+            for (int waitedMs = 0; waitedMs < PAUSE_MS && in.available() == 0; waitedMs += POLL_MS) {
+                Thread.sleep(POLL_MS);
+            }
+            return in.available() == 0;
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("the feed is stopping");
+        }
     }
 }

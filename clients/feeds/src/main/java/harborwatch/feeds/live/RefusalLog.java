@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DSYNC;
 
 import harborwatch.model.ObservationJson;
 import harborwatch.model.Observations;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.InstantSource;
@@ -27,13 +29,20 @@ final class RefusalLog {
     private static final long ROTATE_AT_BYTES = 256 << 20;
 
     private final Path file;
+    private final Path older;
+    private final Disk disk;
     private final InstantSource clock;
     private final Map<String, Long> counts = new TreeMap<>();
     private final ByteArrayOutputStream unwritten = new ByteArrayOutputStream();
 
-    RefusalLog(Path file, InstantSource clock) {
+    private long unlogged;
+
+    RefusalLog(Path file, Disk disk, InstantSource clock) throws IOException {
         this.file = file;
+        older = file.resolveSibling(file.getFileName() + ".old");
+        this.disk = disk;
         this.clock = clock;
+        cutTornLine();
     }
 
     synchronized void addObservation(String reason, String detail, Observations batch, int row) {
@@ -57,14 +66,27 @@ final class RefusalLog {
         return unwritten.size();
     }
 
+    /** Returns once the entries would survive a power cut. On a disk that is nearly full, they are only counted. */
     synchronized void flush() throws IOException {
-        if (unwritten.size() > 0) {
-            Files.write(file, unwritten.toByteArray(), CREATE, APPEND);
-            unwritten.reset();
-            if (Files.size(file) > ROTATE_AT_BYTES) {
-                Files.move(file, file.resolveSibling(file.getFileName() + ".old"), REPLACE_EXISTING);
-            }
+        if (unwritten.size() == 0) {
+            return;
         }
+        if (hasRoom() || (Files.deleteIfExists(older) && hasRoom())) {
+            boolean isNew = !Files.exists(file);
+            Files.write(file, unwritten.toByteArray(), CREATE, APPEND, DSYNC);
+            if (isNew) {
+                Spool.sync(file.resolveSibling("."));
+            }
+            if (Files.size(file) > ROTATE_AT_BYTES) {
+                Files.move(file, older, REPLACE_EXISTING);
+            }
+        } else {
+            if (unlogged == 0) {
+                log.warn("refusals-unlogged detail=\"the disk of {} is nearly full, so they are only counted\"", file);
+            }
+            unlogged += unwritten.toString(UTF_8).lines().count();
+        }
+        unwritten.reset();
     }
 
     synchronized long refused() {
@@ -73,7 +95,28 @@ final class RefusalLog {
 
     /** As in " late=3 forbidden=1". */
     synchronized String describeCounts() {
-        return counts.entrySet().stream().map(count -> " " + count).collect(Collectors.joining());
+        return counts.entrySet().stream().map(count -> " " + count).collect(Collectors.joining())
+                + (unlogged == 0 ? "" : " unlogged=" + unlogged);
+    }
+
+    private boolean hasRoom() throws IOException {
+        return disk.freeBytes() - unwritten.size() >= disk.reservedBytes();
+    }
+
+    /** Its report was still in the spool when the write failed, and is logged again. */
+    private void cutTornLine() throws IOException {
+        if (Files.exists(file)) {
+            try (var lines = new RandomAccessFile(file.toFile(), "rw")) {
+                long end = lines.length();
+                for (; end > 0; end--) {
+                    lines.seek(end - 1);
+                    if (lines.read() == '\n') {
+                        break;
+                    }
+                }
+                lines.setLength(end);
+            }
+        }
     }
 
     private ObjectNode entry(String reason, String detail) {

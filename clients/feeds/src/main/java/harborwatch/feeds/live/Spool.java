@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 final class Spool implements AutoCloseable {
     private static final int VERSION = 1;
     private static final String WAITING = ".waiting";
+    /** For whole blocks, and the folder's own growth. */
+    private static final int SLACK_BYTES = 64 << 10;
 
     /**
      * How far a feed has got.
@@ -38,18 +41,25 @@ final class Spool implements AutoCloseable {
      * @param reports how many have been spooled from it
      * @param nextSeq above every number given out
      */
-    record Progress(String source, long reports, long nextSeq) {}
+    record Progress(String source, long reports, long nextSeq) {
+        /** Starting anywhere in 2^52 keeps apart feeds that share a sensor's name, and runs whose spool was lost. */
+        static long firstSeq(RandomGenerator random) {
+            return random.nextLong(1L << 52);
+        }
+    }
 
     record Batch(long number, Progress progress, Observations rows) {}
 
     private final Path folder;
+    private final Disk disk;
     private final Path answered;
     private final FileChannel lock;
     private final List<Batch> recovered = new ArrayList<>();
     private @Nullable Batch newest;
     private long newestAnswered;
 
-    Spool(Path folder) throws IOException {
+    Spool(Path folder, Disk disk) throws IOException {
+        this.disk = disk;
         this.folder = Files.createDirectories(folder);
         answered = folder.resolve("answered");
         lock = FileChannel.open(folder.resolve("lock"), CREATE, WRITE);
@@ -75,16 +85,21 @@ final class Spool implements AutoCloseable {
         return newest;
     }
 
-    /** Returns once the batch would survive a power cut. One thread at a time may call this. */
+    /**
+     * Returns once the batch would survive a power cut, or null if the disk is full. One thread at a time may call this.
+     */
+    @Nullable
     Batch append(Progress progress, Observations rows) throws IOException {
         Batch previous = newest();
         var batch = new Batch(previous == null ? 1 : previous.number + 1, progress, rows);
         Path draft = folder.resolve("draft");
-        Files.write(draft, encode(batch), CREATE, TRUNCATE_EXISTING, WRITE, DSYNC);
-        Files.move(draft, fileOf(batch), ATOMIC_MOVE);
-        try (var directory = FileChannel.open(folder)) {
-            directory.force(true);
+        byte[] bytes = encode(batch);
+        if (disk.freeBytes() < bytes.length + SLACK_BYTES) {
+            return null;
         }
+        Files.write(draft, bytes, CREATE, TRUNCATE_EXISTING, WRITE, DSYNC);
+        Files.move(draft, fileOf(batch), ATOMIC_MOVE);
+        sync(folder);
         synchronized (this) {
             newest = batch;
         }
@@ -106,19 +121,29 @@ final class Spool implements AutoCloseable {
         lock.close();
     }
 
+    static void sync(Path folder) throws IOException {
+        try (var directory = FileChannel.open(folder)) {
+            directory.force(true);
+        }
+    }
+
     private void recover() throws IOException {
         if (Files.exists(answered)) {
             newest = read(answered);
             newestAnswered = newest.number;
         }
+        for (Path file : waitingIn(folder)) {
+            Batch batch = read(file);
+            recovered.add(batch);
+            newest = batch.number > newestAnswered ? batch : newest;
+        }
+    }
+
+    static List<Path> waitingIn(Path folder) throws IOException {
         try (Stream<Path> files = Files.list(folder)) {
-            for (Path file : files.filter(path -> path.toString().endsWith(WAITING))
+            return files.filter(path -> path.toString().endsWith(WAITING))
                     .sorted()
-                    .toList()) {
-                Batch batch = read(file);
-                recovered.add(batch);
-                newest = batch.number > newestAnswered ? batch : newest;
-            }
+                    .toList();
         }
     }
 

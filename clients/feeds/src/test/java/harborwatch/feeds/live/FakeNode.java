@@ -28,6 +28,8 @@ final class FakeNode implements AutoCloseable {
     /** With 503, rows are saved but the sender is not told. */
     volatile int status = 200;
 
+    volatile int whoamiStatus = 200;
+
     volatile IntFunction<Verdict> verdictByLatitude = _ -> Verdict.SAVED;
 
     private final HttpServer server;
@@ -39,6 +41,7 @@ final class FakeNode implements AutoCloseable {
             nameBodies.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
             reply(exchange, 200, "{}");
         });
+        server.createContext("/v1/whoami", exchange -> reply(exchange, whoamiStatus, "{}"));
         server.start();
     }
 

@@ -13,17 +13,19 @@ import harborwatch.feeds.recording.Timeline;
 import harborwatch.model.Verdict;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -38,7 +40,20 @@ final class FeedTest {
     private static final int DEGREE = 10_000_000;
 
     private final FakeNode node = new FakeNode();
+    private final List<URI> addresses = new ArrayList<>(List.of(node.address()));
     private final Path spool;
+    private final AtomicLong freeBytes = new AtomicLong(1L << 30);
+    private final Disk disk = new Disk() {
+        @Override
+        public long freeBytes() {
+            return freeBytes.get();
+        }
+
+        @Override
+        public long reservedBytes() {
+            return 1 << 20;
+        }
+    };
 
     FeedTest(@TempDir Path folder) throws IOException {
         spool = folder;
@@ -114,6 +129,63 @@ final class FeedTest {
     }
 
     @Test
+    void aFullDiskStopsNoReportAndReusesNoId() throws Exception {
+        node.status = 503;
+        node.verdictByLatitude = latitude -> latitude == DEGREE ? Verdict.LATE : Verdict.SAVED;
+        runUntil(() -> !node.latitudeById.isEmpty(), input(ships(1, 2)));
+        node.status = 200;
+        freeBytes.set(0);
+        runToEnd(input(ships(3, 4)));
+        assertThat(spool).isDirectoryNotContaining("glob:**.waiting").isDirectoryNotContaining("glob:**.jsonl");
+        freeBytes.set(1L << 30);
+        runToEnd(input(ships(5, 6)));
+
+        assertThat(node.latitudeById.values())
+                .map(latitude -> latitude / DEGREE)
+                .containsExactlyInAnyOrder(2, 3, 4, 5, 6);
+    }
+
+    @Test
+    void aRefusalThatACrashCutShortLeavesNoTornLine() throws Exception {
+        Files.writeString(spool.resolve("refused.jsonl"), "{\"at\":1}\n{\"at\":2,\"rea");
+        node.verdictByLatitude = _ -> Verdict.LATE;
+        runToEnd(input(ships(1, 1)));
+
+        assertThat(Files.readAllLines(spool.resolve("refused.jsonl")))
+                .hasSize(2)
+                .allMatch(line -> line.lastIndexOf("\"at\"") == 1);
+    }
+
+    @Test
+    void aReportThatWasMutedSinceARestartIsOfUnknownOutcome() throws Exception {
+        node.status = 503;
+        runUntil(() -> !node.latitudeById.isEmpty(), input(ships(1, 1)));
+        node.status = 200;
+        node.verdictByLatitude = _ -> Verdict.MUTED;
+        runToEnd(input(""));
+
+        assertThat(spool.resolve("refused.jsonl")).content().contains("\"reason\":\"unknown\"");
+    }
+
+    @Test
+    @Timeout(14) // Less than a request waits for a silent node.
+    void aFrozenNodeDoesNotHoldUpTheStart() throws Exception {
+        try (var frozen = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            addresses.addFirst(URI.create("http://127.0.0.1:" + frozen.getLocalPort()));
+            runToEnd(input(ships(1, 3)));
+        }
+
+        assertEachSavedOnce(3);
+    }
+
+    @Test
+    void aBadTokenStopsAFeedThatHasHeardNothing() {
+        node.whoamiStatus = 401;
+
+        assertThatThrownBy(() -> runToEnd(_ -> Thread.sleep(Long.MAX_VALUE))).isInstanceOf(RefusedException.class);
+    }
+
+    @Test
     void aDamagedSpoolFileIsNamedAndNeverSent() throws Exception {
         node.status = 503;
         runUntil(() -> !node.latitudeById.isEmpty(), input(ships(1, 1)));
@@ -147,11 +219,7 @@ final class FeedTest {
 
     @Test
     void oneFeedListensOnTcpAndUdp() throws Exception {
-        int port;
-        try (var tcp = new ServerSocket(0);
-                var udp = new DatagramSocket(tcp.getLocalPort())) {
-            port = udp.getLocalPort();
-        }
+        int port = EndpointTest.freePort();
         var listening = Endpoint.parse("tcp-listen://127.0.0.1:" + port);
         var datagrams = Endpoint.parse("udp://127.0.0.1:" + port);
         try (var overTcp = new Outlet(Endpoint.parse("tcp://127.0.0.1:" + port));
@@ -181,8 +249,8 @@ final class FeedTest {
     }
 
     private void runUntil(BooleanSupplier condition, Feed.Input... inputs) throws Exception {
-        try (var client = new HarborClient(List.of(node.address()), "token");
-                var feed = new Feed(client, spool, "source", InstantSource.system(), new SplittableRandom())) {
+        try (var client = new HarborClient(addresses, "token");
+                var feed = new Feed(client, spool, disk, "source", InstantSource.system(), new SplittableRandom())) {
             Thread watcher = Thread.startVirtualThread(new FutureTask<>(() -> {
                 while (!condition.getAsBoolean()) {
                     Thread.sleep(5);

@@ -1,0 +1,152 @@
+package harborwatch.feeds.ais;
+
+import static harborwatch.feeds.ais.AisClock.NO_SECOND;
+
+import harborwatch.feeds.ais.AisClock.Fix;
+import harborwatch.feeds.ais.AisClock.Run;
+import harborwatch.feeds.decode.Recent;
+import harborwatch.feeds.decode.Units;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Dates the reports of a live link that states no times. A report gives only its second, so one that a stalled link
+ * held up looks like a new one from a transponder with a wrong clock. A backlog is known by seconds that run faster than
+ * they come, or by ships that have sailed less than the silence would have let them.
+ */
+final class LinkClock {
+    private static final long CAUGHT_UP_MS = 10_000;
+    /** How far the seconds of reports that were heard together may differ. */
+    private static final long SPREAD_MS = 5_000;
+    /** A link that gains nothing in this time is not catching up. */
+    private static final long PROGRESS_EVERY_MS = 10_000;
+
+    private static final long TELLING_RUN_ERROR_MS = 20_000;
+
+    record Arrival(Fix fix, long atMs) {}
+
+    /** {@code bySecond} is false if the ship's clock seemed wrong. */
+    private record Dated(Fix fix, long timeMs, boolean bySecond) {}
+
+    private final Map<Integer, Dated> lastFixes = new Recent<>(100_000);
+    /** Above zero only while a backlog comes in. */
+    private long delayMs;
+
+    private long checkedAtMs;
+    private long checkedDelayMs;
+
+    long date(Arrival arrival) {
+        Fix fix = arrival.fix;
+        long timeMs = AisClock.timeOfFix(fix.second(), arrival.atMs);
+        if (delayMs > 0) {
+            timeMs = arrival.atMs - delayMs;
+            if (isTrusted(fix)) {
+                timeMs = Units.nearest(timeMs + CAUGHT_UP_MS, fix.second() * 1000L, Units.MINUTE);
+                timeMs = Math.min(timeMs, arrival.atMs + Units.MAX_LEAD_MS);
+                setDelay((delayMs + arrival.atMs - timeMs) / 2, arrival.atMs);
+            }
+        }
+        return remember(fix, timeMs);
+    }
+
+    /** Dates reports that came together, after a silence that began at {@code sinceMs}. */
+    long[] dateBurst(List<Arrival> burst, long sinceMs) {
+        long nowMs = burst.getLast().atMs;
+        long[] times = followSeconds(burst, nowMs);
+        long[] sailed = sailedTimes(burst);
+        List<Long> corrections = new ArrayList<>();
+        int heldUp = 0;
+        for (int i = 0; i < times.length; i++) {
+            if (sailed[i] != 0) {
+                corrections.add(sailed[i] - times[i]);
+                heldUp += burst.get(i).atMs - sailed[i] > Units.MAX_DELAY_MS ? 1 : 0;
+            }
+        }
+        long gainedMs = times[times.length - 1] - times[0] - (nowMs - burst.getFirst().atMs);
+        if (gainedMs <= SPREAD_MS && 2 * heldUp <= corrections.size()) {
+            return burst.stream().mapToLong(this::date).toArray();
+        }
+        // The burst need not be the whole backlog, and only the ships can tell in which minute it ends.
+        corrections.sort(null);
+        long shiftMs = corrections.isEmpty() ? 0 : Math.min(0, corrections.get(corrections.size() / 2));
+        long earliestMs = sinceMs - delayMs - Units.MAX_DELAY_MS;
+        for (int i = 0; i < times.length; i++) {
+            long timeMs = times[i] + shiftMs;
+            timeMs += Math.max(0, Math.ceilDiv(earliestMs - timeMs, Units.MINUTE)) * Units.MINUTE;
+            times[i] = remember(burst.get(i).fix, timeMs > nowMs + Units.MAX_LEAD_MS ? nowMs : timeMs);
+        }
+        long[] last = Arrays.copyOfRange(times, Math.max(0, times.length - 3), times.length);
+        Arrays.sort(last);
+        checkedAtMs = nowMs;
+        checkedDelayMs = nowMs - last[last.length / 2];
+        setDelay(checkedDelayMs, nowMs);
+        return times;
+    }
+
+    /** Follows the seconds on a clock of their own, and moves them by whole minutes to end as late as they can. */
+    private long[] followSeconds(List<Arrival> burst, long nowMs) {
+        long[] times = new long[burst.size()];
+        Fix first = burst.stream()
+                .map(Arrival::fix)
+                .filter(this::isTrusted)
+                .findFirst()
+                .orElse(null);
+        var own = new AisClock();
+        own.onReception(first == null ? nowMs : first.second() * 1000L);
+        for (int i = 0; i < times.length; i++) {
+            Fix fix = burst.get(i).fix;
+            times[i] = isTrusted(fix) ? own.follow(fix) : own.nowMs();
+        }
+        long shiftMs = Math.floorDiv(nowMs + Units.MAX_LEAD_MS - own.nowMs(), Units.MINUTE) * Units.MINUTE;
+        Arrays.setAll(times, i -> times[i] + shiftMs);
+        return times;
+    }
+
+    /** The time of each ship's first report, by how far it has sailed since before the burst. Zero if that does not tell. */
+    private long[] sailedTimes(List<Arrival> burst) {
+        long[] times = new long[burst.size()];
+        Set<Integer> seen = new HashSet<>();
+        for (int i = 0; i < times.length; i++) {
+            Fix fix = burst.get(i).fix;
+            Dated last = lastFixes.get(fix.ship());
+            if (last != null && isTrusted(fix) && seen.add(fix.ship())) {
+                Run run = AisClock.run(last.fix, fix);
+                long sailedMs = last.timeMs + Math.round(run.ms());
+                long timeMs = Units.nearest(sailedMs, fix.second() * 1000L, Units.MINUTE);
+                boolean tells = run.errorMs() < TELLING_RUN_ERROR_MS && Math.abs(timeMs - sailedMs) < run.errorMs();
+                times[i] = tells ? timeMs : 0;
+            }
+        }
+        return times;
+    }
+
+    private void setDelay(long newDelayMs, long nowMs) {
+        delayMs = newDelayMs;
+        if (nowMs - checkedAtMs >= PROGRESS_EVERY_MS) {
+            if (checkedDelayMs - delayMs < SPREAD_MS / 2) {
+                // Whole minutes were inferred, and a wrong guess must not have live reports refused for good.
+                delayMs = Math.floorMod(delayMs + Units.MAX_LEAD_MS, Units.MINUTE) - Units.MAX_LEAD_MS;
+            }
+            checkedAtMs = nowMs;
+            checkedDelayMs = delayMs;
+        }
+        delayMs = delayMs < CAUGHT_UP_MS ? 0 : delayMs;
+    }
+
+    private boolean isTrusted(Fix fix) {
+        Dated last = lastFixes.get(fix.ship());
+        return fix.second() < NO_SECOND && (last == null || last.bySecond);
+    }
+
+    private long remember(Fix fix, long timeMs) {
+        if (fix.ship() != 0 && fix.second() < NO_SECOND) {
+            boolean bySecond = Math.floorMod(timeMs, Units.MINUTE) == fix.second() * 1000L;
+            lastFixes.put(fix.ship(), new Dated(fix, timeMs, bySecond));
+        }
+        return timeMs;
+    }
+}

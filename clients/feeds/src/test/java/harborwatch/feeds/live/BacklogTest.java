@@ -1,0 +1,180 @@
+package harborwatch.feeds.live;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import harborwatch.client.HarborClient;
+import harborwatch.feeds.Heard;
+import harborwatch.feeds.ais.AisSentences;
+import harborwatch.feeds.decode.DecodeOptions;
+import harborwatch.feeds.decode.Units;
+import harborwatch.model.Degrees;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Craft sail north from a whole degree each, so a report's latitude tells when it was true. */
+@Timeout(120)
+final class BacklogTest {
+    private static final double SPEED_MPS = 10;
+    private static final long STALL_FROM_MS = 10_000;
+
+    @AutoClose
+    private final FakeNode node = new FakeNode();
+
+    private final Link link = new Link();
+    private final Path spool;
+
+    BacklogTest(@TempDir Path folder) throws IOException {
+        spool = folder;
+    }
+
+    /** A rate is how many seconds of the backlog come in one. */
+    @ParameterizedTest(name = "{0} ships, each every {1} s, a stall of {2} s, drained at {3}")
+    @CsvSource({
+        "20, 2, 29, 1000",
+        "20, 2, 45, 1000",
+        "20, 2, 60, 1000",
+        "20, 2, 135, 1000",
+        "20, 2, 45, 2",
+        "20, 2, 100, 3",
+        "1, 2, 75, 1000",
+        "1, 30, 65, 1000",
+    })
+    void whatAStalledLinkHeldKeepsItsTrueTimes(int ships, int everyS, int stallS, int rate) throws Exception {
+        long backMs = STALL_FROM_MS + stallS * 1000L;
+        int sent = sail(
+                ships,
+                everyS,
+                2 * stallS + 30,
+                at -> at < STALL_FROM_MS ? at : Math.max(at, backMs + (at - STALL_FROM_MS) / rate / 50 * 50));
+
+        assertTrueTimes(sent);
+    }
+
+    @Test
+    void aBacklogAtTheStartOfAConnectionKeepsItsTrueTimes() throws Exception {
+        assertTrueTimes(sail(20, 2, 120, at -> Math.max(at, 100_000)));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"45", "60", "120", "600"})
+    void aReceiverThatWasOffHasNoBacklog(int offS) throws Exception {
+        assertTrueTimes(sail(
+                20, 2, offS + 30, at -> at > STALL_FROM_MS && at < STALL_FROM_MS + offS * 1000L ? -1 : at));
+    }
+
+    @Test
+    void aTransponderWithAWrongClockOnAQuietLinkIsDatedByItsArrival() throws Exception {
+        for (long at = 0; at < 300_000; at += 30_000) {
+            link.add(at, ais(1, at, at - 40_000));
+        }
+        run();
+
+        assertTrueTimes(10);
+    }
+
+    @Test
+    void aBacklogWithNoTimesIsRefusedAloud() throws Exception {
+        for (long at = 0; at < 70_000; at += 1_000) {
+            link.add(
+                    at < STALL_FROM_MS ? at : Math.max(at, 55_000),
+                    String.format(Locale.ROOT, "MSG,3,1,1,4CA001,1,,,,,,1000,,,%.5f,20.0,,,0,0,0,0%n", lat(1, at)));
+        }
+        run();
+
+        assertTrueTimes(25);
+        assertThat(Files.readAllLines(spool.resolve("refused.jsonl")))
+                .hasSize(45)
+                .allMatch(line -> line.contains("held up"));
+    }
+
+    /** {@code arrival} gives when a report comes, or -1 if it never does. Returns how many come. */
+    private int sail(int ships, int everyS, int seconds, LongUnaryOperator arrival) throws Exception {
+        int sent = 0;
+        for (long at = 0; at < seconds * 1000L; at += 1_000) {
+            for (int ship = 1; ship <= ships; ship++) {
+                if ((at / 1000 + ship - 1) % everyS == 0 && arrival.applyAsLong(at) >= 0) {
+                    link.add(arrival.applyAsLong(at), ais(ship, at, at));
+                    sent++;
+                }
+            }
+        }
+        run();
+        return sent;
+    }
+
+    private void run() throws Exception {
+        try (var client = new HarborClient(List.of(node.address()), "token");
+                var feed = new Feed(
+                        client, spool, "link", () -> Instant.ofEpochMilli(link.nowMs), new SplittableRandom(1))) {
+            feed.run(List.of(new LiveInputs(null, DecodeOptions.NONE).stream("link", link)));
+        }
+    }
+
+    private void assertTrueTimes(int reports) {
+        assertThat(node.timeByLatitude).hasSize(reports).allSatisfy((latE7, timeMs) -> {
+            double sailedM = Degrees.fromE7(latE7) % 1 * Units.DEGREE_OF_LATITUDE;
+            assertThat((timeMs - Heard.NOON) / 1000.0).isCloseTo(sailedM / SPEED_MPS, within(1.0));
+        });
+    }
+
+    private static String ais(int ship, long atMs, long statedMs) {
+        return AisSentences.sentences(
+                AisSentences.position(ship, Heard.NOON + statedMs, lat(ship, atMs), 20, SPEED_MPS, 0), 'A', 0);
+    }
+
+    private static double lat(int craft, long atMs) {
+        return craft + SPEED_MPS * atMs / 1000 / Units.DEGREE_OF_LATITUDE;
+    }
+
+    /** Gives each piece at its time, which the feed's clock then shows. */
+    private static final class Link extends InputStream {
+        private final TreeMap<Long, String> pieces = new TreeMap<>();
+        volatile long nowMs = Heard.NOON;
+
+        void add(long atMs, String text) {
+            pieces.merge(Heard.NOON + atMs, text, String::concat);
+        }
+
+        @Override
+        public int available() {
+            return !pieces.isEmpty() && pieces.firstKey() - nowMs < 100 ? 1 : 0;
+        }
+
+        @Override
+        public int read(byte[] into, int offset, int length) {
+            Map.Entry<Long, String> piece = pieces.pollFirstEntry();
+            if (piece == null) {
+                return -1;
+            }
+            nowMs = piece.getKey();
+            int count = Math.min(length, piece.getValue().length());
+            System.arraycopy(piece.getValue().getBytes(UTF_8), 0, into, offset, count);
+            if (count < piece.getValue().length()) {
+                pieces.put(nowMs, piece.getValue().substring(count));
+            }
+            return count;
+        }
+
+        @Override
+        public int read() {
+            throw new UnsupportedOperationException();
+        }
+    }
+}
