@@ -21,6 +21,17 @@ public final class DurableFiles {
         void fill(Path draft) throws IOException;
     }
 
+    /** A whole file. A lost sector in it is damage. */
+    static byte[] read(Path file) throws IOException {
+        try {
+            return Files.readAllBytes(file);
+        } catch (IOException e) {
+            throw DamageException.isLostSector(e)
+                    ? new DamageException(file.getFileName() + " cannot be read: " + e.getMessage())
+                    : e;
+        }
+    }
+
     /** Leaves either the old content or the new. */
     public static void write(Path file, byte[] content) throws IOException {
         replace(file, draft -> {

@@ -4,6 +4,7 @@ import harborwatch.stream.log.KeyValueStore;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -43,7 +45,13 @@ import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteBufferManager;
 import org.rocksdb.WriteOptions;
 
-/** A replica's RocksDB. It has no write-ahead log: each checkpoint flushes it, and the replicated log has the rest. */
+/**
+ * A replica's RocksDB. It has no write-ahead log: each checkpoint flushes it, and the replicated log has the rest.
+ *
+ * <p>RocksDB takes a manifest that has lost its end for a torn write, and opens an earlier state without a word. So each
+ * flush ends by storing the count of writes that it covered, in a family of its own. That <i>proof</i> is the last
+ * thing in the manifest, and is there only if all before it is.
+ */
 public final class RocksStore implements KeyValueStore, Closeable {
     static {
         // Unpacked into a folder of our own and deleted once loaded, or each killed node would leave 17 MB behind.
@@ -83,6 +91,12 @@ public final class RocksStore implements KeyValueStore, Closeable {
             .setStatsDumpPeriodSec(0);
     private static final int GENERAL = 0;
     private static final int SERIES = 1;
+    private static final int PROOF = 2;
+    private static final byte[] PROOF_KEY = {0};
+
+    /** Checkpoints up to 0.6.0 hold RocksDB's sequence number, which has 56 bits. Counts begin above any of those. */
+    private static final long FIRST_COUNT = 1L << 56;
+
     private static final List<ColumnFamilyDescriptor> FAMILIES = List.of(
             new ColumnFamilyDescriptor(
                     RocksDB.DEFAULT_COLUMN_FAMILY,
@@ -100,6 +114,11 @@ public final class RocksStore implements KeyValueStore, Closeable {
                             // rows. See journal/stored-observations.md.
                             .setCompressionType(CompressionType.NO_COMPRESSION)
                             .setLevel0FileNumCompactionTrigger(1)
+                            .setTableFormatConfig(new BlockBasedTableConfig().setNoBlockCache(true))),
+            new ColumnFamilyDescriptor(
+                    "proof".getBytes(StandardCharsets.UTF_8),
+                    familyOptions()
+                            .setArenaBlockSize(4 << 10)
                             .setTableFormatConfig(new BlockBasedTableConfig().setNoBlockCache(true))));
 
     private static ColumnFamilyOptions familyOptions() {
@@ -122,6 +141,10 @@ public final class RocksStore implements KeyValueStore, Closeable {
     private @Nullable RocksDB db;
     private volatile @Nullable String damage;
     private volatile boolean waitsForRoom = true;
+    private volatile boolean outOfRoom;
+    private final AtomicLong writes = new AtomicLong();
+    private final Object flushing = new Object();
+    private volatile long provenWrites;
 
     RocksStore(Path folder) {
         this.folder = folder;
@@ -134,14 +157,14 @@ public final class RocksStore implements KeyValueStore, Closeable {
     /**
      * Opens what is in the folder, which must hold at least so many writes.
      *
-     * @throws DamageException only on proof: a held lock, a full disk or a failed read says nothing about the files
+     * @throws DamageException only on proof: a held lock or a full disk says nothing about the files
      */
-    void open(long writes) throws IOException {
+    void open(long leastWrites) throws IOException {
         requireManifest();
+        List<ColumnFamilyHandle> present = new ArrayList<>();
         // A store that is opened for writing deletes the files that a damaged manifest no longer names.
-        try (RocksDB unchanged =
-                RocksDB.openReadOnly(OPTIONS, folder.toString(), familiesPresent(), new ArrayList<>())) {
-            if (unchanged.getLatestSequenceNumber() < writes) {
+        try (RocksDB unchanged = RocksDB.openReadOnly(OPTIONS, folder.toString(), familiesPresent(), present)) {
+            if (writesShown(unchanged, present) < leastWrites) {
                 throw new DamageException("the store is older than the checkpoint");
             }
             // RocksDB notices only in the few files that it opens at once.
@@ -158,19 +181,25 @@ public final class RocksStore implements KeyValueStore, Closeable {
         openToWrite(false);
     }
 
-    /** A store from before observations were kept has no series. */
+    private static long writesShown(RocksDB db, List<ColumnFamilyHandle> families) throws RocksDBException {
+        byte[] proof = families.size() > PROOF ? db.get(families.get(PROOF), PROOF_KEY) : null;
+        return proof == null
+                ? db.getLatestSequenceNumber()
+                : ByteBuffer.wrap(proof).getLong();
+    }
+
+    /** The stores of earlier releases lack the later families. */
     private List<ColumnFamilyDescriptor> familiesPresent() throws RocksDBException {
         try (var options = new Options()) {
-            return RocksDB.listColumnFamilies(options, folder.toString()).size() > 1
-                    ? FAMILIES
-                    : FAMILIES.subList(0, 1);
+            int count = RocksDB.listColumnFamilies(options, folder.toString()).size();
+            return FAMILIES.subList(0, Math.clamp(count, 1, FAMILIES.size()));
         }
     }
 
     /** RocksDB reports these two files' absence as it does any other failure. */
     private void requireManifest() throws IOException {
         try {
-            String name = Files.readString(folder.resolve("CURRENT"), StandardCharsets.ISO_8859_1);
+            String name = new String(DurableFiles.read(folder.resolve("CURRENT")), StandardCharsets.ISO_8859_1);
             if (!name.matches("MANIFEST-\\d+\n") || Files.size(folder.resolve(name.strip())) == 0) {
                 throw new DamageException("the store's manifest is garbled");
             }
@@ -186,6 +215,9 @@ public final class RocksStore implements KeyValueStore, Closeable {
         try (DBOptions options = new DBOptions(OPTIONS)) {
             options.setCreateIfMissing(create).setUseDirectIoForFlushAndCompaction(direct);
             db = RocksDB.open(options, folder.toString(), FAMILIES, families);
+            provenWrites = writesShown(db, families);
+            // The files may hold more than the last proof covered.
+            writes.set(Math.max(FIRST_COUNT, provenWrites) + 1);
             damage = null;
         } catch (RocksDBException e) {
             throw translate(e);
@@ -195,7 +227,8 @@ public final class RocksStore implements KeyValueStore, Closeable {
     }
 
     private static IOException translate(RocksDBException e) {
-        return e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption
+        boolean corrupt = e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption;
+        return corrupt || DamageException.isLostSector(e)
                 ? new DamageException("the store is damaged: " + e.getMessage())
                 : new IOException("the store failed: " + e.getMessage(), e);
     }
@@ -261,8 +294,11 @@ public final class RocksStore implements KeyValueStore, Closeable {
         while (true) {
             try {
                 use(write);
+                writes.incrementAndGet();
+                outOfRoom = false;
                 return;
             } catch (DamageException e) {
+                outOfRoom = false;
                 // The copy that replaces this store will hold the write.
                 return;
             } catch (IOException e) {
@@ -272,9 +308,15 @@ public final class RocksStore implements KeyValueStore, Closeable {
                 if (!full || !waitsForRoom) {
                     throw new UncheckedIOException(e);
                 }
+                outOfRoom = true;
                 LockSupport.parkNanos(RETRY_WHEN_FULL.toNanos());
             }
         }
+    }
+
+    /** Whether a write, and so the machine's thread, is waiting for room on the disk. */
+    public boolean isOutOfRoom() {
+        return outOfRoom;
     }
 
     /** From now on, a write to a full disk fails. */
@@ -326,27 +368,39 @@ public final class RocksStore implements KeyValueStore, Closeable {
 
     /** A count that grows with each write and survives a copy. */
     public long writes() throws IOException {
-        return use(RocksDB::getLatestSequenceNumber);
+        return use(_ -> writes.get());
     }
 
     /** Makes all writes so far durable. Writes carry on meanwhile. */
     void flush() throws IOException {
-        use(db -> {
-            List<List<byte[]>> ranges = List.copyOf(seriesToDelete);
-            db.flush(WAIT, families);
-            for (List<byte[]> range : ranges) {
-                db.deleteFilesInRanges(families.get(SERIES), range, false);
-                seriesToDelete.remove(range);
-            }
-            return db;
-        });
+        synchronized (flushing) {
+            use(db -> {
+                List<List<byte[]>> ranges = List.copyOf(seriesToDelete);
+                long covered = writes.get();
+                if (covered > provenWrites) {
+                    db.flush(WAIT, families.subList(0, PROOF));
+                    db.put(
+                            families.get(PROOF),
+                            UNLOGGED,
+                            PROOF_KEY,
+                            ByteBuffer.allocate(Long.BYTES).putLong(covered).array());
+                    db.flush(WAIT, families.get(PROOF));
+                    provenWrites = covered;
+                }
+                for (List<byte[]> range : ranges) {
+                    db.deleteFilesInRanges(families.get(SERIES), range, false);
+                    seriesToDelete.remove(range);
+                }
+                return db;
+            });
+        }
     }
 
     /** Fills a new folder with hard links to all writes so far. */
     void linkInto(Path copy) throws IOException {
+        flush();
         use(db -> {
             try (var links = org.rocksdb.Checkpoint.create(db)) {
-                db.flush(WAIT, families);
                 links.createCheckpoint(copy.toString());
                 return db;
             }

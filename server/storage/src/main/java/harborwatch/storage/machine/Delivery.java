@@ -133,7 +133,8 @@ public final class Delivery {
                 captured.completeExceptionally(e);
             }
         });
-        Captured moment = await(captured);
+        // The caller also cuts the log, which may be what makes room.
+        Captured moment = await(captured, store::isOutOfRoom);
         var state = new ByteWriter(stateBytes + stateBytes / 4);
         moment.state.accept(state);
         stateBytes = state.size();
@@ -159,11 +160,17 @@ public final class Delivery {
 
     /** Waits for something that the machine's thread completes, unless that thread ends first. */
     public <T> T await(CompletableFuture<T> result) throws IOException {
+        return await(result, () -> false);
+    }
+
+    private <T> T await(CompletableFuture<T> result, BooleanSupplier isOutOfRoom) throws IOException {
         while (thread.isRunning()) {
             try {
                 return result.get(100, TimeUnit.MILLISECONDS);
             } catch (TimeoutException e) {
-                // Look again whether the thread runs.
+                if (isOutOfRoom.getAsBoolean()) {
+                    throw new IOException("the store is waiting for room on the disk", e);
+                }
             } catch (ExecutionException | InterruptedException e) {
                 throw new IOException(e.getMessage(), e);
             }

@@ -7,15 +7,19 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** History's keys rise with time, so compaction never joins its files: there is one for each era. */
 @Timeout(120)
@@ -143,6 +147,63 @@ final class RocksStoreTest {
             return files.filter(file -> file.toString().endsWith(".sst"))
                     .sorted()
                     .toList();
+        }
+    }
+
+    /** The last write goes to the family that is flushed first, so RocksDB's own count is whole before the series is. */
+    @ParameterizedTest(name = "{0}, reopened: {1}")
+    @CsvSource({"short,false", "zeros,false", "bit,false", "short,true", "zeros,true"})
+    void aManifestThatIsHarmedAnywhereIsDamageOrHasLostNothing(String harm, boolean reopened, @TempDir Path root)
+            throws IOException {
+        Path sound = root.resolve("sound");
+        long writes;
+        try (var store = new RocksStore(sound)) {
+            store.create();
+            store.series().put(key(1), new byte[100]);
+            store.put(key(2), new byte[100]);
+            writes = store.writes();
+            store.flush();
+        }
+        if (reopened) {
+            RocksStore.verify(sound, writes);
+        }
+        String name = Files.readString(sound.resolve("CURRENT")).strip();
+        byte[] manifest = Files.readAllBytes(sound.resolve(name));
+        // A record is a checksum, two bytes of length, one of kind, and its content.
+        ByteBuffer records = ByteBuffer.wrap(manifest).order(ByteOrder.LITTLE_ENDIAN);
+        for (int at = 0; at < manifest.length; at += 7 + records.getShort(at + 4)) {
+            Path copy = Files.createDirectory(root.resolve("harmed-at-" + at));
+            for (Path file : DurableFiles.list(sound)) {
+                Files.copy(file, copy.resolve(file.getFileName()));
+            }
+            byte[] harmed = manifest.clone();
+            switch (harm) {
+                case "short" -> harmed = Arrays.copyOf(manifest, at);
+                case "zeros" -> Arrays.fill(harmed, at, harmed.length, (byte) 0);
+                default -> harmed[at + 5] ^= 16;
+            }
+            Files.write(copy.resolve(name), harmed);
+
+            try (var store = new RocksStore(copy)) {
+                store.open(writes);
+                var keys = new ArrayList<byte[]>();
+                store.series().scan(key(0), key(ERAS), (key, _) -> keys.add(key));
+                store.scan(key(0), key(ERAS), (key, _) -> keys.add(key));
+                assertThat(keys).as("harmed at byte %d", at).containsExactly(key(1), key(2));
+            } catch (DamageException e) {
+                assertThat(tables(copy)).hasSameSizeAs(tables(sound));
+            }
+        }
+    }
+
+    @Test
+    void aStoreThatItsReaderFindsDamagedAnswersNothingMore(@TempDir Path folder) throws IOException {
+        try (var store = new RocksStore(folder)) {
+            store.create();
+            store.series().markDamaged("a segment is missing");
+            assertThat(store.damage()).contains("a segment is missing");
+            assertThatThrownBy(() -> store.scan(key(0), key(1), (_, _) -> true))
+                    .hasCauseInstanceOf(DamageException.class);
         }
     }
 }
