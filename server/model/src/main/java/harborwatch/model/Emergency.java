@@ -36,6 +36,10 @@ public enum Emergency {
         };
     }
 
+    public boolean isSquawk() {
+        return this == SQUAWK_7500 || this == SQUAWK_7600 || this == SQUAWK_7700;
+    }
+
     /** The name in the public interface. */
     public String label() {
         return label;

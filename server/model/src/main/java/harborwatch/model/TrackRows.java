@@ -35,7 +35,7 @@ public final class TrackRows {
     public static final int FLAG_IDENTITY_CORRECTED = 32;
     /** It takes the reports of a track that a supervisor has removed, so that they start no other. */
     public static final int FLAG_SUPPRESSED = 64;
-    /** The format of the memo of a track that a supervisor has corrected. */
+    /** The format of the memo of a track that a supervisor has corrected, or that is in distress. */
     public static final int CORRECTED_MEMO = 2;
 
     static final int ID = 0;

@@ -2,7 +2,10 @@ package harborwatch.tracking;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.model.Condition;
 import harborwatch.model.Correction;
+import harborwatch.model.Emergency;
+import harborwatch.model.NavStatus;
 import harborwatch.model.Observations;
 import harborwatch.model.Revisions;
 import harborwatch.model.Status;
@@ -89,6 +92,24 @@ final class Desk {
         pending.errM[pending.size() - 1] = errM;
     }
 
+    void signal(Emergency emergency) {
+        pending.condition[pending.size() - 1] = Condition.with(Condition.NONE, emergency);
+    }
+
+    void cancel() {
+        pending.condition[pending.size() - 1] = Condition.with(Condition.NONE, NavStatus.DISTRESS_CANCELLED);
+    }
+
+    /** Gives the last report an identity, and no velocity. */
+    void name(String identity) {
+        pending.setIdentity(pending.size() - 1, identity);
+    }
+
+    /** Dates the last report so much earlier. */
+    void backdate(long ageMs) {
+        pending.time[pending.size() - 1] -= ageMs;
+    }
+
     /** Queues a correction where its track was last published. */
     void correct(Correction.Action action, long id, long into, @Nullable String identity) {
         int row = picture.rowOf(id);
@@ -153,6 +174,15 @@ final class Desk {
     List<Integer> liveRows() {
         return IntStream.range(0, picture.rows().size())
                 .filter(row -> picture.rows().status(row) == Status.LIVE)
+                .boxed()
+                .toList();
+    }
+
+    /** The rows on the screen that are in distress. */
+    List<Integer> alarms() {
+        return IntStream.range(0, picture.rows().size())
+                .filter(picture.rows()::isOnScreen)
+                .filter(row -> Condition.emergency(picture.rows().condition(row)) != Emergency.NONE)
                 .boxed()
                 .toList();
     }

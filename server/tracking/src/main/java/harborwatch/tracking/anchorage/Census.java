@@ -2,6 +2,7 @@ package harborwatch.tracking.anchorage;
 
 import static harborwatch.tracking.geometry.Numbers.square;
 
+import harborwatch.tracking.existence.Casualties;
 import harborwatch.tracking.geometry.Earth;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Tiling;
@@ -77,7 +78,7 @@ public final class Census {
 
     private void enrol(Track track, long tile) {
         CrowdedArea area = byTile.get(tile);
-        if (area == null || track.isBeacon()) {
+        if (area == null || track.isBeacon() || Casualties.isLost(track, clock.nowMs())) {
             track.mooring = null;
         } else if (track.mooring == null || track.mooring.area != area) {
             Mooring.enrol(track, area);

@@ -2,6 +2,7 @@ package harborwatch.tracking.association;
 
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.edges.Edges;
+import harborwatch.tracking.existence.Casualties;
 import harborwatch.tracking.existence.Score;
 import harborwatch.tracking.filtering.Updater;
 import harborwatch.tracking.gating.Gate;
@@ -217,12 +218,27 @@ public final class Associator {
         countRivals(row);
         tracks.census.note(plot, winner);
         if (winner != null) {
-            applyChoice(row, assignment.chosenEdge(row), winner);
+            int chosen = winner.isInDistress() ? sparingTheCasualty(row, winner) : assignment.chosenEdge(row);
+            applyChoice(row, chosen, columns.track(assignment.column(chosen)));
         } else if (plot.explainedBy != null) {
             updater.list(plot.explainedBy, plot);
         } else {
             strays.add(row);
         }
+    }
+
+    /** Where two objects give one plot, the casualty may have sunk. Returns the edge that is to have it. */
+    private int sparingTheCasualty(int row, Track casualty) {
+        Report plot = plots.get(row);
+        for (int edge = assignment.firstEdge(row); edge < assignment.firstEdge(row + 1); edge++) {
+            Track neighbour = columns.track(assignment.column(edge));
+            if (!assignment.isTaken(assignment.column(edge))
+                    && !tracks.detections.isTaken(neighbour, plot)
+                    && Casualties.yieldsPlot(casualty, plot, neighbour)) {
+                return edge;
+            }
+        }
+        return assignment.chosenEdge(row);
     }
 
     private void applyStray(Report plot) {
@@ -433,7 +449,8 @@ public final class Associator {
             updater.applyAnother(track, plot, contest);
         } else {
             updater.apply(track, plot, contest);
-            if (!track.wasEverLive && !track.isOnScreen() && !track.isGhost() && track.timeMs == plot.timeMs) {
+            boolean isUnproven = (!track.wasEverLive && !track.isOnScreen()) || track.isShownUnproven();
+            if (isUnproven && !track.isGhost() && track.timeMs == plot.timeMs) {
                 births.noteUnshown(plot, track, contest.crowding > 0.5);
             }
         }

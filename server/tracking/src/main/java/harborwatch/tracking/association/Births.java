@@ -64,6 +64,9 @@ public final class Births {
 
     /** The track may have ended at once. */
     public Track start(Report report, Contest contest) {
+        if (report.cancels()) {
+            return startAndEnd(report);
+        }
         calibration.learnFromStray(report);
         Track track = tracks.add();
         track.anchorage = (float) contest.anchorage;
@@ -80,7 +83,7 @@ public final class Births {
         }
         lateReports.noteAtHead(track, report, 0);
         tracks.index.follow(track);
-        if (tracks.size() > MOST_TRACKS) {
+        if (tracks.size() > MOST_TRACKS && !report.signals()) {
             changes.finish(track, Status.ENDED, 0);
             return track;
         }
@@ -96,12 +99,13 @@ public final class Births {
     }
 
     /** Gives a report that must not be followed a track of its own, which ends at once. */
-    public void startAndEnd(Report report) {
+    public Track startAndEnd(Report report) {
         Track track = tracks.add();
         place(track, report, 0, 0, square(Motion.birthSpeedMps(report.kind, report.isAirborne())));
         changes.apply(track, report);
         tracks.index.follow(track);
         changes.finish(track, Status.ENDED, 0);
+        return track;
     }
 
     /** Call it for a plot that has moved on a track which is not shown. A slow one can take a fast object's plots. */

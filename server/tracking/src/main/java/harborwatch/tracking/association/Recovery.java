@@ -4,6 +4,7 @@ import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.model.Kind;
 import harborwatch.tracking.Tuning;
+import harborwatch.tracking.existence.Casualties;
 import harborwatch.tracking.filtering.Motion;
 import harborwatch.tracking.gating.Gate;
 import harborwatch.tracking.geometry.Measurement;
@@ -108,6 +109,7 @@ final class Recovery {
                 && gapMs < Math.max(LEAST_WAIT_MS, (MOST_GAPS + 0.5) * periodMs)
                 && !track.isGhost()
                 && !track.isBeacon()
+                && !Casualties.excludes(track, plot)
                 && !Identities.hadAFixLast(track)
                 && !(Math.abs(plot.altM - track.altM) > HEIGHT_M + Tuning.CLIMB_MPS * gapMs * 1e-3)
                 && (plot.kind == Kind.UNKNOWN || track.kind == Kind.UNKNOWN || plot.kind == track.kind);

@@ -1,5 +1,6 @@
 package harborwatch.tracking.association;
 
+import harborwatch.tracking.existence.Casualties;
 import harborwatch.tracking.existence.Hull;
 import harborwatch.tracking.existence.Room;
 import harborwatch.tracking.gating.Gate;
@@ -146,6 +147,7 @@ final class Straddles {
                 || !Hull.mayBeShip(track)
                 || !room.mayAllowLong(track)
                 || track.isBeacon()
+                || Casualties.excludes(track, middle)
                 || !isBetterKnown(track, own)
                 || !isBetterKnown(track, mates)
                 || !Hull.liesAlong(track, span)

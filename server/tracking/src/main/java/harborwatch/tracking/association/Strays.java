@@ -124,6 +124,7 @@ final class Strays {
     /** True once its track has been shown, and has found the next plots by itself. */
     boolean isExplained(int stray) {
         return tracks[stray].wasEverLive
+                && !tracks[stray].isShownUnproven()
                 && (runs[stray] == null || (int) tracks[stray].timeMs != words[stray * STRIDE + TIME]);
     }
 

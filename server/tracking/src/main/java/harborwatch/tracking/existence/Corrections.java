@@ -82,7 +82,9 @@ public final class Corrections {
         removal.survivorShard = survivor.isGhost() ? survivor.ghostOf : edges.self();
         if (isSilent(survivor) && track.timeMs > survivor.timeMs) {
             track.removal = null;
-            if (survivor.isGhost()) {
+            if (survivor.isInDistress()) {
+                restore(track, survivor);
+            } else if (survivor.isGhost()) {
                 edges.sendToMerge(track, survivor);
             } else {
                 carryOn(track, survivor);
@@ -164,10 +166,13 @@ public final class Corrections {
         }
     }
 
-    /** If the survivor has fallen silent, it carries on as the other. Otherwise it stays as it is. */
+    /** If the survivor has fallen silent, it carries on as the other, unless that would move an alarm. */
     private void merge(Track merged, Track survivor) {
         boolean carriesOn =
                 survivor.isOverdue(clock.awakeMs()) && !isVouchedFor(survivor) && merged.timeMs > survivor.timeMs;
+        if (survivor.isInDistress() && (carriesOn || isSilent(survivor))) {
+            return;
+        }
         if (survivor.label == null && !survivor.hasIdentity()) {
             survivor.label =
                     merged.label == null && !carriesOn && merged.hasIdentity() ? labelOf(merged) : merged.label;

@@ -3,6 +3,7 @@ package harborwatch.tracking.existence;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.model.Status;
+import harborwatch.tracking.Tuning;
 import harborwatch.tracking.edges.Edges;
 import harborwatch.tracking.existence.Sightings.Verdict;
 import harborwatch.tracking.gating.Search;
@@ -36,6 +37,7 @@ final class Duplicates {
 
     private static final long PART_SEARCH_MS = 3_000;
     private static final double LOST_SEARCH_M = 400;
+    private static final long FIRST_PLOTS_MS = 60_000;
     private static final double CARRIER_SEARCH_M = 200;
     private static final double CARRIER_ERRORS = 2.5;
 
@@ -170,6 +172,43 @@ final class Duplicates {
                 }
             }
         }
+    }
+
+    /** Each plot of a nameless flight in distress is shown at once, before the plots can be seen to be one flight's. */
+    void gatherFirstPlots(Track flight) {
+        if (!flight.isFlying() || flight.spanMs() > FIRST_PLOTS_MS || flight.hits < 3) {
+            return;
+        }
+        double stepMs = Math.max(flight.usualGapMs / 2, 1_000);
+        for (double backMs = 0; backMs < FIRST_PLOTS_MS; backMs += stepMs) {
+            long thenMs = flight.timeMs - (long) backMs;
+            double radiusM = offCourseM(flight, thenMs) + flight.speedMps() * stepMs * 1e-3;
+            reach.spread(square(radiusM), 0, square(radiusM));
+            IntArrayList around = tracks.index
+                    .near(flight.positionAt(thenMs, centre), thenMs, reach, 1)
+                    .clone();
+            for (int i = 0; i < around.size(); i++) {
+                Track first = tracks.at(around.getInt(i));
+                if (first != null && first != flight && !first.isGhost() && isFirstPlotOf(first, flight)) {
+                    changes.mergeInto(first, flight, false);
+                }
+            }
+        }
+    }
+
+    private boolean isFirstPlotOf(Track track, Track flight) {
+        flight.positionAt(track.timeMs, centre);
+        return track.isShownUnproven()
+                && track.timeMs < flight.timeMs
+                && track.isSameAlarmAs(flight)
+                && offset.between(centre.latE7, centre.lonE7, track.latE7, track.lonE7)
+                                .length()
+                        < offCourseM(flight, track.timeMs) + ERRORS_OF_REACH * track.lastErrorM;
+    }
+
+    private static double offCourseM(Track flight, long thenMs) {
+        return ERRORS_OF_REACH * flight.errM
+                + Tuning.OFF_COURSE_SHARE * flight.speedMps() * (flight.timeMs - thenMs) * 1e-3;
     }
 
     /** A filter takes a slow drift for rest, and is sure of it until its plots lie several of their errors off. */

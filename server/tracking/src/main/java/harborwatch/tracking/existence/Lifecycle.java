@@ -61,6 +61,9 @@ public final class Lifecycle {
     /** A transponder can drop out for many minutes. Its track waits, hidden, so that the ship keeps its id. */
     private static final long SHIP_QUIET_TO_END_MS = 1_800_000;
 
+    /** A second beacon under the same identity would have been heard again by now. */
+    private static final long WILD_SIGNAL_MS = 70_000;
+
     private static final double PLOTS_DUE_TO_END = 6;
     private static final double PLOTS_DUE_TO_DROP_CANDIDATE = 3;
     private static final double PLOTS_DUE_TO_END_UNMISSED = 7.8;
@@ -139,6 +142,7 @@ public final class Lifecycle {
 
     /** Shows the tracks that this step's reports have proven, unless they double one that is shown. The rest wait. */
     public void showProven(Budget budget) {
+        changes.takeAlarmed(this::showAlarm);
         while (!ready.isEmpty() && budget.spend(Budget.REVIEW)) {
             Track track = ready.remove();
             track.isReady = false;
@@ -197,9 +201,12 @@ public final class Lifecycle {
                     || Pace.missedPlots(track) > PLOTS_DUE_TO_DROP_CANDIDATE) {
                 tracks.remove(track);
             }
-        } else if (track.isInDistress() && quietMs < SHIP_QUIET_TO_END_MS && !isStranded(track)) {
+        } else if (isAwaitingRescue(track, quietMs)) {
             reviewDistress(track, quietMs);
-        } else if ((isOver(track, quietMs) && !isSteady(track)) || isStranded(track) || tracing.hasLost(track)) {
+        } else if (track.isInDistress()
+                || (isOver(track, quietMs) && !isSteady(track))
+                || isStranded(track)
+                || tracing.hasLost(track)) {
             if (!track.wasEverLive && !track.isBehind && track.patch != null) {
                 track.patch.countStray();
             }
@@ -236,6 +243,19 @@ public final class Lifecycle {
         return track.timeMs > clock.nowMs() + STRANDED_AHEAD_MS;
     }
 
+    private boolean isAwaitingRescue(Track track, long quietMs) {
+        return track.isInDistress()
+                && Math.min(quietMs, clock.nowMs() - track.distressMs) < SHIP_QUIET_TO_END_MS
+                && !isStranded(track);
+    }
+
+    private void showAlarm(Track track) {
+        if (track.isInDistress() && !track.isLive()) {
+            showDistress(track);
+        }
+        edges.ghosts.announce(track);
+    }
+
     /** A signal of distress needs no proof. */
     private void showDistress(Track track) {
         track.removal = null;
@@ -255,7 +275,10 @@ public final class Lifecycle {
                 && Identities.isFresh(track, clock.nowMs())) {
             duplicates.doubtCarriers(track);
         }
-        if (!duplicates.yieldsToNamesake(track)) {
+        if (isWildSignal(track)) {
+            changes.finish(track, Status.ENDED, 0);
+        } else if (!duplicates.yieldsToNamesake(track)) {
+            duplicates.gatherFirstPlots(track);
             flag(track, quietMs);
             if (surroundings.has(track)) {
                 var _ = duplicates.review(track, surroundings.of(track));
@@ -270,6 +293,16 @@ public final class Lifecycle {
                 && namesake.isInDistress()
                 && namesake.outranks(track)
                 && !Identities.areTwoTransponders(track, namesake);
+    }
+
+    /** True for one stray fix of a casualty that has long gone on signalling elsewhere. */
+    private boolean isWildSignal(Track track) {
+        Track namesake = track.isLoneFix() ? tracks.holders.namesake(track) : null;
+        return namesake != null
+                && namesake.isInDistress()
+                && namesake.hits >= Tuning.CONVERGED_HITS
+                && namesake.birthMs < track.birthMs
+                && namesake.distressMs > track.distressMs + WILD_SIGNAL_MS;
     }
 
     /** Decides whether a track is published as unconfirmed. */

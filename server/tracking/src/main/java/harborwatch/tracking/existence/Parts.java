@@ -168,7 +168,9 @@ final class Parts {
         for (int step = 0; step < LONGEST_CHAIN && whole != null && whole.part != null; step++) {
             whole = tracks.withId(whole.part.peerId);
         }
-        return whole != null && whole.isLive() && !whole.isBeacon() ? whole : null;
+        return whole != null && whole.isLive() && !whole.isBeacon() && !Casualties.isLost(whole, clock.nowMs())
+                ? whole
+                : null;
     }
 
     /** Of two tracks of one object, which is the part. */
@@ -194,7 +196,7 @@ final class Parts {
 
     /** A part's reports are its object's. They keep the whole on the screen, and move it while its own are wanting. */
     private void support(Track track, Part part, Track whole) {
-        if (whole.isGhost() || track.isBehind) {
+        if (whole.isGhost() || track.isBehind || whole.isInDistress()) {
             return;
         }
         if (!whole.hasIdentity()) {

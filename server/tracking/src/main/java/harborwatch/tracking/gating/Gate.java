@@ -2,6 +2,7 @@ package harborwatch.tracking.gating;
 
 import harborwatch.model.Kind;
 import harborwatch.tracking.Tuning;
+import harborwatch.tracking.existence.Casualties;
 import harborwatch.tracking.filtering.Gaussian;
 import harborwatch.tracking.filtering.LateReports;
 import harborwatch.tracking.geometry.Measurement;
@@ -33,6 +34,9 @@ public final class Gate {
     public static final double LONG_SILENCE_S = 15;
     private static final double WRONG_KIND_COST = 6;
     private static final double WRONG_HEIGHT_COST = 8;
+    /** Distress is rare, so a signal beside a casualty is that one's. */
+    private static final double SAME_DISTRESS_BONUS = 8;
+
     private static final double HEIGHT_TOLERANCE_M = 150;
     private static final double MOST_VELOCITY_COST = 6;
 
@@ -78,6 +82,9 @@ public final class Gate {
         if (track.identity != report.identity && (track.isBeacon() || report.isBeacon())) {
             return NO_FIT;
         }
+        if (Casualties.excludes(track, report)) {
+            return NO_FIT;
+        }
         if (!track.wasEverLive && !LateReports.isWithinReach(track, report)) {
             return NO_FIT;
         }
@@ -98,7 +105,7 @@ public final class Gate {
             setResidual(report);
             cost = Math.min(cost, costWithin(track, report, widestSquared) + MANOEUVRE_COST);
         }
-        return cost + natureCost(track, report);
+        return cost + natureCost(track, report) - (report.signals() && track.isInDistress() ? SAME_DISTRESS_BONUS : 0);
     }
 
     /** Call it after a cost that was finite. */
@@ -127,7 +134,8 @@ public final class Gate {
         return track.wasEverLive
                 && !report.hasIdentity()
                 && report.timeMs - track.timeMs > BLIND_DRIFT_MS + DRIFT_GAPS * track.usualGapMs
-                && residual.length() > FOUND_AGAIN_M + FOUND_SIGMAS * Math.sqrt(report.error.ee + report.error.nn);
+                && residual.length() > FOUND_AGAIN_M + FOUND_SIGMAS * Math.sqrt(report.error.ee + report.error.nn)
+                && !track.isShownUnproven();
     }
 
     private double costWithin(Track track, Report report, double widestSquared) {

@@ -55,20 +55,59 @@ public final class FixAssociator {
     public void associate(Report fix, double newTrackCost) {
         isRelayed = false;
         Track track = bestTrack(fix, newTrackCost);
+        if (track == null && (fix.signals() || fix.cancels())) {
+            track = callerOf(fix);
+            isRelayed = true;
+        }
         Course fixBefore = track == null ? null : track.fixCourse;
         if (track == null) {
             track = births.start(fix, contest.unopposed(0));
         } else if (!isRelayed) {
             updater.apply(track, fix, contest.unopposed(Score.IDENTITY_EVIDENCE));
             hearIfBehind(track, fix);
-        } else if (track.isGhost()) {
+        } else if (!track.isGhost() || ((fix.signals() || fix.cancels()) && edges.mayTake(track, fix))) {
+            updater.list(track, fix);
+        } else if (fix.signals()) {
+            track = births.start(fix, contest.unopposed(0));
+        } else {
             // Its owner did not hear the first reception, and would take this one for news.
             births.startAndEnd(fix);
-        } else {
-            changes.apply(track, fix);
         }
-        if (!track.isGhost()) {
+        if (fix.cancels()) {
+            cancelForNamesakes(track, fix);
+        } else if (!track.isGhost()) {
             lastWord.review(fix, track, fixBefore);
+        }
+    }
+
+    /** The track of a call or a cancellation whose position fits none. That may be old, so it moves no track. */
+    private @Nullable Track callerOf(Report call) {
+        Track caller = null;
+        for (Track holder = tracks.holders.first(call.identity); holder != null; holder = holder.nextWithIdentity) {
+            if (edges.mayTake(holder, call)
+                    && (call.cancels() || tracks.relays.mayBeCallOf(holder, call))
+                    && (caller == null || missM(holder, call) < missM(caller, call))) {
+                caller = holder;
+            }
+        }
+        return caller;
+    }
+
+    private double missM(Track track, Report fix) {
+        return gate.compare(track, fix).length();
+    }
+
+    /** A call may have got a track of its own, beside its ship's. */
+    private void cancelForNamesakes(Track taker, Report cancellation) {
+        for (Track holder = tracks.holders.first(cancellation.identity);
+                holder != null;
+                holder = holder.nextWithIdentity) {
+            if (holder != taker
+                    && holder.isInDistress()
+                    && !holder.isGhost()
+                    && !Identities.areTwoTransponders(holder, taker)) {
+                changes.cancelDistress(holder, cancellation.timeMs);
+            }
         }
     }
 
@@ -77,7 +116,10 @@ public final class FixAssociator {
         boolean isNews = track.hasIdentity()
                 ? track.identity == fix.identity && fix.timeMs > track.identityTimeMs + Identities.ECHO_MS
                 : track.isOnScreen();
-        if (!track.isGhost() && !fix.isLate() && track.timeMs - fix.timeMs >= Trails.PAST_MS && isNews) {
+        boolean namesACasualty = fix.signals() && !track.hasIdentity();
+        if (!track.isGhost()
+                && (namesACasualty || (!fix.isLate() && isNews))
+                && track.timeMs - fix.timeMs >= Trails.PAST_MS) {
             changes.describe(track, fix);
             changes.touch(track);
         }
@@ -149,7 +191,10 @@ public final class FixAssociator {
         IntArrayList slots = gate.candidates(fix);
         for (int i = 0; i < slots.size(); i++) {
             Track track = tracks.at(slots.getInt(i));
-            if (track == null || !edges.mayTake(track, fix) || Identities.excludes(track, fix)) {
+            if (track == null
+                    || !edges.mayTake(track, fix)
+                    || Identities.excludes(track, fix)
+                    || mayBeBystander(track, fix)) {
                 continue;
             }
             double cost = gate.cost(track, fix, Tuning.GATE_SQUARED)
@@ -161,6 +206,17 @@ public final class FixAssociator {
             }
         }
         return best;
+    }
+
+    /** A call is not put on a nameless track unless that gets the caller's name with it. */
+    private boolean mayBeBystander(Track track, Report fix) {
+        if (track.hasIdentity() || !fix.signals()) {
+            return !track.hasIdentity() && fix.cancels();
+        }
+        Track holder = tracks.holders.first(fix.identity);
+        return holder != null
+                && !Identities.followsItsLastFix(holder, fix)
+                && !Identities.awaitsFix(holder, fix.timeMs);
     }
 
     private static boolean contradictsLastFix(Track track, Report fix) {

@@ -115,7 +115,11 @@ final class LastWord {
     private void endStrays(Report fix) {
         for (Track track = tracks.holders.first(fix.identity), next; track != null; track = next) {
             next = track.nextWithIdentity;
-            if (!track.wasEverLive && !track.isOnScreen() && !track.isGhost() && track.timeMs < fix.timeMs) {
+            if (!track.wasEverLive
+                    && !track.isOnScreen()
+                    && !track.isGhost()
+                    && !track.isInDistress()
+                    && track.timeMs < fix.timeMs) {
                 changes.finish(track, Status.ENDED, 0);
             }
         }

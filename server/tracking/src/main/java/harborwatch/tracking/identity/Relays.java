@@ -19,6 +19,8 @@ public final class Relays {
     private static final double LONGEST_RELAY_GAP_S = 200;
     private static final double WAKE_M = 50;
     private static final double WAKE_SPREAD = 0.15;
+    /** A minute of latitude. */
+    private static final double CALL_M = 1_852;
 
     /** A hash of a fix and its track's id, above 16 bits of its fingerprint. */
     private long[] fixes = {};
@@ -48,7 +50,10 @@ public final class Relays {
         return Identities.isBeingHeard(holder, fix.timeMs)
                 && Identities.isUpToDate(holder, fix)
                 && (followsARepeat(holder, fix)
-                        || (!fix.sensor.isPrompt && isFromAStranger(holder, fix) && liesInTheWakeOf(holder, fix)));
+                        || (!fix.sensor.isPrompt
+                                && isFromAStranger(holder, fix)
+                                && fix.hasVelocity()
+                                && liesInTheWakeOf(holder, fix)));
     }
 
     private static boolean followsARepeat(Track track, Report fix) {
@@ -74,9 +79,18 @@ public final class Relays {
                 && (fixes[(int) hash & (REMEMBERED - 1)] ^ entry(hash, track, fix)) >>> ignoredBits == 0;
     }
 
+    /** True for a call that gives a place where the track's ship has been, or one that is rounded or typed in. */
+    boolean mayBeCallOf(Track holder, Report call) {
+        offset.between(holder.latE7, holder.lonE7, call.position.latE7, call.position.lonE7);
+        return !call.hasVelocity()
+                && holder.isOnScreen()
+                && Identities.isBeingHeard(holder, call.timeMs)
+                && (offset.length() < CALL_M + call.reachM() || liesInTheWakeOf(holder, call));
+    }
+
     private boolean liesInTheWakeOf(Track track, Report fix) {
         double speedMps = track.speedMps();
-        if (speedMps < 2 * track.errMps || !fix.hasVelocity()) {
+        if (speedMps < 2 * track.errMps) {
             return false;
         }
         offset.between(track.latE7, track.lonE7, fix.position.latE7, fix.position.lonE7);
@@ -85,7 +99,9 @@ public final class Relays {
         return asternM > WAKE_M
                 && asternM < LONGEST_DELAY_S * speedMps
                 && abeamM < WAKE_M + WAKE_SPREAD * asternM
-                && Math.hypot(fix.velocity.east - track.eastMps, fix.velocity.north - track.northMps) < speedMps / 2;
+                && (!fix.hasVelocity()
+                        || Math.hypot(fix.velocity.east - track.eastMps, fix.velocity.north - track.northMps)
+                                < speedMps / 2);
     }
 
     /** Feeds round a position differently, so where a velocity tells messages apart, four decimals must do. */

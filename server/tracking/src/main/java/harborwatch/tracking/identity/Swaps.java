@@ -33,7 +33,11 @@ public final class Swaps {
     public boolean undo(Track track) {
         Track namesake = tracks.holders.namesake(track);
         if (namesake != null && Identities.hasLostTo(track, namesake)) {
-            changes.disown(track, Identities.haveSwapped(track, namesake) ? namesake : null);
+            Track heir = Identities.haveSwapped(track, namesake) ? namesake : null;
+            if (track.isInDistress() && (heir == null || heir.isGhost())) {
+                return false;
+            }
+            changes.disown(track, heir);
             return true;
         }
         Track leftBehind = track.wasEverLive ? leftAtItsBerth(track) : null;

@@ -41,7 +41,7 @@ public final class Report {
     /** Many feeds cut their times to whole seconds. */
     private static final double WHOLE_SECOND_VARIANCE = 0.12;
 
-    private static final double AIRBORNE_M = 120;
+    public static final double AIRBORNE_M = 120;
     /** Closer to a pole, the report's north is not the track's. */
     private static final int BEARINGS_HOLD_E7 = 899_700_000;
 
@@ -57,6 +57,8 @@ public final class Report {
 
     private boolean late;
     private boolean statesMore;
+    /** With what a beacon signals by transmitting at all. */
+    private char condition;
     /** In s2. */
     public double timeVariance;
 
@@ -129,6 +131,7 @@ public final class Report {
         }
         identity = batch.identity[row];
         identityText = batch.identityText[row];
+        condition = hasIdentity() ? Condition.withBeacon(batch.condition[row], identity) : batch.condition[row];
         fingerprint = fingerprint(batch.latE7[row], batch.lonE7[row]);
         position.set(batch.latE7[row], batch.lonE7[row]);
         boolean bearingsHold = Math.abs(position.latE7) < BEARINGS_HOLD_E7;
@@ -197,15 +200,36 @@ public final class Report {
         return hasIdentity() && Emergency.ofBeacon(identity) != Emergency.NONE;
     }
 
+    public Emergency emergency() {
+        return Condition.emergency(condition);
+    }
+
+    /** True if it signals distress. */
+    public boolean signals() {
+        return emergency() != Emergency.NONE;
+    }
+
+    /** True if it withdraws a distress. */
+    public boolean cancels() {
+        return Condition.cancels(condition);
+    }
+
     public boolean isCoarse() {
         return statesError && errorM > COARSE_M;
     }
 
     /** True for a coarse plot, if far sharper reports feed the track. */
     public boolean addsNothingTo(Track track) {
-        return isCoarse()
-                && errorM > COARSE_RATIO * track.lastErrorM
+        return isFarRougherThan(track.lastErrorM)
                 && (timeMs - track.timeMs < SHARP_FOR_MS || Identities.isFresh(track, timeMs));
+    }
+
+    public boolean isFarRougherThan(float otherErrorM) {
+        return statesError && isFarRougher(errorM, otherErrorM);
+    }
+
+    public static boolean isFarRougher(float errorM, float otherErrorM) {
+        return errorM > COARSE_M && errorM > COARSE_RATIO * otherErrorM;
     }
 
     /** True for a fix whose error is neither stated nor learnt. */

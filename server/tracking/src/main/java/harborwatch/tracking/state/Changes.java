@@ -8,11 +8,14 @@ import harborwatch.model.Revisions;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackedObservations;
+import harborwatch.tracking.existence.Casualties;
 import harborwatch.tracking.identity.Identities;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.sensor.ScanQueue;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +39,9 @@ public final class Changes {
     private final IntArrayList unwritten = new IntArrayList();
     /** A track's row and an observation's, for each entry of the lineage. */
     private final LongArrayList applied = new LongArrayList();
+
+    /** The tracks whose alarms have been signalled, passed on or ended in this step. */
+    private final List<Track> alarmed = new ArrayList<>();
 
     /** Rows are numbered on from step to step, so a track's number lapses without the track being read. */
     private long firstRow;
@@ -97,9 +103,41 @@ public final class Changes {
         return track.row >= firstRow;
     }
 
+    /** Lists a report on a track. Every report comes here, whatever becomes of its position, so its distress is heard here. */
     public void apply(Track track, Report report) {
         openRow(track);
         applied.add((long) rowOf(track) << Integer.SIZE | report.row);
+        if (Distress.hear(track, report)) {
+            noteAlarm(track);
+        }
+    }
+
+    /** For a track that a cancellation names, though it is listed on another. */
+    public void cancelDistress(Track track, long timeMs) {
+        Distress.cancel(track, timeMs);
+        noteAlarm(track);
+    }
+
+    private void passAlarm(Track from, Track to) {
+        if (from.isInDistress()) {
+            Distress.pass(from, to);
+            noteAlarm(to);
+        }
+    }
+
+    private void noteAlarm(Track track) {
+        touch(track);
+        alarmed.add(track);
+    }
+
+    /** Gives each of our tracks whose alarm may have changed since the last call. */
+    public void takeAlarmed(Consumer<Track> visitor) {
+        for (Track track : alarmed) {
+            if (tracks.holds(track) && !track.isGhost()) {
+                visitor.accept(track);
+            }
+        }
+        alarmed.clear();
     }
 
     public TrackedObservations observations() {
@@ -131,8 +169,8 @@ public final class Changes {
             track.outline = outline != Outline.NONE && track.identity == report.identity ? outline : track.outline;
         }
         char condition = queue.observations.condition[report.row];
-        if (report.hasIdentity() || condition != Condition.NONE) {
-            Conditions.hear(track, condition, report.identity, report.timeMs);
+        if (report.hasIdentity() || Conditions.statesAny(condition)) {
+            Conditions.hear(track, condition, report.timeMs);
         }
     }
 
@@ -168,7 +206,8 @@ public final class Changes {
 
     /**
      * Takes the id and the identity from a track that plots have carried off its transponder's object. It goes on under
-     * a new id. The old one goes to an heir that is on that object, or else ends.
+     * a new id. The old one goes to an heir that is on that object, or else ends. Its alarm goes to the heir too, so
+     * a track in distress needs one that is ours.
      */
     public void disown(Track holder, @Nullable Track heir) {
         if (heir != null && !heir.isGhost() && holder.wasEverLive) {
@@ -196,6 +235,9 @@ public final class Changes {
             heir.birthMs = holder.birthMs;
             holder.removal = null;
         }
+        if (heir != null && !heir.isGhost()) {
+            passAlarm(holder, heir);
+        }
         tracks.holders.unbind(holder);
         holder.label = null;
         holder.fixCourse = null;
@@ -204,6 +246,7 @@ public final class Changes {
         holder.vouchedUntilAwakeMs = 0;
         holder.identityIntervalS = 0;
         holder.condition = Condition.NONE;
+        holder.distressMs = 0;
         // A ship left with an aircraft's kind or height could never be merged with its double.
         holder.kind = Kind.UNKNOWN;
         holder.altM = Float.NaN;
@@ -224,7 +267,7 @@ public final class Changes {
         to.outline = from.outline;
         to.fixSensors = from.fixSensors;
         to.hits = Math.max(to.hits, from.hits);
-        Conditions.hear(to, from.condition, from.identity, from.conditionTimeMs);
+        Conditions.hear(to, from.condition, from.conditionTimeMs);
     }
 
     /** Writes the last row of a track's id, and leaves the track with none. */
@@ -285,7 +328,7 @@ public final class Changes {
 
     /** Makes one of two of our tracks. The senior id survives, with the better of the two states. */
     public void merge(Track one, Track other) {
-        if (Identities.conflict(one, other)) {
+        if (Identities.conflict(one, other) || Casualties.areApart(one, other)) {
             return;
         }
         Track survivor = one.outranks(other) ? one : other;
@@ -306,9 +349,10 @@ public final class Changes {
         if (merged.hasIdentity() && (!survivor.hasIdentity() || merged.identityTimeMs > survivor.identityTimeMs)) {
             copyFixes(merged, survivor);
         }
-        if (merged.condition != Condition.NONE) {
-            Conditions.hear(survivor, merged.condition, merged.identity, merged.conditionTimeMs);
+        if (Conditions.statesAny(merged.condition)) {
+            Conditions.hear(survivor, merged.condition, merged.conditionTimeMs);
         }
+        passAlarm(merged, survivor);
         survivor.kind = survivor.kind == Kind.UNKNOWN ? merged.kind : survivor.kind;
         survivor.score = Math.max(survivor.score, merged.score);
         survivor.vouchedUntilAwakeMs = Math.max(survivor.vouchedUntilAwakeMs, merged.vouchedUntilAwakeMs);

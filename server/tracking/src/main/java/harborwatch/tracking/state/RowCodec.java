@@ -24,11 +24,11 @@ import it.unimi.dsi.fastutil.HashCommon;
  *      3  bytes: format and stillness, agility, score, hits and usual gap, misses and flags, identity interval; identity age (16)
  * </pre>
  *
- * A track that a supervisor has corrected has more to keep, and so keeps a round covariance:
+ * A track that a supervisor has corrected, or that is or just was in distress, has more to keep, and so keeps a round covariance:
  *
  * <pre>
  * memo 0  the id that was removed if it is suppressed, and else the identity that its transponder sends
- *      1  the id that it was merged into
+ *      1  the id that it was merged into if it is suppressed, and else the time of its last signal or cancellation
  *      2  bytes: position error, velocity error; the survivor's shard (16); birth time (32)
  *      3  as above, with format 2
  * </pre>
@@ -41,6 +41,9 @@ public final class RowCodec {
 
     private static final double LEAST_ERROR = 0.025;
     private static final long MEMO_EVERY_MS = 4_096;
+    /** No signal that a cancellation has overtaken comes later than this. */
+    private static final long CANCELLED_FOR_MS = 60_000;
+
     private static final double LEAST_VARIANCE = 1e-4;
     private static final double LARGEST_HALF_FLOAT = 65_000;
     /** A row does not say how sharp its reports were. A settled track is about this much sharper. */
@@ -84,7 +87,7 @@ public final class RowCodec {
                 | (track.isLive() ? 4 : 0)
                 | (track.wasEverLive ? 1 : 0);
         long stamp = HashCommon.murmurHash3(
-                HashCommon.murmurHash3(track.id + track.identity * 31) + (period << 32 | standing));
+                HashCommon.murmurHash3(track.id + track.identity * 31 + track.distressMs) + (period << 32 | standing));
         // A version that was published by another tracker meanwhile breaks the count. A row that is written again
         // in one step needs a memo if it did the first time.
         long versionsSince = stamp + track.version - track.memoStamp;
@@ -145,10 +148,13 @@ public final class RowCodec {
 
     private void writeMemo(Track track, TrackRows rows, int row) {
         Removal removal = track.removal;
-        boolean isCorrected = removal != null || track.label != null;
-        if (isCorrected) {
+        boolean keepsMore = removal != null
+                || track.label != null
+                || track.isInDistress()
+                || track.timeMs - track.distressMs < CANCELLED_FOR_MS;
+        if (keepsMore) {
             rows.setMemo(row, 0, removal == null ? track.identity : removal.removedId);
-            rows.setMemo(row, 1, removal == null ? 0 : removal.survivorId);
+            rows.setMemo(row, 1, removal == null ? track.distressMs : removal.survivorId);
             long shard = removal == null ? 0 : (char) removal.survivorShard;
             rows.setMemo(row, 2, logOctet(track.errM) | logOctet(track.errMps) << 8 | shard << 16);
         } else {
@@ -159,7 +165,7 @@ public final class RowCodec {
         rows.setMemo(
                 row,
                 3,
-                (isCorrected ? CORRECTED_FORMAT : FORMAT)
+                (keepsMore ? CORRECTED_FORMAT : FORMAT)
                         | octet(tracks.filters.stillness(track) * 16) << 4
                         | octet(tracks.filters.agility(track) * 255) << 8
                         | octet(track.score * SCORE_UNITS + 128) << 16
@@ -205,6 +211,11 @@ public final class RowCodec {
         track.heardAwakeMs = clock.awakeMs();
         track.leap = null;
         readCorrections(track, rows, row, format == CORRECTED_FORMAT);
+        track.distressMs = format == CORRECTED_FORMAT && !track.isSuppressed() ? rows.memo(row, 1) : 0;
+        if (track.isInDistress() && track.distressMs == 0) {
+            // Releases before 0.7.0 did not keep it.
+            track.distressMs = track.timeMs;
+        }
 
         long counts = rows.memo(row, 3);
         long ageMs = Integer.toUnsignedLong((int) (track.timeMs - (rows.memo(row, 2) >> 32)));

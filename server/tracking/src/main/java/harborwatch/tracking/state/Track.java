@@ -24,6 +24,8 @@ public final class Track extends Vitals {
     /** A row cannot tell ages much above these 40 days apart. */
     private static final long OLDEST_RANKED_MS = 40 * 86_400_000L;
 
+    private static final int PROVING_HITS = 4;
+
     static final int LONGEST_RUN = 4;
 
     /** The trackers in whose cells its reports could fall, and when they were found. */
@@ -105,6 +107,8 @@ public final class Track extends Vitals {
     public boolean mayHaveNamesake;
 
     long conditionTimeMs;
+    /** The time of its last signal of distress, or of a cancellation since; see {@link Distress}. */
+    public long distressMs;
 
     /** The times of its first fix and of its newest. */
     public long namedMs;
@@ -229,6 +233,15 @@ public final class Track extends Vitals {
 
     public boolean isInDistress() {
         return Condition.emergency(condition) != Emergency.NONE;
+    }
+
+    public boolean isSameAlarmAs(Track other) {
+        return Condition.emergency(condition) == Condition.emergency(other.condition);
+    }
+
+    /** True while only its alarm has it on the screen, so that its course is as unknown as a hidden track's. */
+    public boolean isShownUnproven() {
+        return isInDistress() && hits < PROVING_HITS && !hasIdentity();
     }
 
     /** As its object last stated it, or -1. */

@@ -1,0 +1,80 @@
+package harborwatch.tracking.existence;
+
+import harborwatch.model.Kind;
+import harborwatch.tracking.sensor.Report;
+import harborwatch.tracking.state.Track;
+
+/**
+ * Keeps one invariant: <b>an alarm stays at its casualty.</b> A track in distress is never hidden or ended, so it would
+ * wait for any boat that passes. Where a report or a track may be another object's, the two are kept apart, even if the
+ * casualty is then shown twice.
+ */
+public final class Casualties {
+    /** Scans miss a ship three times in a row now and then. */
+    private static final int GAPS_TO_LOSE = 3;
+
+    private static final long SOONEST_LOST_MS = 10_000;
+    private static final long LATEST_LOST_MS = 30_000;
+    /** A track whose error is below this has more to go by than a rough call. */
+    private static final double PLACED_M = 20;
+
+    private Casualties() {}
+
+    /** True for a track in distress that has gone unseen for too long to be known again by its place. */
+    public static boolean isLost(Track track, long timeMs) {
+        if (!track.isInDistress()) {
+            return false;
+        }
+        long patienceMs = track.overdueMs() + (long) (GAPS_TO_LOSE * track.usualGapMs);
+        return timeMs - track.timeMs > Math.clamp(patienceMs, SOONEST_LOST_MS, LATEST_LOST_MS);
+    }
+
+    /** True if the report, however well it fits, could put an alarm on the wrong object. */
+    public static boolean excludes(Track track, Report report) {
+        if (!(track.isInDistress() || report.signals())
+                || (report.hasIdentity() && report.identity == track.identity)) {
+            return false;
+        }
+        if (!report.signals()) {
+            return !report.cancels() && (isLost(track, report.timeMs) || isRoughBeside(track, report.errorM));
+        }
+        boolean isOfAFlight = report.isAirborne() || report.emergency().isSquawk();
+        if (isOfAFlight && track.kind == Kind.VESSEL) {
+            return true;
+        }
+        // Flights keep further apart than a rough position is off, and ships do not.
+        return report.isFarRougherThan(track.lastErrorM) && !track.isInDistress() && !(isOfAFlight && isAloft(track));
+    }
+
+    /** True if one of the two is in distress, and the other may be a boat that has come by. */
+    public static boolean areApart(Track track, Track other) {
+        if (track.isInDistress() == other.isInDistress() || (track.hasIdentity() && track.identity == other.identity)) {
+            return false;
+        }
+        Track casualty = track.isInDistress() ? track : other;
+        Track boat = casualty == track ? other : track;
+        boolean hasOutlivedIt = boat.birthMs < casualty.timeMs - SOONEST_LOST_MS
+                && boat.timeMs - casualty.timeMs > casualty.overdueMs();
+        return hasOutlivedIt || isLost(casualty, boat.timeMs) || isRoughBeside(casualty, boat.lastErrorM);
+    }
+
+    /** True if a plot that a casualty has won is rather that of a neighbour, which the scan would else have missed. */
+    public static boolean yieldsPlot(Track track, Report plot, Track neighbour) {
+        return track.isInDistress()
+                && !plot.signals()
+                && neighbour.isPublishedLive()
+                && !neighbour.isInDistress()
+                && neighbour.spanMs() > SOONEST_LOST_MS;
+    }
+
+    private static boolean isRoughBeside(Track casualty, float errorM) {
+        return casualty.errM > PLACED_M && Report.isFarRougher(casualty.lastErrorM, errorM) && !isAloft(casualty);
+    }
+
+    private static boolean isAloft(Track track) {
+        return track.isFlying()
+                || track.kind == Kind.AIRCRAFT
+                || track.kind == Kind.DRONE
+                || (track.kind == Kind.UNKNOWN && track.altM > Report.AIRBORNE_M);
+    }
+}

@@ -1,0 +1,244 @@
+package harborwatch.tracking;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.model.Correction.Action;
+import harborwatch.model.Emergency;
+import harborwatch.model.Identity;
+import harborwatch.model.Kind;
+import harborwatch.model.Observations;
+import java.util.Random;
+import java.util.function.IntConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Where an alarm stays, and what ends it. */
+class AlarmLifeTest {
+    private static final String SHIP = "mmsi:240000001";
+    private static final String BEACON = "mmsi:972000001";
+
+    private Desk desk = new Desk();
+    private Random random = new Random(1);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void oneCallHoldsForFifteenMinutesThroughCalmReportsAndTakeovers(boolean named) {
+        desk.play(0, 940, second -> {
+            plot(4 * second, 0);
+            if (named) {
+                desk.name(SHIP);
+            }
+            if (second == 30) {
+                desk.signal(Emergency.DISTRESS);
+            }
+            if (second % 200 == 100) {
+                desk.failOver(0);
+            }
+            assertThat(desk.alarms()).as("second %d", second).hasSize(second > 30 && second <= 930 ? 1 : 0);
+        });
+
+        assertThat(desk.everLive).hasSize(1);
+    }
+
+    @Test
+    void plotsHoldTheAlarmOfAFlightWhoseTransponderHasFailedForThirtyMinutes() {
+        desk.play(0, 1_850, second -> {
+            if (second % 4 == 0) {
+                plot(60 * second, 0);
+            }
+            if (second <= 40) {
+                desk.fix("adsb", "icao:4600aa", 60 * second, 0, 60, 90);
+                desk.signal(Emergency.SQUAWK_7700);
+            }
+            if (second == 1_001) {
+                assertThat(desk.missM(desk.alarms().getFirst(), 60_000, 0)).isLessThan(100);
+            }
+            assertThat(desk.alarms()).as("second %d", second).hasSize(second > 0 && second <= 1_840 ? 1 : 0);
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({SHIP + ",0", SHIP + ",9000", BEACON + ",0"})
+    void aCancellationEndsItsSendersAlarmAndNoOther(String identity, double northM) {
+        call(identity, 0);
+        call("mmsi:240000002", 80);
+        desk.play(0, 60, _ -> {});
+
+        cancel(identity, northM);
+        cancel("mmsi:240000003", 80);
+        desk.step();
+
+        assertThat(desk.alarms()).map(desk.picture.rows()::identity).containsExactly(Identity.keyOf("mmsi:240000002"));
+        assertThat(desk.picture.rows().size()).isEqualTo(2);
+        desk.assertAllApplied();
+    }
+
+    @Test
+    void aCancellationOvertakesOlderSignalsOnly() {
+        call(SHIP, 0);
+        desk.play(0, 20, _ -> {});
+        cancel(SHIP, 0);
+        desk.play(0, 2, _ -> {});
+        desk.failOver(0);
+
+        call(SHIP, 0);
+        desk.backdate(10_000);
+        desk.play(0, 20, _ -> {});
+        assertThat(desk.alarms()).isEmpty();
+
+        call(SHIP, 0);
+        desk.step();
+        desk.failOver(0);
+        cancel(SHIP, 0);
+        desk.backdate(10_000);
+        desk.step();
+        assertThat(desk.alarms()).hasSize(1);
+    }
+
+    /** The boat comes from the west along the casualty's parallel, waits abeam of it, and goes on. */
+    @ParameterizedTest
+    @CsvSource({
+        "true, 80, 0, 20",
+        "true, 80, 60, 20",
+        "true, 44, 0, 10",
+        "true, 25, 60, 30",
+        "true, 200, 30, 0",
+        "false, 80, 0, 20",
+        "false, 80, 60, 20",
+        "false, 44, 0, 10",
+        "false, 25, 60, 30"
+    })
+    void theAlarmOfAShipThatSinksStaysThereWhenABoatComesBy(boolean named, int arrivalS, int waitS, double abeamM) {
+        for (int seed = 0; seed < 10; seed++) {
+            desk = new Desk();
+            random = new Random(seed * 7919L);
+            int takeoverS = seed % 2 == 0 ? -1 : 50 + random.nextInt(60);
+            desk.play(0, 400, second -> {
+                if (second == takeoverS) {
+                    desk.failOver(0);
+                }
+                if (second % 2 == 0) {
+                    plot(6 * (Math.min(second - arrivalS, 0) + Math.max(second - arrivalS - waitS, 0)), abeamM);
+                }
+                if (second % 2 == 0 && second < 40) {
+                    plot(0, 0);
+                    if (named) {
+                        desk.fix("ais", SHIP, 0, 0, 0, 0);
+                    }
+                    desk.signal(Emergency.DISTRESS);
+                }
+            });
+
+            assertThat(desk.alarms()).as("seed %d", seed).hasSize(1);
+            assertThat(desk.missM(desk.alarms().getFirst(), 0, 0))
+                    .as("seed %d", seed)
+                    .isLessThan(60);
+            assertThat(desk.liveRows()).anyMatch(row -> desk.missM(row, 6 * (398 - arrivalS - waitS), abeamM) < 60);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRoughCallIsNotPutOnAShipThatHappensToBeNear(boolean named) {
+        desk.play(0, 300, second -> {
+            plot(5 * (second - 40), 150);
+            desk.fix("ais", "mmsi:240000002", 0, -200, 0, 0);
+            desk.stateError(5);
+            if (second == 40 || second == 160) {
+                desk.report("dsc", 0, 0);
+                desk.stateError(200);
+                desk.signal(Emergency.DISTRESS);
+                if (named) {
+                    desk.name(SHIP);
+                }
+            }
+        });
+
+        assertThat(desk.alarms()).singleElement().matches(row -> desk.missM(row, 0, 0) < 10);
+    }
+
+    @Test
+    void aRoughRadarsSquawkGoesOnTheFlightThatItFits() {
+        desk.play(0, 60, second -> {
+            desk.fix("adsb", "icao:4600aa", 120 * second, 0, 120, 90);
+            desk.stateError(10);
+            if (second % 5 == 0 && second > 20) {
+                desk.report("radar", 120 * second + 90, 60);
+                desk.stateError(120);
+                desk.signal(Emergency.SQUAWK_7700);
+            }
+        });
+
+        assertThat(desk.alarms()).isEqualTo(desk.liveRows()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "1, 100, false", "2, 40, false", "2, 100, false", "3, 200, false", "5, 25, false", "5, 60, false",
+        "5, 220, false", "10, 120, false", "4, 60, true", "5, 100, true", "10, 200, true", "12, 250, true"
+    })
+    void aNamelessFlightThatComesIntoViewInDistressHasOneAlarm(int periodS, double speedMps, boolean statesHeight) {
+        for (int seed = 0; seed < 5; seed++) {
+            desk = new Desk();
+            random = new Random(seed * 7919L);
+            desk.play(0, 200, second -> {
+                if (second % periodS == 0) {
+                    plot(0, 5_000);
+                }
+                if (second % periodS == 0 && second >= 60) {
+                    Observations rows = plot(speedMps * (second - 100), 0);
+                    desk.signal(Emergency.SQUAWK_7700);
+                    if (statesHeight) {
+                        rows.altM[rows.size() - 1] = 3_000;
+                        rows.kind[rows.size() - 1] = Kind.AIRCRAFT.code();
+                    }
+                }
+                if (second > 60 + 6 * periodS) {
+                    assertThat(desk.alarms()).as("second %d", second).hasSize(1);
+                }
+            });
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {20, 140})
+    void aShipThatIsMergedIntoABeaconDoesNotTakeItsAlarmAway(int mergeS) {
+        IntConsumer sensors = second -> {
+            desk.fix("ais", SHIP, 350 + second, 0, 1, 90);
+            if (second < 30) {
+                desk.fix("ais", BEACON, second, 0, 1, 90);
+            }
+        };
+        desk.play(0, mergeS, sensors);
+        long beacon = desk.picture.rows().id(desk.alarms().getFirst());
+        long ship = desk.everLive.stream().filter(id -> id != beacon).findAny().orElseThrow();
+
+        desk.correct(Action.MERGE, ship, beacon, null);
+        desk.play(mergeS, 300, sensors);
+
+        assertThat(desk.alarms()).containsExactly(desk.picture.rowOf(beacon));
+        assertThat(desk.missM(desk.picture.rowOf(beacon), 29, 0)).isLessThan(10);
+        assertThat(desk.liveRows()).anyMatch(row -> desk.missM(row, 649, 0) < 10);
+    }
+
+    private Observations plot(double eastM, double northM) {
+        Observations rows =
+                desk.report("radar", eastM + 10 * random.nextGaussian(), northM + 10 * random.nextGaussian());
+        desk.stateError(10);
+        return rows;
+    }
+
+    private void call(String identity, double northM) {
+        desk.report("dsc", 0, northM);
+        desk.name(identity);
+        desk.signal(Emergency.DISTRESS);
+    }
+
+    private void cancel(String identity, double northM) {
+        desk.report("dsc", 0, northM);
+        desk.name(identity);
+        desk.cancel();
+    }
+}
