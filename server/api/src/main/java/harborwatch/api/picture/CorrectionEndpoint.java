@@ -73,10 +73,20 @@ public final class CorrectionEndpoint implements Endpoints {
                         .thenCompose(track ->
                                 carryOut(new Correction(action, target(track), Target.NONE, null), track, caller))
                 : find(id).thenCompose(track -> find(intoId).thenCompose(into -> {
+                    if (action == Action.MERGE && isSilentCasualty(into.rows())) {
+                        throw new ApiException(
+                                409, "nothing can be merged into a track in distress that has fallen silent");
+                    }
                     Target survivor = action == Action.MERGE ? target(into) : Target.NONE;
                     return carryOut(new Correction(action, target(track), survivor, identity), track, caller);
                 }));
         Replies.when(request, done, reply -> Replies.json(request, reply));
+    }
+
+    /** It would have to move to the other track's reports, and take its alarm along. */
+    private static boolean isSilentCasualty(TrackRows rows) {
+        return Condition.emergency(rows.condition(0)) != Emergency.NONE
+                && (rows.flags(0) & TrackRows.FLAG_COASTING) != 0;
     }
 
     private static Target target(TrackList track) {

@@ -91,7 +91,8 @@ paths:
       description: >-
         Needs a supervisor's or an admin's token. Only live and unconfirmed tracks can be corrected. An undo names the id
         that was ended or merged away, works for 10 minutes, and shows the object again under a new id. The status is 409
-        if the track signals distress, or has meanwhile ended or been merged in some other way.
+        if the track signals distress, or has meanwhile ended or been merged in some other way. It is also 409 if `into` is in
+        distress and has fallen silent.
       requestBody:
         required: true
         content:

@@ -168,11 +168,13 @@ public final class Corrections {
 
     /** If the survivor has fallen silent, it carries on as the other, unless that would move an alarm. */
     private void merge(Track merged, Track survivor) {
-        boolean carriesOn =
-                survivor.isOverdue(clock.awakeMs()) && !isVouchedFor(survivor) && merged.timeMs > survivor.timeMs;
-        if (survivor.isInDistress() && (carriesOn || isSilent(survivor))) {
+        if (survivor.isInDistress() && isSilent(survivor)) {
             return;
         }
+        boolean carriesOn = !survivor.isInDistress()
+                && survivor.isOverdue(clock.awakeMs())
+                && !isVouchedFor(survivor)
+                && merged.timeMs > survivor.timeMs;
         if (survivor.label == null && !survivor.hasIdentity()) {
             survivor.label =
                     merged.label == null && !carriesOn && merged.hasIdentity() ? labelOf(merged) : merged.label;
