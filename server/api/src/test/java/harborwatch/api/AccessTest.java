@@ -215,7 +215,8 @@ class AccessTest {
 
     @Test
     void refusesSubscriptionsAndConnectionsPastTheirLimits() throws Exception {
-        for (Limits limits : List.of(new Limits(10, 2, 10, 1 << 20), new Limits(2, 10, 10, 1 << 20))) {
+        for (Limits limits :
+                List.of(new Limits(10, 2, 10, 1 << 20, 1 << 20), new Limits(2, 10, 10, 1 << 20, 1 << 20))) {
             try (var small = new TestServer(limits);
                     InputStream _ = stream(small, ADMIN).body()) {
                 try (InputStream _ = stream(small, ADMIN).body()) {

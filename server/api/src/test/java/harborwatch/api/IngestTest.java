@@ -41,7 +41,7 @@ class IngestTest {
     private static final long TIME = 1_799_100_903_120L;
 
     @AutoClose
-    private final TestServer server = new TestServer(new Limits(100, 100, 3, 39 << 20));
+    private final TestServer server = new TestServer(new Limits(100, 100, 3, 39 << 20, 256 << 20));
 
     IngestTest() throws IOException {}
 

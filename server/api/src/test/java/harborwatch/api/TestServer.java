@@ -14,6 +14,7 @@ import harborwatch.api.tokens.TokenEndpoints;
 import harborwatch.model.Observations;
 import harborwatch.stream.gateway.Outcome;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.net.URI;
@@ -45,12 +46,13 @@ final class TestServer implements AutoCloseable {
 
     private final Vertx vertx = Vertx.vertx();
 
-    TestServer(Limits limits) throws IOException {
-        this("127.0.0.1", limits);
+    private final PrometheusRegistry metrics = new PrometheusRegistry();
+
+    TestServer(Limits limits, Endpoints... more) throws IOException {
+        this("127.0.0.1", limits, more);
     }
 
-    TestServer(String host, Limits limits) throws IOException {
-        var metrics = new PrometheusRegistry();
+    TestServer(String host, Limits limits, Endpoints... more) throws IOException {
         var tokens = new Tokens(Tokens.hash(ADMIN), node, node);
         IngestEndpoints.Workers recorded = (_, batch, _) -> {
             CompletableFuture<Outcome> outcome = workers.apply(batch);
@@ -60,6 +62,7 @@ final class TestServer implements AutoCloseable {
         List<Endpoints> endpoints = List.of(
                 new IngestEndpoints(
                         recorded, new SensorLedger(limits.sensors(), InstantSource.system()), limits, metrics),
+                routes -> List.of(more).forEach(group -> group.addTo(routes)),
                 new TokenEndpoints(tokens, InstantSource.system()),
                 new MonitoringEndpoints(metrics, () -> Optional.of("no shard has a worker")),
                 routes -> routes.subscription(
@@ -95,6 +98,11 @@ final class TestServer implements AutoCloseable {
         return request(path, token)
                 .header("Content-Type", "application/x-www-form-urlencoded")
                 .POST(HttpRequest.BodyPublishers.ofString(body));
+    }
+
+    long gauge(String name) {
+        var gauge = (GaugeSnapshot) metrics.scrape(name::equals).get(0);
+        return (long) gauge.getDataPoints().getFirst().getValue();
     }
 
     JsonNode issue(String json) {

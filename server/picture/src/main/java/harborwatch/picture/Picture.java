@@ -22,7 +22,7 @@ import java.util.concurrent.Executor;
  * All that a node publishes, made from committed records alone. Thread-safe, and no call blocks.
  *
  * <p>Reads are never older than anything that any client has seen. Their futures fail with {@link
- * PictureException}, and complete on the views' thread, so take long work elsewhere.
+ * PictureException}, and complete on the views' thread, so take long work elsewhere. Cancelling one drops the read.
  */
 public final class Picture implements CommitListener {
     /** How often {@link #poll} should be called while there are readers. */
@@ -101,11 +101,6 @@ public final class Picture implements CommitListener {
     /** As {@link #tracks}, with the unconfirmed ones too. */
     public CompletableFuture<TrackList> tracksWithUnconfirmed(Bbox box, boolean mayBePartial) {
         return views.reads().tracks(box, true, mayBePartial);
-    }
-
-    /** The live or unconfirmed tracks whose name, callsign, identity or id matches, the best first. May be partial. */
-    public CompletableFuture<TrackList> search(String text, int limit) {
-        return views.reads().search(text, limit);
     }
 
     /** What has become of one track. May be partial. */

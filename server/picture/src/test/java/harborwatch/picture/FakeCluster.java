@@ -41,6 +41,11 @@ final class FakeCluster implements Directory {
     /** How far the cluster's time has leapt, as it does after an outage. */
     long leapMs;
 
+    /** What a look-up of a name costs the thread that makes it, and the sum of that so far. */
+    long nanosPerName;
+
+    long busyNanos;
+
     /** Shards of which no replica gives a snapshot. */
     final Set<Integer> slowToLoad = new HashSet<>();
 
@@ -150,8 +155,11 @@ final class FakeCluster implements Directory {
                     this,
                     FakeCluster.this,
                     this::barrier,
-                    names::get,
-                    () -> nowMs * 1_000_000,
+                    identity -> {
+                        busyNanos += nanosPerName;
+                        return names.get(identity);
+                    },
+                    () -> nowMs * 1_000_000 + busyNanos,
                     () -> nowMs + leapMs);
             picture = new Picture(context, queue, queue);
         }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import harborwatch.model.Bbox;
 import harborwatch.model.Identity;
 import harborwatch.model.Name;
+import harborwatch.model.SearchText;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackTable;
@@ -14,7 +15,9 @@ import harborwatch.picture.view.TrackList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ReadTest {
@@ -168,6 +171,48 @@ class ReadTest {
         assertThat(search(TrackRows.idText(unconfirmed[0]), 1)).containsExactly(unconfirmed[0]);
     }
 
+    @Test
+    void likeReadsShareOneCopyAndThoseThatAreCancelledCostNothing() {
+        cluster.settle();
+        int size = tracks(cluster.node(1), Bbox.WORLD).size();
+        Picture picture = cluster.node(1).picture;
+        cluster.nanosPerName = 1;
+
+        var reads = Stream.generate(() -> picture.tracks(Bbox.WORLD, false))
+                .limit(100)
+                .toList();
+        IntStream.range(0, 100)
+                .forEach(i -> picture.tracks(almostTheWorld(i), false).cancel(false));
+
+        assertThat(reads)
+                .allSatisfy(read -> assertThat(cluster.await(read).size()).isEqualTo(size));
+        assertThat(cluster.busyNanos).isLessThan(5L * size);
+    }
+
+    @Test
+    void costlyReadsLeaveTheThreadToTheViewsAndGiveWayToSmallOnes() {
+        cluster.settle();
+        int size = tracks(cluster.node(1), Bbox.WORLD).size();
+        Picture picture = cluster.node(1).picture;
+        cluster.nanosPerName = 10_000_000 / size;
+
+        var reads = IntStream.range(0, 1_000)
+                .mapToObj(i -> picture.tracks(almostTheWorld(i), false))
+                .toList();
+        var small = picture.tracks(Bbox.ofDegrees(22.99, 38.99, 23.01, 39.01), false);
+        cluster.run(500);
+
+        assertThat(small).isCompleted();
+        assertThat(cluster.busyNanos).isBetween(100_000_000L, 400_000_000L);
+        cluster.run(3_000);
+        assertThat(reads).allMatch(CompletableFuture::isDone);
+        assertThatThrownBy(reads.getFirst()::join).hasMessageContaining("more reads than time");
+    }
+
+    private static Bbox almostTheWorld(int which) {
+        return Bbox.ofDegrees(-170 + which * 0.01, -80, 170, 80);
+    }
+
     private static Set<Integer> shardsReadFor(Bbox box) {
         var empty = new FakeCluster(1, 40);
         empty.await(empty.node(4).picture.tracks(box, false));
@@ -179,8 +224,9 @@ class ReadTest {
     }
 
     private long[] search(String text, int limit) {
-        TrackRows found =
-                cluster.await(cluster.node(2).picture.search(text, limit)).rows();
+        TrackRows found = cluster.await(cluster.node(2).picture.tracksWithUnconfirmed(Bbox.WORLD, true))
+                .search(new SearchText(text), limit)
+                .rows();
         long[] ids = new long[found.size()];
         Arrays.setAll(ids, found::id);
         return ids;

@@ -1,13 +1,17 @@
 package harborwatch.api.http;
 
 import harborwatch.api.access.Tokens;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.vertx.core.Deployable;
 import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.JdkSSLEngineOptions;
 import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.ext.web.Router;
@@ -31,6 +35,8 @@ public final class ApiServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
     private static final int IDLE_TIMEOUT_S = 120;
     private static final int MAX_URL_BYTES = 16 << 10;
+    private static final int MAX_HEADER_BYTES = 8 << 10;
+    private static final long LOOK_FOR_ABANDONED_MS = 5_000;
     private static final int PIECE_BYTES = 64 << 10;
     /** Vert.x gives servers that ask for the same negative port one free port to share. */
     private static final AtomicInteger FREE_PORT_KEYS = new AtomicInteger();
@@ -49,35 +55,36 @@ public final class ApiServer implements AutoCloseable {
     public static ApiServer start(
             Vertx vertx, ApiConfig config, Tokens tokens, PrometheusRegistry metrics, List<Endpoints> endpoints)
             throws IOException {
-        var connections = new Connections(config.limits().connections());
+        HttpServerOptions options = options(config);
+        var memory = new ClientMemory(config.limits().clientBytes(), System::nanoTime);
+        var connections = new Connections(config.limits().connections(), memory, options);
         var subscriptions = new Subscriptions(tokens, config.limits().subscriptions());
-        tokens.watch(subscriptions::cutRevoked);
-        registerMetrics(metrics, connections, subscriptions);
+        tokens.watch(() -> connections.cutRevoked(tokens));
+        vertx.setPeriodic(LOOK_FOR_ABANDONED_MS, _ -> memory.evictAbandoned());
+        registerMetrics(metrics, connections, subscriptions, memory);
 
         var policy = new BrowserPolicy(config);
         Router router = Router.router(vertx);
-        router.route()
-                .handler(policy::apply)
-                .handler(connections::refuseSurplus)
-                .failureHandler(Replies::error);
-        var routes = new Routes(router, tokens, subscriptions);
+        router.route().handler(policy::apply).failureHandler(Replies::error);
+        var routes = new Routes(router, tokens, connections, subscriptions, memory);
         endpoints.forEach(group -> group.addTo(routes));
         routes.describeAt("/v1/openapi.json");
         router.routeWithRegex("/(?!v1/).*")
                 .method(HttpMethod.GET)
                 .method(HttpMethod.HEAD)
+                .handler(connections::admit)
                 .handler(policy::applyToPage)
                 .handler(new Page()::serve);
         for (int status : new int[] {400, 404, 405}) {
             router.errorHandler(status, Replies::error);
         }
 
-        HttpServerOptions options = options(config);
         int wanted = config.port() == 0 ? FREE_PORT_KEYS.decrementAndGet() : config.port();
         var port = new AtomicInteger();
         Supplier<Deployable> listener = () -> context -> vertx.createHttpServer(options)
                 .connectionHandler(connections::onConnection)
                 .exceptionHandler(failure -> LOG.debug("connection-failed", failure))
+                .invalidRequestHandler(ApiServer::refuseUnreadable)
                 .requestHandler(router)
                 .listen(wanted, config.host())
                 .onSuccess(server -> port.set(server.actualPort()));
@@ -124,12 +131,32 @@ public final class ApiServer implements AutoCloseable {
                 .setHandle100ContinueAutomatically(true)
                 .setIdleTimeout(IDLE_TIMEOUT_S)
                 .setMaxInitialLineLength(MAX_URL_BYTES)
+                .setMaxHeaderSize(MAX_HEADER_BYTES)
                 .setMaxChunkSize(PIECE_BYTES)
                 .setAcceptBacklog(config.limits().connections());
     }
 
+    /** Vert.x closes the connection after this reply. */
+    private static void refuseUnreadable(HttpServerRequest request) {
+        ApiException error = switch (request.decoderResult().cause()) {
+            case TooLongHttpLineException _ -> new ApiException(414, "the address is over " + MAX_URL_BYTES + " bytes");
+            case TooLongHttpHeaderException _ ->
+                new ApiException(
+                        431,
+                        "the headers are over %d bytes, or over %d in number"
+                                .formatted(MAX_HEADER_BYTES, HeadDecoder.MAX_HEADERS));
+            case Throwable other -> new ApiException(400, "this is not an HTTP/1.1 request: " + other.getMessage());
+        };
+        Replies.error(request.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE), error);
+    }
+
     private static void registerMetrics(
-            PrometheusRegistry metrics, Connections connections, Subscriptions subscriptions) {
+            PrometheusRegistry metrics, Connections connections, Subscriptions subscriptions, ClientMemory memory) {
+        GaugeWithCallback.builder()
+                .name("harborwatch_http_held_bytes")
+                .help("Memory that clients make this node hold: bodies, copies of the picture and unread replies.")
+                .callback(gauge -> gauge.call((double) memory.usedBytes()))
+                .register(metrics);
         GaugeWithCallback.builder()
                 .name("harborwatch_http_connections")
                 .help("Open client connections.")

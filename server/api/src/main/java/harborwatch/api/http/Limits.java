@@ -6,8 +6,9 @@ package harborwatch.api.http;
  * @param subscriptions endless replies, such as views and update streams
  * @param sensors the names heard in the last hour
  * @param inFlightBytes memory for observations that have been received and not yet answered
+ * @param clientBytes memory for all that clients make the node hold, from bodies on their way in to unread replies
  */
-public record Limits(int connections, int subscriptions, int sensors, long inFlightBytes) {
+public record Limits(int connections, int subscriptions, int sensors, long inFlightBytes, long clientBytes) {
     public static final int MAX_OBSERVATION_BODY_BYTES = 16 << 20;
     public static final int MAX_OTHER_BODY_BYTES = 64 << 10;
 
@@ -19,6 +20,7 @@ public record Limits(int connections, int subscriptions, int sensors, long inFli
                 10_000,
                 4_000,
                 100_000,
-                Math.min(Math.round(IN_FLIGHT_BYTES_A_CORE * Math.max(cores, 0.67)), heapBytes / 6));
+                Math.min(Math.round(IN_FLIGHT_BYTES_A_CORE * Math.max(cores, 0.67)), heapBytes / 12),
+                heapBytes / 5);
     }
 }

@@ -1,6 +1,5 @@
 package harborwatch.api.http;
 
-import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.MimeMapping;
 import io.vertx.ext.web.RoutingContext;
@@ -19,13 +18,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class Page {
     private static final String ROOT = "/harborwatch/web";
-    private static final Pattern FILE = Pattern.compile("(/[\\w-][\\w.-]*)+\\.\\w+");
+    private static final Pattern FILE = Pattern.compile("(/[\\w-][\\w.-]{0,99}){1,8}\\.\\w{1,8}");
 
-    private final Map<String, Buffer> files = new ConcurrentHashMap<>();
+    private final Map<String, byte[]> files = new ConcurrentHashMap<>();
 
     void serve(RoutingContext request) {
         String path = request.normalizedPath().equals("/") ? "/index.html" : request.normalizedPath();
-        Buffer file = FILE.matcher(path).matches() ? files.computeIfAbsent(path, Page::load) : null;
+        byte[] file = FILE.matcher(path).matches() ? files.computeIfAbsent(path, Page::load) : null;
         if (file == null) {
             request.fail(404);
             return;
@@ -33,15 +32,13 @@ final class Page {
         // The names under assets hold a hash of the content.
         String caching = path.startsWith("/assets/") ? "public, max-age=31536000, immutable" : "no-cache";
         String type = Objects.requireNonNullElse(MimeMapping.mimeTypeForFilename(path), "application/octet-stream");
-        request.response()
-                .putHeader(HttpHeaders.CACHE_CONTROL, caching)
-                .putHeader(HttpHeaders.CONTENT_TYPE, type.startsWith("text/") ? type + "; charset=utf-8" : type)
-                .end(file);
+        request.response().putHeader(HttpHeaders.CACHE_CONTROL, caching);
+        Replies.bytes(request, type.startsWith("text/") ? type + "; charset=utf-8" : type, file);
     }
 
-    private static @Nullable Buffer load(String path) {
+    private static byte @Nullable [] load(String path) {
         try (InputStream in = Page.class.getResourceAsStream(ROOT + path)) {
-            return in == null ? null : Buffer.buffer(in.readAllBytes());
+            return in == null ? null : in.readAllBytes();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

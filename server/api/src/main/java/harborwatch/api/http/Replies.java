@@ -15,12 +15,15 @@ import io.vertx.ext.web.RoutingContext;
 import io.vertx.ext.web.handler.HttpException;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +43,10 @@ public final class Replies {
     /** For making long replies, off the event loops that take observations. */
     public static final Executor SPARE_TIME = SpareTime.pool("replies-");
 
-    private static final int SLICE_BYTES = 256 << 10;
+    private static final int SLICE_BYTES = 64 << 10;
+    /** Copying and encrypting more at one turn would hold up the event loop's other requests. */
+    private static final int SLICES_A_TURN = 4;
+
     private static final Logger LOG = LoggerFactory.getLogger(Replies.class);
 
     private Replies() {}
@@ -49,29 +55,73 @@ public final class Replies {
         bytes(request, "application/json", JSON.writeValueAsBytes(value));
     }
 
+    /** The body must not change. It counts toward the node's memory for clients until it has been read. */
     public static void bytes(RoutingContext request, String contentType, byte[] body) {
-        var _ = send(request, contentType, body);
-    }
-
-    /** Completes when the reply has left this node's memory, which a slow reader can put off. */
-    public static Future<Void> send(RoutingContext request, String contentType, byte[] body) {
+        if (isOver(request)) {
+            return;
+        }
+        boolean isRead = Routes.isRead(request);
+        if (isRead) {
+            Routes.checkAgain(request);
+        }
+        if (body.length > SLICE_BYTES && isRead) {
+            Client.of(request).reserve(body, body.length);
+        } else if (body.length > SLICE_BYTES) {
+            // A refusal would be untrue, since the request has been carried out.
+            Client.of(request).hold(body, body.length);
+        }
         request.response()
                 .putHeader(HttpHeaders.CONTENT_TYPE, contentType)
                 .putHeader(HttpHeaders.CONTENT_LENGTH, Integer.toString(body.length));
-        return sendFrom(request, body, 0);
+        sendFrom(request, body, 0);
     }
 
-    /** A slice at each turn of the event loop, since copying and encrypting a long body would hold its other requests up. */
-    private static Future<Void> sendFrom(RoutingContext request, byte[] body, int from) {
+    /** Each slice is copied, so the next waits until the client has taken it. */
+    private static void sendFrom(RoutingContext request, byte[] body, int from) {
         int length = Math.min(SLICE_BYTES, body.length - from);
         Buffer slice = Buffer.buffer(length).appendBytes(body, from, length);
-        if (from + length == body.length) {
-            return request.response().end(slice);
+        int next = from + length;
+        if (next == body.length) {
+            request.response().end(slice);
+            return;
         }
-        return request.response()
-                .write(slice)
-                .compose(_ -> request.vertx().timer(1))
-                .compose(_ -> sendFrom(request, body, from + length));
+        request.response().write(slice).onSuccess(_ -> {
+            if (next % (SLICES_A_TURN * SLICE_BYTES) == 0) {
+                request.vertx().setTimer(1, _ -> sendFrom(request, body, next));
+            } else {
+                sendFrom(request, body, next);
+            }
+        });
+    }
+
+    /** Whether the reply has ended, or the client has gone. */
+    public static boolean isOver(RoutingContext request) {
+        return request.response().ended() || request.response().closed();
+    }
+
+    /** As {@link #when}, for work that is done on {@code threads}. It is dropped if the client goes first. */
+    public static <T> void after(RoutingContext request, Executor threads, Supplier<T> work, Consumer<T> next) {
+        // The queue must not keep what the work would read, which no longer counts once the client has gone.
+        var wanted = new AtomicReference<>(work);
+        Supplier<T> ifWanted = () -> Objects.requireNonNull(wanted.get()).get();
+        CompletableFuture<T> result = CompletableFuture.supplyAsync(ifWanted, threads);
+        var _ = result.whenComplete((_, _) -> wanted.set(null));
+        whileWanted(request, result, next);
+    }
+
+    /** As {@link #when}, for a result that only this request needs. That is cancelled if the client goes first. */
+    public static <T> void whileWanted(RoutingContext request, CompletableFuture<T> result, Consumer<T> next) {
+        if (isOver(request)) {
+            result.cancel(false);
+            return;
+        }
+        int handler = request.addEndHandler(_ -> result.cancel(false));
+        when(request, result, value -> {
+            if (!isOver(request)) {
+                request.removeEndHandler(handler);
+                next.accept(value);
+            }
+        });
     }
 
     /**
@@ -87,37 +137,46 @@ public final class Replies {
                 .onFailure(request::fail);
     }
 
-    /** Makes a large reply if there is a permit, and holds that until the reply has left this node's memory. */
+    /** Makes a large reply if there is a permit. Sending it needs none, so a slow reader keeps nobody waiting. */
     public static void bounded(
             RoutingContext request, Semaphore permits, String contentType, Supplier<CompletableFuture<byte[]>> body) {
         if (!permits.tryAcquire()) {
             throw new ApiException(429, "this node is reading as much history as it can");
         }
-        Future.fromCompletionStage(body.get(), request.vertx().getOrCreateContext())
-                .compose(bytes -> send(request, contentType, bytes))
-                .andThen(sent -> permits.release())
-                .onFailure(request::fail);
+        when(
+                request,
+                CompletableFuture.completedFuture(body)
+                        .thenCompose(Supplier::get)
+                        .whenComplete((_, _) -> permits.release()),
+                bytes -> bytes(request, contentType, bytes));
     }
 
     /** Answers a failed request. */
     public static void error(RoutingContext request) {
-        HttpServerResponse response = request.response();
-        if (response.ended() || response.closed()) {
+        if (isOver(request)) {
             return;
         }
         ApiException error = explain(request, request.failure());
-        if (response.headWritten()) {
+        if (request.response().headWritten()) {
             // Only a broken connection tells the client that what it has is incomplete.
-            response.reset();
-            return;
+            Client.of(request).cut();
+        } else {
+            error(request.response(), error);
         }
+    }
+
+    static void error(HttpServerResponse response, ApiException error) {
         switch (error.status()) {
             case 401 -> response.putHeader("WWW-Authenticate", "Bearer");
             case 429, 503 -> response.putHeader(HttpHeaders.RETRY_AFTER, "1");
             default -> {}
         }
-        response.setStatusCode(error.status());
-        json(request, Map.of("error", String.valueOf(error.getMessage())));
+        byte[] body = JSON.writeValueAsBytes(Map.of("error", String.valueOf(error.getMessage())));
+        response.setStatusCode(error.status())
+                .putHeader(HttpHeaders.CACHE_CONTROL, "no-store")
+                .putHeader(HttpHeaders.CONTENT_TYPE, "application/json")
+                .putHeader(HttpHeaders.CONTENT_LENGTH, Integer.toString(body.length))
+                .end(Buffer.buffer(body));
     }
 
     private static ApiException explain(RoutingContext request, @Nullable Throwable failure) {
@@ -131,6 +190,8 @@ public final class Replies {
             case Refusal e -> new ApiException(409, String.valueOf(e.getMessage()));
             case UnavailableException e -> new ApiException(503, e.getMessage() + "; send this again, to any node");
             case PictureException e -> new ApiException(status(e.reason()), String.valueOf(e.getMessage()));
+            case RejectedExecutionException _ ->
+                new ApiException(429, "this node has too many requests waiting; ask again, on any node");
             case TimeoutException _, IOException _ ->
                 new ApiException(503, "the cluster did not answer in time; ask again, on any node");
             default -> {
@@ -147,6 +208,7 @@ public final class Replies {
         return switch (reason) {
             case INVALID -> 400;
             case GONE -> 410;
+            case BUSY -> 429;
             case UNAVAILABLE -> 503;
         };
     }

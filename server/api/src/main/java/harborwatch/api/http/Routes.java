@@ -5,7 +5,6 @@ import harborwatch.api.access.Access;
 import harborwatch.api.access.Grant;
 import harborwatch.api.access.Tokens;
 import io.vertx.core.Handler;
-import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.ext.web.Route;
 import io.vertx.ext.web.Router;
@@ -21,18 +20,23 @@ public final class Routes {
     static final String BODY = "body";
 
     private static final String CALLER = "caller";
+    private static final String CHECK = "check";
 
     private final Router router;
     private final TokenCheck check;
+    private final Connections connections;
     private final Subscriptions subscriptions;
+    private final ClientMemory memory;
     private final Audit audit = new Audit();
     private final List<OpenApi.Route> added = new ArrayList<>();
     private final Supplier<byte[]> description = Suppliers.memoize(() -> OpenApi.describe(added));
 
-    Routes(Router router, Tokens tokens, Subscriptions subscriptions) {
+    Routes(Router router, Tokens tokens, Connections connections, Subscriptions subscriptions, ClientMemory memory) {
         this.router = router;
         check = new TokenCheck(tokens);
+        this.connections = connections;
         this.subscriptions = subscriptions;
+        this.memory = memory;
     }
 
     /** The token behind a request to an endpoint that is not public. */
@@ -40,18 +44,26 @@ public final class Routes {
         return request.get(CALLER);
     }
 
+    /** From any thread: throws unless the request's token would still let it in. For after a wait. */
+    public static void checkAgain(RoutingContext request) {
+        Runnable check = request.get(CHECK);
+        if (check != null) {
+            check.run();
+        }
+    }
+
     /** A path names its parameters as in {@code /v1/tracks/:id}. */
     public void get(String path, Access access, Handler<RoutingContext> handler) {
-        add(HttpMethod.GET, path, access, handler);
+        add(HttpMethod.GET, path, access).handler(handler);
     }
 
     /** A GET with a finite reply, which can also be asked for its headers alone. */
     public void getOrHead(String path, Access access, Handler<RoutingContext> handler) {
-        add(HttpMethod.GET, path, access, handler).method(HttpMethod.HEAD);
+        add(HttpMethod.GET, path, access).method(HttpMethod.HEAD).handler(handler);
     }
 
     public void delete(String path, Access access, Handler<RoutingContext> handler) {
-        add(HttpMethod.DELETE, path, access, handler);
+        add(HttpMethod.DELETE, path, access).handler(handler);
     }
 
     /** The handler runs once the body, which must be small, has come: see {@link Params#jsonBody}. */
@@ -59,21 +71,11 @@ public final class Routes {
         post(path, access, Limits.MAX_OTHER_BODY_BYTES, handler);
     }
 
-    /** The same for a larger body, which only those who are trusted with the node's memory should send. */
+    /** The same for a larger body: see {@link Params#body}. */
     public void post(String path, Access access, int maxBytes, Handler<RoutingContext> handler) {
-        upload(
-                path,
-                access,
-                request -> afterBody(request, maxBytes, whole -> {
-                    // A sender can hold a body back until after its token is revoked.
-                    var _ = check.authorise(whole, access);
-                    handler.handle(whole);
-                }));
-    }
-
-    /** A POST whose handler reads the body itself, as it comes. */
-    public void upload(String path, Access access, Handler<RoutingContext> handler) {
-        add(HttpMethod.POST, path, access, handler);
+        Route route = add(HttpMethod.POST, path, access).handler(request -> Upload.receive(request, maxBytes, memory));
+        // A sender can hold a body back until after its token is revoked.
+        checkToken(route, access).handler(handler);
     }
 
     /** Tells of every reply to a POST, also of those that its handler never sees. Call it before adding that. */
@@ -102,34 +104,26 @@ public final class Routes {
                         json -> Replies.bytes(request, "application/json", json)));
     }
 
-    private Route add(HttpMethod method, String path, Access access, Handler<RoutingContext> handler) {
+    private Route add(HttpMethod method, String path, Access access) {
         added.add(new OpenApi.Route(method, path, access));
-        Route route = router.route(method, path);
-        if (access != Access.PUBLIC) {
-            route.handler(check::awaitTokens)
-                    .handler(request -> request.put(CALLER, check.authorise(request, access))
-                            .next());
-        }
-        if (access.isAudited()) {
-            route.handler(audit::record);
-        }
-        return route.handler(handler);
+        Route route = checkToken(router.route(method, path), access).handler(connections::admit);
+        return access.isAudited() ? route.handler(audit::record) : route;
     }
 
-    // Vert.x's BodyHandler would take a body that curl -d sends for a form, and would read it before the token.
-    private static void afterBody(RoutingContext request, int maxBytes, Handler<RoutingContext> handler) {
-        Buffer body = Buffer.buffer();
-        request.request().handler(piece -> {
-            if (body.length() + piece.length() <= maxBytes) {
-                body.appendBuffer(piece);
-            } else if (!request.failed()) {
-                request.fail(new ApiException(413, "the body is over " + maxBytes + " bytes"));
-            }
+    private Route checkToken(Route route, Access access) {
+        if (access == Access.PUBLIC) {
+            return route;
+        }
+        return route.handler(check::awaitTokens).handler(request -> {
+            Grant caller = check.authorise(request, access);
+            Client.of(request).onAuthorised(caller.hash(), isRead(request));
+            Runnable again = () -> check.authorise(request, access);
+            request.put(CALLER, caller).put(CHECK, again).next();
         });
-        Replies.when(request, request.request().end().toCompletionStage(), ended -> {
-            if (!request.failed()) {
-                handler.handle(request.put(BODY, body.getBytes()));
-            }
-        });
+    }
+
+    static boolean isRead(RoutingContext request) {
+        HttpMethod method = request.request().method();
+        return method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD);
     }
 }

@@ -1,52 +1,34 @@
 package harborwatch.api.http;
 
 import harborwatch.api.access.Tokens;
-import io.vertx.core.Context;
 import io.vertx.ext.web.RoutingContext;
-import java.util.HashMap;
-import java.util.Map;
 
-/** The endless replies that are open. Those of a revoked token are cut, also if they have nothing to send. */
+/** Holds the number of endless replies to a limit. */
 final class Subscriptions {
-    private record Open(String tokenHash, Context eventLoop) {}
-
     private final Tokens tokens;
     private final int limit;
-    private final Map<RoutingContext, Open> open = new HashMap<>();
+    private final Seats seats;
 
     Subscriptions(Tokens tokens, int limit) {
         this.tokens = tokens;
         this.limit = limit;
+        seats = new Seats(limit);
     }
 
-    synchronized Outlet open(RoutingContext request) {
-        if (open.size() >= limit) {
+    Outlet open(RoutingContext request) {
+        Client client = Client.of(request);
+        if (!seats.take(client)) {
             throw new ApiException(429, "this node serves its limit of " + limit + " subscriptions; use another");
         }
-        var subscription =
-                new Open(Routes.caller(request).hash(), request.vertx().getOrCreateContext());
-        open.put(request, subscription);
-        request.addEndHandler(outcome -> close(request));
+        request.addEndHandler(_ -> seats.leave(client));
         // The token may have been revoked since it was checked.
-        cutIfRevoked(request, subscription);
+        if (!tokens.isValid(client.token())) {
+            client.cut();
+        }
         return new Outlet(request, tokens);
     }
 
-    synchronized int count() {
-        return open.size();
-    }
-
-    synchronized void cutRevoked() {
-        open.forEach(this::cutIfRevoked);
-    }
-
-    private void cutIfRevoked(RoutingContext request, Open subscription) {
-        if (!tokens.isValid(subscription.tokenHash)) {
-            subscription.eventLoop.runOnContext(now -> request.response().reset());
-        }
-    }
-
-    private synchronized void close(RoutingContext request) {
-        open.remove(request);
+    int count() {
+        return seats.count();
     }
 }

@@ -8,10 +8,12 @@ import harborwatch.api.access.Grant;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Limits;
+import harborwatch.api.http.Params;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.api.sensors.SensorLedger;
 import harborwatch.model.DistressLane;
+import harborwatch.model.ObservationFormat;
 import harborwatch.model.Observations;
 import harborwatch.model.Thinning;
 import harborwatch.model.Verdict;
@@ -19,6 +21,7 @@ import harborwatch.stream.gateway.Outcome;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
+import io.vertx.core.http.HttpHeaders;
 import io.vertx.ext.web.RoutingContext;
 import java.time.Duration;
 import java.util.List;
@@ -73,23 +76,32 @@ public final class IngestEndpoints implements Endpoints {
     @Override
     public void addTo(Routes routes) {
         routes.onPostStatus(PATH, metrics::onStatus);
-        routes.upload(PATH, Access.WRITE, this::post);
+        routes.post(PATH, Access.WRITE, Limits.MAX_OBSERVATION_BODY_BYTES, this::post);
     }
 
     private void post(RoutingContext request) {
         int sender = Senders.idOf(request);
-        MemoryBudget.Claim memory = budget.claim(sender);
+        Body body = bodyOf(request);
+        MemoryBudget.Claim memory = budget.claim(sender, body.length());
         Context eventLoop = request.vertx().getOrCreateContext();
         LOOP_LAG.get().onRequest(task -> eventLoop.runOnContext(_ -> task.run()));
-        Upload.receive(request, memory)
-                .compose(body -> Future.fromCompletionStage(admit(request, sender, body, memory), eventLoop))
+        Future.succeededFuture()
+                .compose(_ -> Future.fromCompletionStage(admit(request, sender, body, memory), eventLoop))
                 .compose(submitted -> {
                     request.addEndHandler(_ -> submitted.outcome().cancel(false));
                     return Future.fromCompletionStage(submitted.outcome(), eventLoop)
                             .compose(outcome -> reply(request, submitted, outcome, eventLoop));
                 })
                 .andThen(_ -> memory.release())
+                .onSuccess(json -> Replies.bytes(request, "application/json", json))
                 .onFailure(request::fail);
+    }
+
+    private static Body bodyOf(RoutingContext request) {
+        String type = request.request().getHeader(HttpHeaders.CONTENT_TYPE);
+        return type != null && type.startsWith(ObservationFormat.BINARY_TYPE)
+                ? new BinaryBody(Params.body(request))
+                : new JsonBody(Params.body(request));
     }
 
     /** The time that an upload takes is its sender's, and does not count as waiting. */
@@ -102,7 +114,8 @@ public final class IngestEndpoints implements Endpoints {
         CompletableFuture<Submitted> submitted = reading.thenApply(lines -> {
             checkStillWaiting(request);
             Submission submission = lines.get();
-            memory.force((long) submission.batch().size() * BYTES_PER_ROW);
+            memory.add((long) submission.batch().size() * BYTES_PER_ROW);
+            Routes.checkAgain(request);
             screenSensors(submission, caller);
             return new Submitted(
                     submission, workers.submit(sender, submission.batch(), monotonicMs() - arrivedAtMs), arrivedAtMs);
@@ -151,7 +164,7 @@ public final class IngestEndpoints implements Endpoints {
         return submission;
     }
 
-    private Future<Void> reply(RoutingContext request, Submitted submitted, Outcome outcome, Context eventLoop) {
+    private Future<byte[]> reply(RoutingContext request, Submitted submitted, Outcome outcome, Context eventLoop) {
         Supplier<byte[]> answer = () -> {
             account(submitted.submission(), outcome);
             metrics.onAnswered(submitted.submission(), monotonicMs() - submitted.arrivedAtMs());
@@ -160,10 +173,9 @@ public final class IngestEndpoints implements Endpoints {
         if (!outcome.thinningByShard().isEmpty() && request.request().headers().contains(Thinning.HEADER)) {
             request.response().putHeader(Thinning.HEADER, Thinning.toHeader(outcome.thinningByShard()));
         }
-        Future<byte[]> json = outcome.refusals().size() < MANY_REFUSALS
+        return outcome.refusals().size() < MANY_REFUSALS
                 ? Future.succeededFuture(answer.get())
                 : Future.fromCompletionStage(CompletableFuture.supplyAsync(answer, REFUSERS), eventLoop);
-        return json.compose(bytes -> Replies.send(request, "application/json", bytes));
     }
 
     private void account(Submission submission, Outcome outcome) {

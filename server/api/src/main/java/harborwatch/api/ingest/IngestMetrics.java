@@ -38,7 +38,7 @@ final class IngestMetrics {
                 .register(registry);
         GaugeWithCallback.builder()
                 .name("harborwatch_ingest_in_flight_bytes")
-                .help("Memory set aside for requests that have not been answered.")
+                .help("Memory set aside for whole requests that have not been answered.")
                 .callback(gauge -> gauge.call((double) budget.used()))
                 .register(registry);
     }

@@ -1,23 +1,19 @@
 package harborwatch.api.ingest;
 
-import com.google.common.util.concurrent.AtomicLongMap;
-import harborwatch.api.http.ApiException;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 
 /**
- * Bounds the number and the memory of requests whose observations have not been answered. Past either limit only distress
- * is taken, for which bodies must still be received. Thread-safe.
+ * Bounds the number and the memory of whole requests whose observations have not been answered. Past either limit only
+ * distress is taken. Bodies that are still coming and replies that are unread do not count, since they cost no work.
+ * Thread-safe.
  */
 final class MemoryBudget {
-    /** For bodies on their way in, of which a flood brings a thousand at once. */
-    private static final long LEAST_ROOM_BYTES =
-            Math.min(512 << 20, Runtime.getRuntime().maxMemory() / 6);
-
     /** What one request holds. For one thread at a time. */
     final class Claim {
         private final int sender;
         private long bytes;
+        private boolean isReleased;
 
         private Claim(int sender) {
             this.sender = sender;
@@ -25,54 +21,63 @@ final class MemoryBudget {
 
         /** A sender that holds little is not kept out by one that holds much. */
         boolean isOverBudget() {
-            return requests.get() > mostRequests
-                    || (used.get() > mostBytes && usedBySender.get(sender) > used.get() / 8)
-                    || used.get() > 1.5 * mostBytes;
-        }
-
-        boolean isFarOverBudget() {
-            return used.get() > 2 * mostBytes;
-        }
-
-        /** Refuses the request if even the room for finding distress is spent. */
-        void add(long more) {
-            force(more);
-            if (used.get() > Math.max(3 * mostBytes, LEAST_ROOM_BYTES)) {
-                throw new ApiException(429, "this node holds all the unanswered observations that it can");
+            synchronized (MemoryBudget.this) {
+                int senders = requestsBySender.size();
+                long own = usedBySender.get(sender);
+                return (requests > mostRequests && (long) requestsBySender.get(sender) * senders >= requests)
+                        || (used > mostBytes && own > used / 8)
+                        || (used > 1.5 * mostBytes && 2 * own * senders > used);
             }
         }
 
-        void force(long more) {
-            bytes += more;
-            var _ = usedBySender.addAndGet(sender, more);
-            used.addAndGet(more);
+        boolean isFarOverBudget() {
+            return used() > 2 * mostBytes;
+        }
+
+        void add(long more) {
+            synchronized (MemoryBudget.this) {
+                if (!isReleased) {
+                    bytes += more;
+                    usedBySender.addTo(sender, more);
+                    used += more;
+                }
+            }
         }
 
         void release() {
-            used.addAndGet(-bytes);
-            var _ = usedBySender.addAndGet(sender, -bytes);
-            usedBySender.removeIfZero(sender);
-            requests.decrementAndGet();
+            synchronized (MemoryBudget.this) {
+                add(-bytes);
+                isReleased = true;
+                requests--;
+                if (requestsBySender.addTo(sender, -1) == 1) {
+                    requestsBySender.remove(sender);
+                    usedBySender.remove(sender);
+                }
+            }
         }
     }
 
     private final long mostBytes;
     private final int mostRequests;
-    private final AtomicLong used = new AtomicLong();
-    private final AtomicLongMap<Integer> usedBySender = AtomicLongMap.create();
-    private final AtomicInteger requests = new AtomicInteger();
+    private final Int2LongOpenHashMap usedBySender = new Int2LongOpenHashMap();
+    private final Int2IntOpenHashMap requestsBySender = new Int2IntOpenHashMap();
+    private long used;
+    private int requests;
 
     MemoryBudget(long mostBytes, int mostRequests) {
         this.mostBytes = mostBytes;
         this.mostRequests = mostRequests;
     }
 
-    Claim claim(int sender) {
-        requests.incrementAndGet();
-        return new Claim(sender);
+    synchronized Claim claim(int sender, long bodyBytes) {
+        requests++;
+        requestsBySender.addTo(sender, 1);
+        var claim = new Claim(sender);
+        claim.add(bodyBytes);
+        return claim;
     }
 
-    long used() {
-        return used.get();
+    synchronized long used() {
+        return used;
     }
 }

@@ -1,13 +1,11 @@
 package harborwatch.api.picture;
 
+import harborwatch.api.http.ApiException;
+import harborwatch.api.http.Client;
 import harborwatch.api.http.Outlet;
 import harborwatch.picture.port.PictureException;
 import harborwatch.picture.port.Subscriber;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.epoll.EpollChannelOption;
 import io.vertx.core.Context;
-import io.vertx.core.net.impl.ConnectionBase;
 import io.vertx.ext.web.RoutingContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,13 +18,13 @@ import java.util.concurrent.atomic.AtomicLong;
  * Pieces stay shared with other subscribers until their turn comes, so only one slice at a time is copied.
  */
 final class HttpSubscriber implements Subscriber {
-    /** Linux would otherwise take megabytes for a client that does not read. What is in flight is not limited. */
-    private static final long UNSENT_IN_KERNEL_BYTES = 64 << 10;
+    /** What the connection counts for a piece besides its bytes. */
+    private static final long PIECE_BYTES = 32;
 
     private final RoutingContext request;
     private final Outlet outlet;
     private final Context eventLoop;
-    private final UnreadBytes unread;
+    private final Client client;
     private final ChunkedReply reply;
     private final AtomicLong unsentBytes = new AtomicLong();
     private volatile boolean closed;
@@ -35,13 +33,12 @@ final class HttpSubscriber implements Subscriber {
     private int writingBytes;
     private boolean isEnding;
 
-    HttpSubscriber(RoutingContext request, Outlet outlet, ChunkedReply reply, UnreadBytes unread) {
+    HttpSubscriber(RoutingContext request, Outlet outlet, ChunkedReply reply) {
         this.request = request;
         this.outlet = outlet;
         this.reply = reply;
-        this.unread = unread;
+        client = Client.of(request);
         eventLoop = request.vertx().getOrCreateContext();
-        connection().channel().config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, UNSENT_IN_KERNEL_BYTES);
         request.addEndHandler(_ -> close());
     }
 
@@ -49,13 +46,37 @@ final class HttpSubscriber implements Subscriber {
     public void send(List<byte[]> pieces) {
         unsentBytes.addAndGet(bytesOf(pieces));
         reply.prepare(pieces);
-        eventLoop.runOnContext(_ -> outlet.pass(() -> {
+        eventLoop.runOnContext(_ -> {
             if (!closed && !isEnding) {
-                waiting.addAll(pieces);
-                unread.hold(this, pieces, writingBytes);
-                writeNext();
+                pieces.forEach(piece -> client.hold(piece, PIECE_BYTES + piece.length));
+                outlet.pass(() -> {
+                    if (!closed && !isEnding) {
+                        waiting.addAll(pieces);
+                        writeNext();
+                    }
+                });
             }
-        }));
+        });
+    }
+
+    @Override
+    public void onKept(long bytes) {
+        eventLoop.runOnContext(_ -> {
+            if (closed) {
+                return;
+            }
+            client.release(this);
+            try {
+                if (request.response().headWritten()) {
+                    client.hold(this, bytes);
+                } else {
+                    client.reserve(this, bytes);
+                }
+            } catch (ApiException noRoom) {
+                request.fail(noRoom);
+                close();
+            }
+        });
     }
 
     @Override
@@ -80,23 +101,6 @@ final class HttpSubscriber implements Subscriber {
         });
     }
 
-    /** From any thread: breaks the connection. */
-    void cut() {
-        closed = true;
-        eventLoop.runOnContext(_ -> {
-            close();
-            // Each public way to close first waits for the client to read what was written, and so would the kernel.
-            if (connection().channel().isOpen()) {
-                connection().channel().config().setOption(ChannelOption.SO_LINGER, 0);
-            }
-            var _ = connection().close();
-        });
-    }
-
-    private ChannelHandlerContext connection() {
-        return ((ConnectionBase) request.request().connection()).channelHandlerContext();
-    }
-
     private void writeNext() {
         if (writingBytes > 0 || closed) {
             return;
@@ -114,7 +118,6 @@ final class HttpSubscriber implements Subscriber {
             bytes += slice.getLast().length;
         }
         writingBytes = Math.max(1, bytes);
-        unread.hold(this, List.of(), bytes);
         reply.write(slice).onComplete(_ -> eventLoop.runOnContext(_ -> onWritten(slice)), _ -> close());
     }
 
@@ -122,7 +125,7 @@ final class HttpSubscriber implements Subscriber {
         writingBytes = 0;
         if (!closed) {
             unsentBytes.addAndGet(-bytesOf(slice));
-            unread.release(this, slice.size());
+            slice.forEach(client::release);
             writeNext();
         }
     }
@@ -138,6 +141,5 @@ final class HttpSubscriber implements Subscriber {
     private void close() {
         closed = true;
         waiting.clear();
-        unread.release(this, Integer.MAX_VALUE);
     }
 }

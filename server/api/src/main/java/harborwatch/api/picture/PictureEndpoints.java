@@ -23,21 +23,12 @@ import java.util.TreeSet;
 
 /** The update stream, views and the current tracks. */
 public final class PictureEndpoints implements Endpoints {
-    private static final long MAX_UNREAD_BYTES =
-            Math.min(512 << 20, Runtime.getRuntime().maxMemory() / 12);
-
     private final Picture picture;
-    private final UnreadBytes unread;
     private final Compressor compressor = new Compressor();
     private final TrackReplies replies = new TrackReplies(compressor);
 
     public PictureEndpoints(Picture picture) {
-        this(picture, MAX_UNREAD_BYTES);
-    }
-
-    PictureEndpoints(Picture picture, long maxUnreadBytes) {
         this.picture = picture;
-        unread = new UnreadBytes(maxUnreadBytes, System::nanoTime);
     }
 
     @Override
@@ -87,13 +78,13 @@ public final class PictureEndpoints implements Endpoints {
         ChunkedReply reply = Params.flag(request, "compress") && !binary
                 ? ChunkedReply.negotiated(request, type, compressor)
                 : ChunkedReply.plain(request, type);
-        return new HttpSubscriber(request, outlet, reply, unread);
+        return new HttpSubscriber(request, outlet, reply);
     }
 
     private void tracks(RoutingContext request) {
         Bbox box = Params.bbox(request);
         boolean partial = Params.flag(request, "partial");
-        Replies.when(
+        Replies.whileWanted(
                 request,
                 Params.flag(request, "unconfirmed")
                         ? picture.tracksWithUnconfirmed(box, partial)

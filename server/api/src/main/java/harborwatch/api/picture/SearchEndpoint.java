@@ -6,14 +6,17 @@ import harborwatch.api.access.Access;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Params;
+import harborwatch.api.http.Permits;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.api.standards.NameDirectory;
 import harborwatch.history.Chunk;
+import harborwatch.model.Bbox;
 import harborwatch.model.JsonBytes;
 import harborwatch.model.Name;
 import harborwatch.model.SearchText;
 import harborwatch.model.SearchText.Match;
+import harborwatch.model.SpareTime;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.UpdateJson;
@@ -24,10 +27,10 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -41,6 +44,10 @@ public final class SearchEndpoint implements Endpoints {
     /** Each is looked up in every quarter of an hour that is kept. */
     private static final int MAX_NAMES = 10;
 
+    /** Each looks at every track and every name, so none runs on a thread that serves the views. */
+    private static final Executor THREADS = SpareTime.pool("search-");
+
+    private static final int SEARCHES_AT_ONCE = 64;
     private static final int SEARCHES_OF_HISTORY_AT_ONCE = 32;
     /** As long as the picture waits for a shard. */
     private static final long HISTORY_PATIENCE_MS = 2_000;
@@ -55,7 +62,8 @@ public final class SearchEndpoint implements Endpoints {
     private final Picture picture;
     private final PastTracks history;
     private final NameDirectory names;
-    private final Semaphore searches = new Semaphore(SEARCHES_OF_HISTORY_AT_ONCE);
+    private final Permits searches = new Permits(SEARCHES_AT_ONCE);
+    private final Semaphore searchesOfHistory = new Semaphore(SEARCHES_OF_HISTORY_AT_ONCE);
 
     public SearchEndpoint(Picture picture, PastTracks history, NameDirectory names) {
         this.picture = picture;
@@ -75,27 +83,35 @@ public final class SearchEndpoint implements Endpoints {
         }
         int limit = (int) Params.number(request, "limit", 1, MAX_MATCHES, DEFAULT_MATCHES);
         var text = new SearchText(query);
-        Replies.when(
+        Runnable release = searches.acquire(request);
+        request.addEndHandler(_ -> release.run());
+        CompletableFuture<List<String>> named =
+                CompletableFuture.supplyAsync(() -> names.identities(text, Match.PART, MAX_NAMES), THREADS);
+        request.addEndHandler(_ -> named.cancel(false));
+        var past = named.thenCompose(identities -> past(text, identities, limit));
+        TrackReplies.workOn(
                 request,
-                picture.search(query, limit).thenCombine(past(text, limit), (now, past) -> Map.entry(now, past)),
-                found -> Replies.bytes(
-                        request, "application/json", json(text, limit, found.getKey(), found.getValue())));
+                picture.tracksWithUnconfirmed(Bbox.WORLD, true),
+                THREADS,
+                tracks -> tracks.search(text, limit),
+                now -> Replies.when(
+                        request,
+                        past,
+                        before -> Replies.bytes(request, "application/json", json(text, limit, now, before))));
     }
 
     /** Empty if history cannot answer now. */
-    private CompletableFuture<Optional<List<Chunk>>> past(SearchText text, int limit) {
-        if (!searches.tryAcquire()) {
+    private CompletableFuture<Optional<List<Chunk>>> past(SearchText text, List<String> named, int limit) {
+        if (!searchesOfHistory.tryAcquire()) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
-        return CompletableFuture.supplyAsync(
-                        () -> names.identities(text, Match.PART, MAX_NAMES), Thread::startVirtualThread)
-                .thenCompose(named -> history.of(
+        return history.of(
                         Stream.concat(text.asIdentities().stream(), named.stream())
                                 .distinct()
                                 .toList(),
                         text.asTrackId(),
-                        Math.min(limit, MAX_PAST_MATCHES)))
-                .whenComplete((_, _) -> searches.release())
+                        Math.min(limit, MAX_PAST_MATCHES))
+                .whenComplete((_, _) -> searchesOfHistory.release())
                 .handle((tracks, _) -> Optional.ofNullable(tracks))
                 .completeOnTimeout(Optional.empty(), HISTORY_PATIENCE_MS, TimeUnit.MILLISECONDS);
     }

@@ -2,28 +2,28 @@ package harborwatch.api.picture;
 
 import static harborwatch.model.JsonBytes.literal;
 
-import harborwatch.api.http.ApiException;
+import harborwatch.api.http.Client;
 import harborwatch.api.http.Replies;
+import harborwatch.api.http.Routes;
 import harborwatch.model.JsonBytes;
 import harborwatch.model.TrackRows;
 import harborwatch.picture.view.TrackList;
 import io.vertx.ext.web.RoutingContext;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Sends lists of tracks. A long one goes a slice at a time, as the client takes it and as the node has time. */
 public final class TrackReplies {
-    /** About 200 MB of copies. */
-    private static final int MAX_ROWS_IN_FLIGHT = 2_000_000;
-
     private static final int SLICE_BYTES = 256 << 10;
+    private static final long FEATURE_BYTES = 1 << 10;
     private static final int DEGREE_DECIMALS = 7;
     private static final byte[] FEATURE = literal("{\"type\":\"Feature\",\"id\":");
     private static final byte[] GEOMETRY = literal(",\"geometry\":{\"type\":\"Point\",\"coordinates\":[");
     private static final byte[] PROPERTIES = literal("]},\"properties\":");
 
-    private final Semaphore rowsInFlight = new Semaphore(MAX_ROWS_IN_FLIGHT);
     private final Compressor compressor;
 
     TrackReplies(Compressor compressor) {
@@ -31,17 +31,28 @@ public final class TrackReplies {
     }
 
     void geoJson(RoutingContext request, TrackList tracks) {
-        int rows = Math.min(tracks.size(), MAX_ROWS_IN_FLIGHT);
-        if (request.response().closed()) {
-            return;
-        }
-        if (!rowsInFlight.tryAcquire(rows)) {
-            throw new ApiException(429, "this node is sending too many large pictures; use a bbox, or /v1/view");
-        }
-        request.addEndHandler(_ -> rowsInFlight.release(rows));
+        Routes.checkAgain(request);
+        Client.of(request).reserve(tracks, tracks.bytes());
+        Client.of(request).reserve(request, Math.min(tracks.size() * FEATURE_BYTES, 2L * SLICE_BYTES));
         var reply = ChunkedReply.negotiated(request, "application/geo+json", compressor);
         var out = new JsonBytes().put(literal("{\"type\":\"FeatureCollection\"," + about(tracks) + ",\"features\":["));
         sendFeatures(request, reply, tracks, 0, out);
+    }
+
+    /** Works on a read's tracks on {@code threads}, and counts their memory until then. */
+    public static <T> void workOn(
+            RoutingContext request,
+            CompletableFuture<TrackList> read,
+            Executor threads,
+            Function<TrackList, T> work,
+            Consumer<T> next) {
+        Replies.whileWanted(request, read, tracks -> {
+            Client.of(request).reserve(tracks, tracks.bytes());
+            Replies.after(request, threads, () -> work.apply(tracks), result -> {
+                Client.of(request).release(tracks);
+                next.accept(result);
+            });
+        });
     }
 
     static String about(TrackList tracks) {
@@ -51,9 +62,10 @@ public final class TrackReplies {
 
     private static void sendFeatures(
             RoutingContext request, ChunkedReply reply, TrackList tracks, int from, JsonBytes out) {
-        Replies.when(
+        Replies.after(
                 request,
-                CompletableFuture.supplyAsync(() -> writeSlice(tracks, from, out), Replies.SPARE_TIME),
+                Replies.SPARE_TIME,
+                () -> writeSlice(tracks, from, out),
                 next -> reply.write(List.of(out.take())).onSuccess(_ -> {
                     if (next == tracks.size()) {
                         reply.end();

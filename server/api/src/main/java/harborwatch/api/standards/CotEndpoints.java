@@ -1,23 +1,30 @@
 package harborwatch.api.standards;
 
 import harborwatch.api.access.Access;
+import harborwatch.api.http.Client;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Outlet;
 import harborwatch.api.http.Params;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.model.Bbox;
+import harborwatch.picture.view.TrackList;
+import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.ext.web.RoutingContext;
 import java.time.InstantSource;
 import java.util.Iterator;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** The picture as a Cursor-on-Target stream. A round begins only when the last is sent, so a slow client gets fewer. */
 public final class CotEndpoints implements Endpoints {
     private static final int DEFAULT_INTERVAL_S = 5;
     private static final int MAX_INTERVAL_S = 10;
     private static final int SLICE_CHARS = 128 << 10;
+    /** What {@link CotChanges} keeps of a track, for this round and the one before. */
+    private static final long BYTES_PER_TRACK = 88;
 
     private final TrackSource picture;
     private final InstantSource clock;
@@ -39,6 +46,7 @@ public final class CotEndpoints implements Endpoints {
         private final Bbox box;
         private final long intervalMs;
         private final CotChanges changes = new CotChanges();
+        private int toldTracks;
 
         Subscription(RoutingContext request, Outlet outlet) {
             this.request = request;
@@ -48,32 +56,57 @@ public final class CotEndpoints implements Endpoints {
         }
 
         void beginRound() {
-            Replies.when(
-                    request,
-                    picture.tracks(box, true).thenApplyAsync(tracks -> changes.eventsFor(tracks, clock.millis())),
-                    events -> outlet.pass(() -> send(events)));
-        }
-
-        private void send(Iterator<String> events) {
-            HttpServerResponse response = request.response();
-            if (response.closed() || response.ended()) {
-                return;
-            }
-            if (!response.headWritten()) {
-                response.setChunked(true).putHeader(HttpHeaders.CONTENT_TYPE, "text/plain; charset=utf-8");
-                response.putHeader("X-Accel-Buffering", "no");
-            }
-            var slice = new StringBuilder();
-            while (events.hasNext() && slice.length() < SLICE_CHARS) {
-                slice.append(events.next());
-            }
-            response.write(slice.toString()).onSuccess(_ -> {
-                if (events.hasNext()) {
-                    request.vertx().runOnContext(_ -> send(events));
+            Replies.whileWanted(request, picture.tracks(box, true), tracks -> {
+                Client client = Client.of(request);
+                long kept = BYTES_PER_TRACK * Math.max(tracks.size(), toldTracks);
+                toldTracks = tracks.size();
+                client.release(changes);
+                if (request.response().headWritten()) {
+                    client.hold(changes, kept);
+                    client.hold(tracks, tracks.bytes());
                 } else {
-                    request.vertx().setTimer(intervalMs, _ -> beginRound());
+                    client.reserve(changes, kept);
+                    client.reserve(tracks, tracks.bytes());
                 }
+                Replies.after(
+                        request,
+                        Replies.SPARE_TIME,
+                        () -> changes.eventsFor(tracks, clock.millis()),
+                        events -> outlet.pass(() -> sendSlice(tracks, events)));
             });
         }
+
+        private void sendSlice(TrackList tracks, Iterator<String> events) {
+            Replies.after(request, Replies.SPARE_TIME, () -> sliceOf(events), slice -> {
+                HttpServerResponse response = request.response();
+                if (!response.headWritten()) {
+                    response.setChunked(true).putHeader(HttpHeaders.CONTENT_TYPE, "text/plain; charset=utf-8");
+                    response.putHeader("X-Accel-Buffering", "no");
+                }
+                response.write(slice).onSuccess(_ -> {
+                    if (events.hasNext()) {
+                        sendSlice(tracks, events);
+                    } else {
+                        Client.of(request).release(tracks);
+                        awaitRound();
+                    }
+                });
+            });
+        }
+
+        /** The timer must not keep what a client that has gone was told. */
+        private void awaitRound() {
+            var isDue = new CompletableFuture<Boolean>();
+            Replies.whileWanted(
+                    request, isDue.completeOnTimeout(true, intervalMs, TimeUnit.MILLISECONDS), _ -> beginRound());
+        }
+    }
+
+    private static Buffer sliceOf(Iterator<String> events) {
+        var slice = new StringBuilder();
+        while (events.hasNext() && slice.length() < SLICE_CHARS) {
+            slice.append(events.next());
+        }
+        return Buffer.buffer(slice.toString());
     }
 }

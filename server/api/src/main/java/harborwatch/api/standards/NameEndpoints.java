@@ -71,10 +71,11 @@ public final class NameEndpoints implements Endpoints {
         if (value.isNull() || value.isMissingNode()) {
             return 0;
         }
-        if (!value.isNumber() || value.asDouble() < 0 || value.asDouble() > max) {
+        double number = value.isNumber() ? value.numberValue().doubleValue() : -1;
+        if (number < 0 || number > max) {
             throw new ApiException(400, where + "." + field + " must be a number from 0 to " + max);
         }
-        return (int) Math.round(value.asDouble());
+        return (int) Math.round(number);
     }
 
     private static @Nullable String text(JsonNode entry, String where, String field, int maxLength) {

@@ -8,8 +8,10 @@ import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Params;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
+import harborwatch.api.picture.TrackReplies;
 import harborwatch.model.Bbox;
 import harborwatch.model.TrackRows;
+import harborwatch.picture.view.TrackList;
 import io.vertx.core.Handler;
 import io.vertx.ext.web.RoutingContext;
 import java.time.Duration;
@@ -18,6 +20,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -31,15 +35,14 @@ public final class OgcEndpoints implements Endpoints {
 
     private static final int DEFAULT_LIMIT = 1_000;
     private static final int MAX_LIMIT = 10_000;
-    /** About 250 MB. */
-    private static final long MAX_SNAPSHOT_ROWS = 2_000_000;
+    private static final long MAX_SNAPSHOT_BYTES = Runtime.getRuntime().maxMemory() / 24;
 
     private final TrackSource picture;
     private final Cache<String, Selection> snapshots = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
             .expireAfterAccess(Duration.ofSeconds(30))
-            .maximumWeight(MAX_SNAPSHOT_ROWS)
-            .weigher((String _, Selection selection) -> 100 + selection.tracks().size())
+            .maximumWeight(MAX_SNAPSHOT_BYTES >> 10)
+            .weigher((String _, Selection selection) -> 10 + (int) (selection.bytes() >> 10))
             .build();
 
     public OgcEndpoints(TrackSource picture) {
@@ -89,9 +92,10 @@ public final class OgcEndpoints implements Endpoints {
 
     private void describe(RoutingContext request, boolean asList) {
         OgcDocuments documents = documents(request);
-        Replies.when(
+        fromTracks(
                 request,
-                picture.tracks(Bbox.WORLD, true).thenApplyAsync(tracks -> documents.collection(tracks.rows())),
+                picture.tracks(Bbox.WORLD, true),
+                tracks -> documents.collection(tracks.rows()),
                 collection -> Replies.json(request, asList ? documents.collections(collection) : collection));
     }
 
@@ -101,38 +105,47 @@ public final class OgcEndpoints implements Endpoints {
         String after = request.queryParams().get("after");
         long afterId = after == null ? Long.MIN_VALUE : trackId(after, 400);
         String named = String.valueOf(request.queryParams().get("snapshot"));
-        Selection kept = snapshots.getIfPresent(named);
-        boolean reuse = kept != null && kept.query().equals(query);
-        String snapshot = reuse ? named : UUID.randomUUID().toString();
-        CompletableFuture<Selection> selected = reuse
-                ? CompletableFuture.completedFuture(kept)
-                : picture.tracks(query.box(), false).thenApplyAsync(tracks -> Selection.of(query, tracks));
+        Selection found = snapshots.getIfPresent(named);
+        Selection kept = found != null && found.query().equals(query) ? found : null;
+        String snapshot = kept != null ? named : UUID.randomUUID().toString();
         OgcDocuments documents = documents(request);
         Map<String, String> parameters = new TreeMap<>();
         request.queryParams().forEach(parameters::putIfAbsent);
-        Replies.when(
+        fromTracks(
                 request,
-                selected.thenApplyAsync(selection -> {
+                kept != null ? CompletableFuture.completedFuture(kept.tracks()) : picture.tracks(query.box(), false),
+                tracks -> {
+                    Selection selection = kept != null ? kept : Selection.of(query, tracks);
                     int from = selection.indexAfter(afterId);
                     int to = Math.min(selection.size(), from + limit);
                     if (to < selection.size()) {
                         snapshots.put(snapshot, selection);
                     }
                     return documents.page(selection, from, to, parameters, snapshot);
-                }),
+                },
                 page -> Replies.bytes(request, OgcDocuments.GEOJSON, page));
     }
 
     private void item(RoutingContext request) {
         long id = trackId(request.pathParam("id"), 404);
         OgcDocuments documents = documents(request);
-        Replies.when(request, picture.tracks(Bbox.WORLD, false), tracks -> {
-            int row = IntStream.range(0, tracks.size())
-                    .filter(candidate -> tracks.rows().id(candidate) == id)
-                    .findFirst()
-                    .orElseThrow(() -> new ApiException(404, "the picture has no track " + TrackRows.idText(id)));
-            Replies.bytes(request, OgcDocuments.GEOJSON, documents.item(TrackProperties.of(tracks, row)));
-        });
+        fromTracks(
+                request,
+                picture.tracks(Bbox.WORLD, false),
+                tracks -> {
+                    int row = IntStream.range(0, tracks.size())
+                            .filter(candidate -> tracks.rows().id(candidate) == id)
+                            .findFirst()
+                            .orElseThrow(
+                                    () -> new ApiException(404, "the picture has no track " + TrackRows.idText(id)));
+                    return documents.item(TrackProperties.of(tracks, row));
+                },
+                item -> Replies.bytes(request, OgcDocuments.GEOJSON, item));
+    }
+
+    private static <T> void fromTracks(
+            RoutingContext request, CompletableFuture<TrackList> read, Function<TrackList, T> work, Consumer<T> next) {
+        TrackReplies.workOn(request, read, Replies.SPARE_TIME, work, next);
     }
 
     private static long trackId(String text, int statusIfNone) {

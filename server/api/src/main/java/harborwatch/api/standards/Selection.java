@@ -19,6 +19,10 @@ record Selection(FeatureQuery query, TrackList tracks, long[] ids, long[] rows) 
         return new Selection(query, tracks, ids, rows);
     }
 
+    long bytes() {
+        return tracks.bytes() + 2L * Long.BYTES * ids.length;
+    }
+
     int size() {
         return ids.length;
     }

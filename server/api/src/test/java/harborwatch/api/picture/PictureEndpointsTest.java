@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harborwatch.api.FakeNode;
+import harborwatch.api.RawClient;
 import harborwatch.api.access.Tokens;
 import harborwatch.api.http.ApiConfig;
 import harborwatch.api.http.ApiServer;
 import harborwatch.api.http.Limits;
 import harborwatch.api.http.Replies;
+import harborwatch.api.standards.CotEndpoints;
 import harborwatch.api.standards.NameDirectory;
+import harborwatch.api.standards.OgcEndpoints;
 import harborwatch.history.Chunk;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
@@ -32,6 +35,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -46,6 +50,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 @Timeout(120)
@@ -59,6 +64,7 @@ class PictureEndpointsTest {
     private final PrometheusRegistry metrics = new PrometheusRegistry();
     private Function<List<String>, CompletableFuture<List<Chunk>>> past =
             _ -> CompletableFuture.completedFuture(List.of());
+    private Limits limits = Limits.forNode(1L << 30, 4);
     private int port;
 
     @AfterEach
@@ -177,17 +183,41 @@ class PictureEndpointsTest {
 
     @Test
     void whenTooMuchIsUnreadTheClientThatStoppedIsCutAndAReaderCarriesOn() throws IOException {
+        limits = new Limits(100, 100, 100, 1 << 20, 1 << 20);
         start(3_000);
         InputStream stopped = get("/v1/updates").body();
         Iterator<JsonNode> frames = lines("/v1/view?bbox=0,38,0.001,40").iterator();
 
-        while (openSubscriptions() > 1) {
+        while (gauge("subscriptions") > 1) {
             frames.next();
         }
 
         assertThat(Stream.generate(frames::next).limit(8)).anyMatch(line -> line.has("track"));
         assertThatThrownBy(() -> stopped.transferTo(OutputStream.nullOutputStream()))
                 .isInstanceOf(IOException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/v1/cot", "/v1/tracks", "/v1/ogc/collections/tracks/items?limit=10000", "/v1/view"})
+    void readersThatStopAreRefusedOrCutBeforeTheyHoldMoreThanTheBudget(String path) throws Exception {
+        limits = new Limits(100, 100, 100, 1 << 20, 8 << 20);
+        start(3_000);
+        var clients = new ArrayList<RawClient>();
+        try {
+            for (int i = 0; i < 20; i++) {
+                clients.add(new RawClient(port).get(path, TOKEN));
+                assertThat(clients.getLast().status()).isIn(200, 429);
+            }
+
+            assertThat(gauge("held_bytes")).isBetween(500e3, 1.25 * limits.clientBytes());
+        } finally {
+            for (RawClient client : clients) {
+                client.close();
+            }
+        }
+        while (gauge("held_bytes") > 0) {
+            Thread.sleep(10);
+        }
     }
 
     @Test
@@ -227,15 +257,24 @@ class PictureEndpointsTest {
     private OneShard start(int tracks) throws IOException {
         var shard = new OneShard(tracks);
         shards.add(shard);
-        var config = new ApiConfig("127.0.0.1", 0, null, List::of, List.of(), Limits.forNode(1L << 30, 4));
+        var config = new ApiConfig("127.0.0.1", 0, null, List::of, List.of(), limits);
         var node = new FakeNode();
         var tokens = new Tokens(Tokens.hash(TOKEN), node, node);
-        var endpoints = new PictureEndpoints(shard.picture, 1 << 20);
+        var endpoints = new PictureEndpoints(shard.picture);
         var search = new SearchEndpoint(
                 shard.picture,
                 (identities, _, _) -> past.apply(identities),
                 new NameDirectory(node, InstantSource.system()));
-        port = ApiServer.start(vertx, config, tokens, metrics, List.of(endpoints, search))
+        port = ApiServer.start(
+                        vertx,
+                        config,
+                        tokens,
+                        metrics,
+                        List.of(
+                                endpoints,
+                                search,
+                                new OgcEndpoints(shard.picture::tracks),
+                                new CotEndpoints(shard.picture::tracks, InstantSource.system())))
                 .port();
         return shard;
     }
@@ -253,9 +292,9 @@ class PictureEndpointsTest {
                 .join();
     }
 
-    private double openSubscriptions() {
+    private double gauge(String partOfName) {
         var gauge = (GaugeSnapshot)
-                metrics.scrape(name -> name.contains("subscriptions")).get(0);
+                metrics.scrape(name -> name.contains(partOfName)).get(0);
         return gauge.getDataPoints().getFirst().getValue();
     }
 

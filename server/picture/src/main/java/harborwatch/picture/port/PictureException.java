@@ -12,7 +12,9 @@ public final class PictureException extends RuntimeException {
         /** The log no longer has the updates that follow a cursor. */
         GONE,
         /** Another node, or this one later, may do better. */
-        UNAVAILABLE
+        UNAVAILABLE,
+        /** This node has more reads than time for them. */
+        BUSY
     }
 
     private final Reason reason;
@@ -24,6 +26,10 @@ public final class PictureException extends RuntimeException {
 
     public static PictureException cutOff() {
         return new PictureException(Reason.UNAVAILABLE, "this node hears no commits; ask another node");
+    }
+
+    public static PictureException busy() {
+        return new PictureException(Reason.BUSY, "this node has more reads than time; ask again, on any node");
     }
 
     public static PictureException unconfirmed(Collection<Integer> shards) {

@@ -7,6 +7,9 @@ public interface Subscriber {
     /** Takes pieces to send in order. They are shared with other subscribers, so they must not be changed. */
     void send(List<byte[]> pieces);
 
+    /** The picture now keeps this much memory for it, besides what is unsent. */
+    default void onKept(long bytes) {}
+
     /** How much of what it took is still to be sent. The picture holds back while this is large. */
     long unsentBytes();
 

@@ -4,55 +4,80 @@ import harborwatch.model.Bbox;
 import harborwatch.model.Condition;
 import harborwatch.model.Emergency;
 import harborwatch.model.Name;
-import harborwatch.model.SearchText;
-import harborwatch.model.SearchText.Match;
 import harborwatch.model.TrackRows;
 import harborwatch.picture.port.PictureException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
-/** One-off reads of the table. Each waits until its {@link Scope} is confirmed, so none is older than anything seen. */
+/**
+ * One-off reads of the table. Each waits until its {@link Scope} is confirmed, so none is older than anything seen. They
+ * share the thread with the views, so they get a bounded part of its time, and like reads get one copy.
+ */
 public final class Reads {
-    private record Read<T>(Scope scope, boolean mayBePartial, Function<Scope, T> answer, CompletableFuture<T> result) {
-        /** Returns true once it is answered. */
-        boolean poll(long nowMs) {
-            scope.poll(nowMs);
+    /** After this much work, the frames have their turn. */
+    private static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private static final int TIME_OVER_READING = 3;
+    /** One long turn is a pause of the process. */
+    private static final long LONGEST_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** Reads of the whole world are answered at every turn, since they share few copies. The others' order is by size. */
+    private record Read<T>(
+            Scope scope, Bbox box, boolean mayBePartial, Function<Scope, T> answer, CompletableFuture<T> result) {
+        void answerIfDue(long nowMs, boolean hasTime) {
             try {
-                if (scope.isConfirmed() || (mayBePartial && scope.isPartlyConfirmedForGood(nowMs))) {
+                boolean isReady = scope.isConfirmed() || (mayBePartial && scope.isPartlyConfirmedForGood(nowMs));
+                if (isReady && hasTime) {
                     result.complete(answer.apply(scope));
                 } else if (scope.isOverdue(nowMs)) {
-                    throw PictureException.unconfirmed(scope.unconfirmed());
+                    throw isReady ? PictureException.busy() : PictureException.unconfirmed(scope.unconfirmed());
                 }
             } catch (PictureException e) {
                 result.completeExceptionally(e);
             }
-            return result.isDone();
+        }
+
+        boolean isOfWorld() {
+            return box.equals(Bbox.WORLD);
+        }
+
+        double area() {
+            double width = (double) box.eastE7() - box.westE7() + (box.crossesAntimeridian() ? 360e7 : 0);
+            return width * ((double) box.northE7() - box.southE7());
         }
     }
+
+    private record CopyKey(Bbox box, boolean unconfirmed, List<Integer> missingShards) {}
 
     private final TileTable table;
     private final Mirror mirror;
     private final List<Read<?>> waiting = new ArrayList<>();
+    /** Of this turn, in which the table does not change. */
+    private final Map<CopyKey, TrackList> copies = new HashMap<>();
+
+    private long nextTurnNanos;
 
     Reads(TileTable table, Mirror mirror) {
         this.table = table;
         this.mirror = mirror;
+        nextTurnNanos = nanos() - TURN_NANOS;
     }
 
     public CompletableFuture<TrackList> tracks(Bbox box, boolean unconfirmed, boolean mayBePartial) {
-        return read(box, mayBePartial, scope -> copy(find(box, unconfirmed, scope), scope));
-    }
-
-    public CompletableFuture<TrackList> search(String text, int limit) {
         return read(
-                Bbox.WORLD,
-                true,
-                scope -> copy(best(new SearchText(text), find(Bbox.WORLD, true, scope), limit), scope));
+                box,
+                mayBePartial,
+                scope -> copies.computeIfAbsent(
+                        new CopyKey(box, unconfirmed, scope.unconfirmed()),
+                        _ -> copy(find(box, unconfirmed, scope), scope)));
     }
 
     public CompletableFuture<Fate> fate(long id) {
@@ -85,12 +110,34 @@ public final class Reads {
     }
 
     void poll(long nowMs) {
-        waiting.removeIf(read -> read.poll(nowMs));
+        long fromNanos = nanos();
+        if (waiting.isEmpty() || fromNanos - nextTurnNanos < 0) {
+            return;
+        }
+        // Those whose caller has gone are cancelled.
+        waiting.removeIf(read -> read.result().isDone());
+        waiting.sort(Comparator.comparingDouble(Read::area));
+        waiting.forEach(read -> read.scope().poll(nowMs));
+        long turnEndsNanos = nanos() + TURN_NANOS;
+        waiting.forEach(read -> read.answerIfDue(nowMs, read.isOfWorld() || nanos() - turnEndsNanos < 0));
+        waiting.removeIf(read -> read.result().isDone());
+        copies.clear();
+        long toNanos = nanos();
+        nextTurnNanos = Math.min(
+                Math.max(nextTurnNanos, fromNanos - TIME_OVER_READING * TURN_NANOS)
+                        + TIME_OVER_READING * (toNanos - fromNanos),
+                toNanos + LONGEST_REST_NANOS);
+    }
+
+    private long nanos() {
+        return mirror.feeds().loop().context().nanoTime().getAsLong();
     }
 
     private <T> CompletableFuture<T> read(Bbox box, boolean mayBePartial, Function<Scope, T> answer) {
         var result = new CompletableFuture<T>();
-        mirror.feeds().loop().post(() -> waiting.add(new Read<>(new Scope(mirror, box), mayBePartial, answer, result)));
+        mirror.feeds()
+                .loop()
+                .post(() -> waiting.add(new Read<>(new Scope(mirror, box), box, mayBePartial, answer, result)));
         return result;
     }
 
@@ -110,18 +157,6 @@ public final class Reads {
             }
         }
         return found;
-    }
-
-    private List<Entry> best(SearchText text, List<Entry> candidates, int limit) {
-        record Hit(Match match, Entry entry) {}
-        return candidates.stream()
-                .map(entry -> new Hit(
-                        text.match(entry.tile.rows, entry.slot, table.nameOf(entry.tile.rows, entry.slot)), entry))
-                .filter(hit -> hit.match() != Match.NONE)
-                .sorted(Comparator.comparing(Hit::match).thenComparingLong(hit -> hit.entry().id))
-                .limit(limit)
-                .map(Hit::entry)
-                .toList();
     }
 
     private TrackList copy(List<Entry> entries, Scope scope) {

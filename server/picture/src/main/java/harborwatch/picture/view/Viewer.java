@@ -7,6 +7,8 @@ import harborwatch.picture.view.ViewFormat.StaleShard;
 import harborwatch.picture.view.ViewFormat.State;
 import harborwatch.picture.view.ViewFormat.StrainedArea;
 import harborwatch.stream.cluster.ClusterTime;
+import it.unimi.dsi.fastutil.Hash;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongCollection;
@@ -43,6 +45,7 @@ final class Viewer {
     /** The stamp of the last frame that carried tracks, or 0 before the first. */
     private long since;
 
+    private long keptBytes;
     private long logTime;
     private long sentAtMs = Long.MIN_VALUE / 2;
     private boolean hasWithheld;
@@ -113,8 +116,17 @@ final class Viewer {
             }
         }
         format.enclose(pieces, new Header(state, logTime, frame.now, staleShards, frame.areas(stale, query.box())));
+        tellMemory();
         subscriber.send(pieces);
         sentAtMs = mirror.feeds().loop().nowMs();
+    }
+
+    private void tellMemory() {
+        long bytes = (long) Long.BYTES * HashCommon.arraySize(shown.size(), Hash.DEFAULT_LOAD_FACTOR);
+        if (bytes > keptBytes) {
+            keptBytes = bytes;
+            subscriber.onKept(bytes);
+        }
     }
 
     /** Returns the pieces that other viewers share. The rest is left in the format's buffer. */

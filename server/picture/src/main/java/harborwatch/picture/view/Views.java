@@ -16,6 +16,8 @@ import java.util.Map;
 /** A node's copy of the picture, and all the views and reads that it serves. */
 public final class Views {
     private static final long STRAINED_EVERY_MS = 1_000;
+    /** A crowd of new views starts in turns of this length, with frames for the others between them. */
+    private static final long STARTING_MS = 100;
 
     private final Feeds feeds;
     private final TileTable table;
@@ -88,9 +90,12 @@ public final class Views {
         List<Viewer> ready =
                 starting.stream().filter(viewer -> viewer.canStart(nowMs)).toList();
         if (!ready.isEmpty()) {
+            long fromMs = feeds.loop().nowMs();
             Frame frame = cut();
-            ready.forEach(viewer -> viewer.start(frame));
-            started.addAll(ready);
+            for (int i = 0; i < ready.size() && (i == 0 || feeds.loop().nowMs() - fromMs < STARTING_MS); i++) {
+                ready.get(i).start(frame);
+                started.add(ready.get(i));
+            }
             starting.removeIf(Viewer::hasStarted);
         }
     }

@@ -1,0 +1,159 @@
+package harborwatch.api.http;
+
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpStatusClass;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.AttributeKey;
+import io.vertx.core.http.HttpConnection;
+import io.vertx.core.net.impl.ConnectionBase;
+import io.vertx.ext.web.RoutingContext;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import java.util.Map;
+
+/**
+ * One connection, with its claim on the {@link ClientMemory}. It sits in the connection's pipeline, so it counts every head
+ * and every write, whatever the endpoint. An endpoint adds what it keeps for the reply. For the connection's event loop.
+ */
+public final class Client extends ChannelDuplexHandler {
+    private static final AttributeKey<Client> KEY = AttributeKey.valueOf(Client.class, "client");
+    /** Linux would otherwise take megabytes for a client that does not read. What is in flight is not limited. */
+    private static final long UNSENT_IN_KERNEL_BYTES = 64 << 10;
+
+    // What the objects around the bytes take.
+    private static final long MESSAGE_BYTES = 512;
+    private static final long HEADER_BYTES = 128;
+
+    private final ChannelHandlerContext connection;
+    private final ClientMemory.Claim claim;
+    /** What each request takes that has no whole reply yet, the oldest first. A client may send many ahead. */
+    private final LongArrayFIFOQueue unanswered = new LongArrayFIFOQueue();
+
+    private String token = ClientMemory.NO_TOKEN;
+    private boolean isReading;
+    private int unfinishedWrites;
+    private volatile boolean isIdle = true;
+
+    Client(HttpConnection http, ClientMemory memory) {
+        connection = contextOf(http);
+        claim = memory.open(token, this::cut);
+        connection.channel().config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, UNSENT_IN_KERNEL_BYTES);
+        connection.channel().attr(KEY).set(this);
+        var _ = connection.channel().closeFuture().addListener(_ -> claim.close());
+    }
+
+    public static Client of(RoutingContext request) {
+        return contextOf(request.request().connection()).channel().attr(KEY).get();
+    }
+
+    static ChannelHandlerContext contextOf(HttpConnection http) {
+        return ((ConnectionBase) http).channelHandlerContext();
+    }
+
+    /** As {@link #hold}, but refuses the request if there is no room. */
+    public void reserve(Object thing, long bytes) {
+        if (!claim.findRoomFor(thing, bytes)) {
+            throw new ApiException(
+                    429, "this node holds all that it can for its clients; ask for less, later, or on another node");
+        }
+        hold(thing, bytes);
+    }
+
+    /** Counts a thing until it is released or the reply has ended. One that several clients hold counts once. */
+    public void hold(Object thing, long bytes) {
+        claim.hold(thing, bytes);
+    }
+
+    public void release(Object thing) {
+        claim.release(thing);
+    }
+
+    /** From any thread: breaks the connection. */
+    public void cut() {
+        connection.executor().execute(this::cutNow);
+    }
+
+    /** From any thread. A request that changes something is left to finish, since it may be the revocation. */
+    void cutIfReadingAs(String revokedToken) {
+        connection.executor().execute(() -> {
+            if (isReading && token.equals(revokedToken)) {
+                cutNow();
+            }
+        });
+    }
+
+    /** The hash of the last good token that came on this connection. */
+    String token() {
+        return token;
+    }
+
+    void onAuthorised(String tokenHash, boolean isRead) {
+        isReading = isRead;
+        if (!token.equals(tokenHash)) {
+            token = tokenHash;
+            claim.passTo(tokenHash);
+        }
+    }
+
+    /** From any thread. */
+    boolean isIdle() {
+        return isIdle;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        if (message instanceof HttpRequest head) {
+            long bytes = MESSAGE_BYTES + head.uri().length();
+            for (Map.Entry<String, String> header : head.headers()) {
+                bytes += HEADER_BYTES
+                        + header.getKey().length()
+                        + header.getValue().length();
+            }
+            isIdle = false;
+            unanswered.enqueue(bytes);
+            claim.add(bytes);
+        } else if (unanswered.size() > 1 && message instanceof HttpContent piece) {
+            // Until its turn comes, no Upload counts this body.
+            long bytes = HEADER_BYTES + piece.content().readableBytes();
+            unanswered.enqueue(unanswered.dequeueLastLong() + bytes);
+            claim.add(bytes);
+        }
+        context.fireChannelRead(message);
+    }
+
+    @Override
+    public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+        long bytes = MESSAGE_BYTES
+                + (message instanceof HttpContent piece ? piece.content().readableBytes() : 0);
+        boolean isInterim =
+                message instanceof HttpResponse head && head.status().codeClass() == HttpStatusClass.INFORMATIONAL;
+        if (message instanceof LastHttpContent && !isInterim && !unanswered.isEmpty()) {
+            claim.releaseAllThings();
+            claim.add(-unanswered.dequeueLong());
+            isReading = false;
+            isIdle = unanswered.isEmpty();
+        }
+        if (unfinishedWrites++ == 0) {
+            claim.onProgress(true);
+        }
+        claim.add(bytes);
+        var _ = context.write(message, promise.unvoid()).addListener(_ -> {
+            claim.onProgress(--unfinishedWrites > 0);
+            claim.add(-bytes);
+        });
+    }
+
+    /** Each public way to close first waits for the client to read what was written, and so would the kernel. */
+    private void cutNow() {
+        if (connection.channel().isOpen()) {
+            connection.channel().config().setOption(ChannelOption.SO_LINGER, 0);
+            var _ = connection.close();
+        }
+    }
+}

@@ -1,0 +1,33 @@
+package harborwatch.api.http;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.vertx.ext.web.RoutingContext;
+
+/**
+ * Bounds how many costly requests of one kind are under way. As many again are kept for tokens that have none, so that one
+ * token cannot take them all. Thread-safe.
+ */
+public final class Permits {
+    private final int limit;
+    private final Multiset<String> holders = HashMultiset.create();
+
+    public Permits(int limit) {
+        this.limit = limit;
+    }
+
+    /** Returns what gives the permit back, to be run once. Refuses the request if there is none. */
+    public synchronized Runnable acquire(RoutingContext request) {
+        String token = Routes.caller(request).hash();
+        if (holders.size() >= (holders.contains(token) ? limit : 2 * limit)) {
+            throw new ApiException(
+                    429, "this node works on its limit of " + limit + " such requests; ask again, on any node");
+        }
+        holders.add(token);
+        return () -> release(token);
+    }
+
+    private synchronized void release(String token) {
+        holders.remove(token);
+    }
+}

@@ -1,0 +1,144 @@
+package harborwatch.api.http;
+
+import io.vertx.core.Context;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.ext.web.RoutingContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Receives one request's body within the limits, and does not look into it. After a refusal the rest is read and thrown away:
+ * closing the connection instead could destroy the reply before the sender has read it.
+ *
+ * <p>Vert.x's BodyHandler would take a body that curl -d sends for a form, and counts no memory.
+ */
+final class Upload {
+    /** A piece takes a hundred bytes besides its own, so smaller ones are joined. Memory is claimed in such steps too. */
+    private static final int BLOCK_BYTES = 4 << 10;
+
+    private static final long DEADLINE_S = 30;
+    /** For a body that may be larger than one of observations, such as a part of a backup. */
+    private static final long LONG_DEADLINE_S = 600;
+
+    private final RoutingContext request;
+    private final int maxBytes;
+    private final ClientMemory.Claim claim;
+    private final List<Buffer> pieces = new ArrayList<>();
+    private int received;
+    private long claimed;
+    private boolean isOver;
+    private long timer = -1;
+
+    private Upload(RoutingContext request, int maxBytes, ClientMemory memory) {
+        this.request = request;
+        this.maxBytes = maxBytes;
+        Context eventLoop = request.vertx().getOrCreateContext();
+        claim = memory.open(Client.of(request).token(), () -> eventLoop.runOnContext(_ -> refuse(noRoom())));
+    }
+
+    /** Passes the request on once its body is whole: see {@link Params#body}. */
+    static void receive(RoutingContext request, int maxBytes, ClientMemory memory) {
+        var upload = new Upload(request, maxBytes, memory);
+        request.addEndHandler(_ -> {
+            upload.finish();
+            upload.claim.close();
+        });
+        HttpServerRequest http = request.request();
+        http.handler(piece -> upload.attempt(() -> upload.onPiece(piece)));
+        http.endHandler(_ -> upload.attempt(upload::onEnd));
+        http.exceptionHandler(_ -> upload.refuse(new ApiException(400, "the body was cut short")));
+        upload.attempt(upload::onHead);
+        // Most bodies come with their head, and are spared the timer.
+        request.vertx().runOnContext(_ -> upload.attempt(upload::setDeadline));
+    }
+
+    private void setDeadline() {
+        long seconds = maxBytes > Limits.MAX_OBSERVATION_BODY_BYTES ? LONG_DEADLINE_S : DEADLINE_S;
+        timer = request.vertx()
+                .setTimer(
+                        seconds * 1000,
+                        _ -> refuse(new ApiException(408, "the body took over " + seconds + " s to come")));
+    }
+
+    private void onHead() {
+        if (!header(HttpHeaders.CONTENT_ENCODING, "identity").equalsIgnoreCase("identity")) {
+            throw new ApiException(415, "send the body without compression");
+        }
+        checkLength(Long.parseLong(header(HttpHeaders.CONTENT_LENGTH, "0")));
+    }
+
+    private void onPiece(Buffer piece) {
+        received += piece.length();
+        checkLength(received);
+        if (received > claimed) {
+            long more = received - claimed + BLOCK_BYTES;
+            claim.onProgress(true);
+            if (!claim.findRoom(more)) {
+                throw noRoom();
+            }
+            claim.add(more);
+            claimed += more;
+        }
+        if (!pieces.isEmpty() && pieces.getLast().length() + piece.length() <= BLOCK_BYTES) {
+            pieces.getLast().appendBuffer(piece);
+        } else {
+            pieces.add(
+                    piece.length() < BLOCK_BYTES ? Buffer.buffer(piece.length()).appendBuffer(piece) : piece);
+        }
+    }
+
+    private void onEnd() {
+        byte[] bytes = new byte[received];
+        int filled = 0;
+        for (Buffer piece : pieces) {
+            piece.getBytes(bytes, filled);
+            filled += piece.length();
+        }
+        finish();
+        claim.pin();
+        request.put(Routes.BODY, bytes).next();
+    }
+
+    private void attempt(Runnable step) {
+        try {
+            if (!isOver) {
+                step.run();
+            }
+        } catch (RuntimeException e) {
+            refuse(e);
+        }
+    }
+
+    private void refuse(RuntimeException reason) {
+        if (!isOver) {
+            finish();
+            claim.close();
+            request.fail(reason);
+        }
+    }
+
+    private void finish() {
+        isOver = true;
+        pieces.clear();
+        if (timer >= 0) {
+            request.vertx().cancelTimer(timer);
+        }
+    }
+
+    private void checkLength(long bytes) {
+        if (bytes > maxBytes) {
+            throw new ApiException(413, "the body is over " + maxBytes + " bytes; nothing was saved");
+        }
+    }
+
+    private String header(CharSequence name, String ifAbsent) {
+        return Objects.requireNonNullElse(request.request().getHeader(name), ifAbsent);
+    }
+
+    private static ApiException noRoom() {
+        return new ApiException(429, "this node holds all the bodies and replies that it can; nothing was saved");
+    }
+}
