@@ -5,6 +5,7 @@ import static harborwatch.api.TestServer.line;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.api.access.Access;
+import harborwatch.api.access.Tokens;
 import harborwatch.api.http.Limits;
 import harborwatch.api.http.Replies;
 import java.io.IOException;
@@ -13,6 +14,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongPredicate;
@@ -176,17 +179,29 @@ class GreedyClientsTest {
         assertThat(clients.get(SUBSCRIPTIONS - 1).bytesUntilCut()).isLessThan(1_000);
     }
 
-    @Test
-    void aBodyThatComesAfterItsTokenIsRevokedIsNotSaved() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBodyThatComesAfterItsTokenIsRevokedIsNotSaved(boolean nodeIsBehind) throws Exception {
         String body = line("r", 1);
         RawClient client = connect()
                 .send(RawClient.head("POST", OBSERVATIONS, greedyToken) + "Content-Length: " + (10_000 + body.length())
                         + "\r\n\r\n" + "\n".repeat(10_000));
         awaitHeld(bytes -> bytes >= 10_000);
 
-        revokeGreedy();
+        if (nodeIsBehind) {
+            server.node.catchingUpForMs = 20;
+            client.send(body);
+            Thread.sleep(100);
+            server.node
+                    .update("tokens", Map.of(), Set.of(Tokens.hash(greedyToken)))
+                    .join();
+            server.node.catchingUpForMs = 0;
+        } else {
+            revokeGreedy();
+            client.send(body);
+        }
 
-        assertThat(client.send(body).status()).isEqualTo(401);
+        assertThat(client.status()).isEqualTo(401);
         assertThat(server.submitted).isEmpty();
     }
 

@@ -16,6 +16,7 @@ import harborwatch.stream.gateway.Outcome;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -44,7 +45,7 @@ final class TestServer implements AutoCloseable {
     volatile Function<Observations, CompletableFuture<Outcome>> workers =
             batch -> CompletableFuture.completedFuture(new Outcome(List.of()));
 
-    private final Vertx vertx = Vertx.vertx();
+    private final Vertx vertx = Vertx.vertx(new VertxOptions().setPreferNativeTransport(true));
 
     private final PrometheusRegistry metrics = new PrometheusRegistry();
 

@@ -24,6 +24,7 @@ import harborwatch.stream.commit.LogPosition;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -59,7 +60,7 @@ class PictureEndpointsTest {
 
     private final HttpClient http =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-    private final Vertx vertx = Vertx.vertx();
+    private final Vertx vertx = Vertx.vertx(new VertxOptions().setPreferNativeTransport(true));
     private final Deque<OneShard> shards = new ArrayDeque<>();
     private final PrometheusRegistry metrics = new PrometheusRegistry();
     private Function<List<String>, CompletableFuture<List<Chunk>>> past =
