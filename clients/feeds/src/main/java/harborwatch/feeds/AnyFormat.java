@@ -34,11 +34,9 @@ public final class AnyFormat {
         while (format == null) {
             int read = length < HEAD_BYTES ? in.read(head, length, HEAD_BYTES - length) : -1;
             length += Math.max(0, read);
-            if (length < SEARCH_FROM_BYTES && read >= 0) {
-                format = Format.detect(head, length);
-            } else if (length >= 2 * searched || read < 0) {
-                format = Format.detect(head, length);
-                format = format == null ? Format.search(head, length) : format;
+            format = Format.detect(head, length);
+            if (format == null && (read < 0 || length >= Math.max(SEARCH_FROM_BYTES, 2 * searched))) {
+                format = Format.search(head, length);
                 searched = length;
             }
             if (format == null && read < 0) {

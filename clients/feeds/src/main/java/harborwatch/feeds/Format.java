@@ -34,6 +34,9 @@ public enum Format {
 
     private static final int MAX_HEADER_CHARS = 4096;
     private static final Pattern AIS_LINE = Pattern.compile("[!$]..(VD[MO],\\d,\\d,|DSC,\\d\\d,)");
+    /** A radio may send only its own fixes, for days, before it has an alert. */
+    private static final Pattern NMEA_LINE = Pattern.compile("^\\$[A-Z]{5},[^*]*\\*\\p{XDigit}{2}");
+
     private static final Pattern SBS_LINE = Pattern.compile("\\b(MSG|MLAT)\"?[,;\t|] ?\"?\\d\"? ?[,;\t|]");
     private static final Pattern MODE_S_LINE =
             Pattern.compile("(\\b|@\\p{XDigit}{12})(8[89a-fA-F]|9[0-7])\\p{XDigit}{26}\\b");
@@ -109,7 +112,7 @@ public enum Format {
     private static @Nullable Format ofLine(String line) {
         if (JSON_LINE.matcher(line).find()) {
             return OBSERVATIONS;
-        } else if (AIS_LINE.matcher(line).find()) {
+        } else if (AIS_LINE.matcher(line).find() || NMEA_LINE.matcher(line).find()) {
             return AIS;
         } else if (COT_LINE.matcher(line).find()) {
             return COT;

@@ -2,6 +2,7 @@ package harborwatch.feeds.adsb;
 
 import harborwatch.feeds.decode.Decoding;
 import harborwatch.feeds.decode.Decoding.Sensor;
+import harborwatch.feeds.decode.Repeats;
 import harborwatch.feeds.decode.Skip;
 import harborwatch.feeds.decode.Transponders;
 import harborwatch.feeds.decode.Units;
@@ -29,7 +30,11 @@ final class Aircraft {
     Kind kind = Kind.AIRCRAFT;
     boolean isObstacle;
 
+    /** Of ADS-B, once the transponder has stated it. */
+    int version;
+
     private final int address;
+    private final Repeats repeats = new Repeats();
     private long velocityMs;
     private float speedMps = Float.NaN;
     private float courseDeg = Float.NaN;
@@ -95,8 +100,18 @@ final class Aircraft {
             batch.courseDeg[row] = courseDeg;
         }
         batch.condition[row] = Condition.with(Condition.NONE, emergencyAt(fix.timeMs));
+        repeats.onPassedOn(emergencyAt(fix.timeMs), fix.timeMs);
         Transponders.setIdentity(batch, row, address);
         out.commit(place);
+    }
+
+    /** For a message that gave no position. An aircraft in trouble may never give another. */
+    void reportState(Decoding out, Sensor sensor, long timeMs, Skip otherwise, Supplier<String> place) {
+        if (!isObstacle && address != 0 && emergencyMs == timeMs && repeats.isDue(emergency, timeMs)) {
+            out.signals().report(sensor, Transponders.identity(address), emergency, timeMs, place);
+        } else {
+            out.skip(otherwise, place);
+        }
     }
 
     private Emergency emergencyAt(long timeMs) {

@@ -34,6 +34,7 @@ public final class ModeSDecoder extends LineDecoder {
     private static final int FIRST_OBSTACLE = 2 << 3 | 3;
     private static final int LAST_OBSTACLE = 2 << 3 | 5;
     private static final int SQUAWK_OF_VERSION_1 = 23 << 3 | 7;
+    private static final int OPERATIONAL_STATUS = 31;
     private static final int PERMANENT_ALERT = 1;
     private static final int PAYLOAD_BITS = 88;
     private static final int[] CRC_TABLE = new int[256];
@@ -142,8 +143,10 @@ public final class ModeSDecoder extends LineDecoder {
         Sender sender = senders.get(parity(frame, payloadBits) ^ frame.unsigned(payloadBits, 24));
         if (sender != null && timeMs != NO_TIME) {
             sender.aircraft.setSquawk(timeMs, Emergency.ofSquawk(SquitterFields.squawk(frame, 19)));
+            sender.aircraft.reportState(out, sensor, timeMs, OTHER_LINE, place);
+        } else {
+            skip(OTHER_LINE);
         }
-        skip(OTHER_LINE);
     }
 
     private long time(byte[] bytes, int from, int frameStart) {
@@ -169,7 +172,10 @@ public final class ModeSDecoder extends LineDecoder {
         } else if (frame.unsigned(32, 8) == EMERGENCY_STATUS) {
             Emergency bySquawk = Emergency.ofSquawk(SquitterFields.squawk(frame, 43));
             sender.aircraft.setEmergency(
-                    timeMs, Transponders.either(bySquawk, Transponders.emergencyOfStatus(frame.unsigned(40, 3))));
+                    timeMs,
+                    Transponders.either(bySquawk, emergencyOfState(frame.unsigned(40, 3), sender.aircraft.version)));
+        } else if (type == OPERATIONAL_STATUS) {
+            sender.aircraft.version = frame.unsigned(72, 3);
         } else if (frame.unsigned(32, 8) == SQUAWK_OF_VERSION_1) {
             sender.aircraft.setSquawk(timeMs, Emergency.ofSquawk(SquitterFields.squawk(frame, 40)));
         } else if (type == 29 && frame.unsigned(37, 2) == 0 && frame.unsigned(42, 1) == 0) {
@@ -179,7 +185,15 @@ public final class ModeSDecoder extends LineDecoder {
                 sender.aircraft.setEmergency(timeMs, stated);
             }
         }
-        skip(Aircraft.NO_POSITION);
+        sender.aircraft.reportState(out, sensor, timeMs, Aircraft.NO_POSITION, place);
+    }
+
+    /** Version 3 uses 7, which was reserved, for distress set off by hand, and 2 for a drone's lost link. */
+    private static Emergency emergencyOfState(int state, int version) {
+        if (state == 2 && version >= 3) {
+            return Emergency.SQUAWK_7600;
+        }
+        return state == 7 ? Emergency.DISTRESS : Transponders.emergencyOfStatus(state);
     }
 
     /** Format 18's control field. Format 17, a transponder's own, reads like its 0. */

@@ -92,9 +92,9 @@ public final class SbsDecoder extends LineDecoder {
         double lat = fields.number(LAT);
         double lon = fields.number(LON);
         if (fields.isEmpty(LAT) && fields.isEmpty(LON)) {
-            skip(Aircraft.NO_POSITION);
+            sender.reportState(out, sensor, timeMs, Aircraft.NO_POSITION, place);
         } else if (Double.isNaN(lat + lon) || fields.count() == LON + 1) {
-            skip(BAD_POSITION);
+            sender.reportState(out, sensor, timeMs, BAD_POSITION, place);
         } else {
             double stated = fields.number(MULTILATERATION_ERROR);
             float error =

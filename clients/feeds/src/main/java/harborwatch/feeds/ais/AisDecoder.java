@@ -5,11 +5,14 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import harborwatch.feeds.decode.Bits;
 import harborwatch.feeds.decode.Decoding;
+import harborwatch.feeds.decode.Recent;
 import harborwatch.feeds.decode.Skip;
 import harborwatch.feeds.text.Ascii;
 import harborwatch.feeds.text.Fields;
 import harborwatch.feeds.text.LineDecoder;
 import java.util.Arrays;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** AIS as NMEA 0183 sentences, {@code !AIVDM,total,number,id,channel,payload,fill*checksum}, from any talker. */
 public final class AisDecoder extends LineDecoder {
@@ -27,6 +30,8 @@ public final class AisDecoder extends LineDecoder {
     private final Fragments fragments = new Fragments(this::skip);
     private final AisMessages messages = new AisMessages(out, place);
     private final Bits bits = new Bits();
+    /** By link, the alert that an expansion would belong to. */
+    private final Map<String, @Nullable SelectiveCall> lastCalls = new Recent<>(1024);
 
     public AisDecoder(Decoding out) {
         super(out);
@@ -77,7 +82,8 @@ public final class AisDecoder extends LineDecoder {
                 envelope.readSuffix(bytes, star + 3, to);
             }
             onAisSentence(bytes, start, star);
-        } else if (Ascii.startsWith(bytes, start + TYPE_OFFSET, star, "DSC,")) {
+        } else if (Ascii.startsWith(bytes, start + TYPE_OFFSET, star, "DSC,")
+                || Ascii.startsWith(bytes, start + TYPE_OFFSET, star, "DSE,")) {
             onSelectiveCall(bytes, start, star, to);
         } else if (Ascii.startsWith(bytes, start, star, "$PGHP,")) {
             envelope.readPghp(bytes, start, star);
@@ -97,7 +103,13 @@ public final class AisDecoder extends LineDecoder {
         }
         var fields = new Fields();
         fields.split(bytes, start, star, ',');
-        SelectiveCall call = SelectiveCall.ofDistress(fields);
+        boolean expands = fields.text(0).endsWith("DSE");
+        SelectiveCall last = lastCalls.get(out.link());
+        SelectiveCall call =
+                !expands ? SelectiveCall.ofDistress(fields) : last == null ? null : last.expandedBy(fields);
+        if (call != null || !expands) {
+            lastCalls.put(out.link(), call);
+        }
         if (call == null) {
             skip(OTHER_SENTENCE);
         } else {
@@ -127,7 +139,8 @@ public final class AisDecoder extends LineDecoder {
         } else if (total == 1) {
             onPayload(bytes, payloadStart, payloadEnd, receivedMs);
         } else {
-            String key = envelope.fragmentKey()
+            String key = out.link()
+                    + envelope.fragmentKey()
                     + new String(bytes, start, FIELDS_OFFSET + 1, ISO_8859_1)
                     + new String(bytes, idStart, payloadStart - idStart, ISO_8859_1);
             byte[] part = Arrays.copyOfRange(bytes, payloadStart, payloadEnd);

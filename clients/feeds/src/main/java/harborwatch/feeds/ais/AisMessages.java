@@ -12,6 +12,7 @@ import harborwatch.feeds.decode.Units;
 import harborwatch.model.Condition;
 import harborwatch.model.Emergency;
 import harborwatch.model.Hull;
+import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.model.Outline;
@@ -21,6 +22,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /** The binary messages of ITU-R M.1371 that give a craft's position, name or distress. */
@@ -60,27 +62,28 @@ final class AisMessages {
 
     private static final Skip TOO_SHORT = Skip.damaged("the message is too short for its type");
     private static final Skip STATIC_DATA = Skip.noPosition("static data (a name or callsign)");
-    private static final Skip SIGNAL =
-            Skip.noPosition("a distress call or its end, which goes with the ship's next positions");
     private static final Skip OTHER_TYPE = Skip.noPosition("another type of AIS message");
 
     /** A message that waits for the log's first date, or for the end of its burst. */
-    private record Undated(Bits bits, String source, String place) {}
+    private record Undated(AisClock.Fix fix, LongConsumer onDated) {}
 
     private final Decoding out;
     private final Supplier<String> place;
     private final AisClock clock = new AisClock();
     private final Map<String, Sensor> sensors = new Recent<>(1024);
     private final Outlines outlines = new Outlines();
-    private final Distress distress = new Distress();
+    private final ShipSignals signals;
     private final List<Undated> undated = new ArrayList<>();
     private final LinkClock link = new LinkClock();
     private final List<Undated> burst = new ArrayList<>();
     private final List<LinkClock.Arrival> arrivals = new ArrayList<>();
+    /** Of the first call in a log that has no date yet, or -1. */
+    private int firstMinuteOfDay = -1;
 
     AisMessages(Decoding out, Supplier<String> place) {
         this.out = out;
         this.place = place;
+        signals = new ShipSignals(out);
     }
 
     /** {@code byArrival} if {@code receivedMs} is only when the message came here. */
@@ -119,29 +122,15 @@ final class AisMessages {
         }
     }
 
-    /** A distress alert by radio. It is all that is heard of a boat without AIS. */
     void onCall(SelectiveCall call, long receivedMs) {
         dateWaitingReports(receivedMs);
         clock.onReception(receivedMs);
-        if (!clock.isSet()) {
-            finish();
-        }
-        long timeMs = clock.isSet()
-                ? clock.nowMs()
-                : out.firstMidnightMs("the log has no times") + Math.max(0, call.minuteOfDay()) * Units.MINUTE;
-        clock.onReception(timeMs);
-        distress.onCall(call.mmsi(), call.emergency(), timeMs);
-        if (Double.isNaN(call.lat()) || call.emergency() == Emergency.NONE) {
-            out.skip(SIGNAL, place);
-            return;
-        }
-        int row = out.begin(out.sensor("ais", "dsc"), timeMs, call.lat(), call.lon(), Kind.VESSEL, place);
-        if (row >= 0) {
-            AisValues.setIdentity(out.batch(), row, call.mmsi());
-            out.batch().errM[row] = call.errorM(timeMs);
-            out.batch().condition[row] =
-                    distress.addTo(Condition.with(Condition.NONE, call.emergency()), call.mmsi(), timeMs);
-            out.commit(place);
+        if (clock.isSet()) {
+            signals.onCall(call, clock.nowMs(), place);
+        } else {
+            String where = place.get();
+            firstMinuteOfDay = firstMinuteOfDay < 0 ? call.minuteOfDay() : firstMinuteOfDay;
+            await(new Undated(unplaced(call.mmsi()), timeMs -> signals.onCall(call, timeMs, () -> where)));
         }
     }
 
@@ -149,8 +138,8 @@ final class AisMessages {
     void finish() {
         if (!undated.isEmpty()) {
             long midnight = out.firstMidnightMs("the AIS log has no times but its reports' seconds");
-            clock.onReception(midnight + second(undated.getFirst().bits) % NO_SECOND * 1000L);
-            undated.forEach(report -> onDated(report.bits, report.source, follow(clock, report.bits), report::place));
+            clock.onReception(midnight + Math.max(0, firstMinuteOfDay) * Units.MINUTE + firstSecondMs());
+            undated.forEach(report -> report.onDated.accept(follow(clock, report.fix)));
             undated.clear();
         }
     }
@@ -161,14 +150,36 @@ final class AisMessages {
             return;
         }
         var own = new AisClock();
-        own.onReception(second(undated.getFirst().bits) % NO_SECOND * 1000L);
+        own.onReception(firstSecondMs());
         long[] times =
-                undated.stream().mapToLong(report -> follow(own, report.bits)).toArray();
+                undated.stream().mapToLong(report -> follow(own, report.fix)).toArray();
         long shiftMs = Units.nearest(nowMs - USUAL_WAIT_MS, own.nowMs(), Units.MINUTE) - own.nowMs();
         for (int i = 0; i < times.length; i++) {
-            onDated(undated.get(i).bits, undated.get(i).source, times[i] + shiftMs, undated.get(i)::place);
+            undated.get(i).onDated.accept(times[i] + shiftMs);
         }
         undated.clear();
+    }
+
+    private long firstSecondMs() {
+        return 1000L
+                * undated.stream()
+                        .mapToInt(report -> report.fix.second())
+                        .filter(second -> second < NO_SECOND)
+                        .findFirst()
+                        .orElse(0);
+    }
+
+    private void await(Undated report) {
+        undated.add(report);
+        if (undated.size() == MAX_UNDATED) {
+            finish();
+        }
+    }
+
+    private Undated undated(Bits bits, String source) {
+        Bits kept = bits.copy();
+        String where = place.get();
+        return new Undated(fix(bits), timeMs -> onDated(kept, source, timeMs, () -> where));
     }
 
     private void onTimed(Bits bits, String source, long receivedMs, boolean byArrival) {
@@ -181,12 +192,9 @@ final class AisMessages {
         } else if (receivedMs != NO_TIME) {
             onDated(bits, source, AisClock.timeOfFix(second(bits), receivedMs), place);
         } else if (clock.isSet()) {
-            onDated(bits, source, follow(clock, bits), place);
+            onDated(bits, source, follow(clock, fix(bits)), place);
         } else {
-            undated.add(new Undated(bits.copy(), source, place.get()));
-            if (undated.size() == MAX_UNDATED) {
-                finish();
-            }
+            await(undated(bits, source));
         }
     }
 
@@ -198,7 +206,7 @@ final class AisMessages {
         if (burst.isEmpty()) {
             out.atEndOfBurst(this::dateBurst);
         }
-        burst.add(new Undated(bits.copy(), source, place.get()));
+        burst.add(undated(bits, source));
         arrivals.add(arrival);
         if (burst.size() == MAX_BURST) {
             dateBurst();
@@ -209,20 +217,25 @@ final class AisMessages {
         if (!burst.isEmpty()) {
             long[] times = link.dateBurst(arrivals, out.earliestMs());
             for (int i = 0; i < times.length; i++) {
-                onDated(burst.get(i).bits, burst.get(i).source, times[i], burst.get(i)::place);
+                burst.get(i).onDated.accept(times[i]);
             }
             burst.clear();
             arrivals.clear();
         }
     }
 
-    private static long follow(AisClock clock, Bits bits) {
-        return isText(bits) || type(bits) == LONG_RANGE ? clock.nowMs() : clock.follow(fix(bits));
+    private static long follow(AisClock clock, AisClock.Fix fix) {
+        return Double.isNaN(fix.lat()) ? clock.nowMs() : clock.follow(fix);
+    }
+
+    /** For a message that tells a clock nothing. */
+    private static AisClock.Fix unplaced(int mmsi) {
+        return new AisClock.Fix(mmsi, NO_SECOND, Double.NaN, Double.NaN, Double.NaN, Double.NaN);
     }
 
     private static AisClock.Fix fix(Bits bits) {
         if (isText(bits) || type(bits) == LONG_RANGE) {
-            return new AisClock.Fix(mmsi(bits), NO_SECOND, Double.NaN, Double.NaN, Double.NaN, Double.NaN);
+            return unplaced(mmsi(bits));
         }
         boolean placed = !AisValues.isNotAvailable(lat(bits), lon(bits));
         return new AisClock.Fix(
@@ -232,7 +245,7 @@ final class AisMessages {
     private void onDated(Bits bits, String source, long timeMs, Supplier<String> where) {
         if (isText(bits)) {
             String text = bits.text(textAt(bits), Bits.CAPACITY / 6);
-            out.skip(distress.onText(mmsi(bits), text, timeMs) ? SIGNAL : OTHER_TYPE, where);
+            signals.onText(sensor(source), mmsi(bits), text, timeMs, where);
         } else {
             position(bits, source, timeMs, where);
         }
@@ -243,12 +256,11 @@ final class AisMessages {
         double lat = lat(bits);
         double lon = lon(bits);
         if (AisValues.isNotAvailable(lat, lon)) {
-            out.skip(AisValues.NOT_AVAILABLE, where);
+            onNoPosition(bits, source, timeMs, where);
             return;
         }
-        Sensor sensor = sensors.computeIfAbsent(source, name -> out.sensor("ais", name));
         Kind kind = type(bits) == AIRCRAFT ? Kind.AIRCRAFT : AisValues.kindOf(mmsi(bits));
-        int row = out.begin(sensor, timeMs, lat, lon, kind, where);
+        int row = out.begin(sensor(source), timeMs, lat, lon, kind, where);
         if (row >= 0) {
             AisValues.setIdentity(out.batch(), row, mmsi(bits));
             out.batch().outline[row] = outlines.of(mmsi(bits));
@@ -257,9 +269,30 @@ final class AisMessages {
             } else {
                 motion(bits, out.batch(), row);
             }
-            out.batch().condition[row] = distress.addTo(out.batch().condition[row], mmsi(bits), timeMs);
             out.commit(where);
         }
+    }
+
+    /** A beacon sends before it has a fix, and after it has lost one. */
+    private void onNoPosition(Bits bits, String source, long timeMs, Supplier<String> where) {
+        String identity = AisValues.identity(mmsi(bits));
+        Emergency emergency =
+                Condition.emergency(AisValues.condition(Identity.keyOf(identity), status(bits), Double.NaN));
+        if (emergency == Emergency.NONE || mmsi(bits) == 0) {
+            out.skip(AisValues.NOT_AVAILABLE, where);
+        } else {
+            out.signals().report(sensor(source), identity, emergency, timeMs, where);
+        }
+    }
+
+    private Sensor sensor(String source) {
+        return sensors.computeIfAbsent(source, name -> out.sensor("ais", name));
+    }
+
+    private static int status(Bits bits) {
+        return type(bits) <= 3
+                ? bits.unsigned(HEADER_BITS, 4)
+                : type(bits) == LONG_RANGE ? bits.unsigned(40, 4) : AisValues.NO_STATUS;
     }
 
     private static void motion(Bits bits, Observations batch, int row) {
@@ -269,9 +302,8 @@ final class AisMessages {
             int altitude = bits.unsigned(HEADER_BITS, 12);
             batch.altM[row] = altitude < 4095 ? altitude : Float.NaN;
         } else {
-            int status = type(bits) <= 3 ? bits.unsigned(HEADER_BITS, 4) : AisValues.NO_STATUS;
             batch.condition[row] =
-                    AisValues.condition(batch.identity[row], status, bits.unsigned(speedAt + HEADING, 9));
+                    AisValues.condition(batch.identity[row], status(bits), bits.unsigned(speedAt + HEADING, 9));
         }
         batch.courseDeg[row] = courseDeg(bits);
         float fixError = bits.unsigned(speedAt + ACCURACY, 1) == 1 ? DIFFERENTIAL_ERROR_M : AisValues.USUAL_ERROR_M;
@@ -283,7 +315,7 @@ final class AisMessages {
         batch.speedMps[row] = knots < 63 ? AisValues.speedMps(knots) : Float.NaN;
         batch.courseDeg[row] = AisValues.courseDeg(bits.unsigned(85, 9));
         batch.errM[row] = LONG_RANGE_ERROR_M;
-        batch.condition[row] = AisValues.condition(batch.identity[row], bits.unsigned(40, 4), Double.NaN);
+        batch.condition[row] = AisValues.condition(batch.identity[row], status(bits), Double.NaN);
     }
 
     /** Year 0, hour 24 and the like mean that the station does not know. */

@@ -9,6 +9,10 @@ import java.util.Map;
 final class CsvCodes {
     /** The first word that the text contains decides. */
     private static final List<Map.Entry<String, Integer>> STATUSES = List.of(
+            // The standard's words for the default mention a SART under test.
+            Map.entry("defined", AisValues.UNDEFINED_STATUS),
+            Map.entry("default", AisValues.UNDEFINED_STATUS),
+            Map.entry("test", AisValues.UNDEFINED_STATUS),
             Map.entry("sart", AisValues.BEACON_ACTIVE),
             Map.entry("[14]", AisValues.BEACON_ACTIVE),
             Map.entry("engine", 0),
@@ -24,8 +28,7 @@ final class CsvCodes {
             Map.entry("towing", 11),
             Map.entry("under way", 0),
             Map.entry("underway", 0),
-            Map.entry("unknown value", AisValues.UNDEFINED_STATUS),
-            Map.entry("defined", AisValues.UNDEFINED_STATUS));
+            Map.entry("unknown value", AisValues.UNDEFINED_STATUS));
 
     private static final List<Map.Entry<String, Integer>> SHIP_TYPES = List.of(
             Map.entry("cargo", 70),

@@ -9,8 +9,8 @@ import harborwatch.model.ObservationRules;
 import harborwatch.model.Observations;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -46,9 +46,11 @@ public final class Decoding {
     private final DecodeOptions options;
     private final LocalDate assumedDate;
     private final Sink sink;
+    private final Calls calls;
+    private final Signals signals;
     private final Observations batch = new Observations();
     private final Map<String, Sensor> sensors = new HashMap<>();
-    private final Set<String> assumptions = new HashSet<>();
+    private final Set<String> assumptions = Collections.newSetFromMap(new Recent<>(10_000));
     private final List<Runnable> atEndOfBurst = new ArrayList<>();
     private long arrivalMs = NO_TIME;
     private long burstSinceMs = NO_TIME;
@@ -56,6 +58,13 @@ public final class Decoding {
 
     /** {@code assumedDate} is the best guess at the day of a recording that has no dates. */
     public Decoding(DecodeOptions options, LocalDate assumedDate, Sink sink) {
+        this(options, assumedDate, new Calls(), sink);
+    }
+
+    /** For one of several inputs, which share their calls. */
+    public Decoding(DecodeOptions options, LocalDate assumedDate, Calls calls, Sink sink) {
+        this.calls = calls;
+        signals = new Signals(this, calls);
         this.options = options;
         this.assumedDate = assumedDate;
         this.sink = sink;
@@ -63,6 +72,10 @@ public final class Decoding {
 
     public DecodeOptions options() {
         return options;
+    }
+
+    public Signals signals() {
+        return signals;
     }
 
     /** When the bytes now being read arrived, live or in a capture; otherwise {@link #NO_TIME}. */
@@ -143,13 +156,8 @@ public final class Decoding {
      * @return its row, or -1 if it was skipped because the position is none
      */
     public int begin(Sensor sensor, long timeMs, double lat, double lon, Kind kind, Supplier<String> place) {
-        if (!(Math.abs(lat) <= 90 && Math.abs(lon) <= 180)) {
-            skip(OFF_EARTH, place);
-            return -1;
-        }
-        // Receivers without a fix report zero, or drift about it by metres.
-        if (Math.abs(lat) < 1e-3 && Math.abs(lon) < 1e-3) {
-            skip(NO_FIX, place);
+        if (!isPlace(lat, lon)) {
+            skip(isOnEarth(lat, lon) ? NO_FIX : OFF_EARTH, place);
             return -1;
         }
         int row = batch.add(sensor.name, sensor.nextSeq++, timeMs, Degrees.toE7(lat), Degrees.toE7(lon));
@@ -157,8 +165,37 @@ public final class Decoding {
         return row;
     }
 
+    /** Receivers without a fix report zero, or drift about it by metres. */
+    public static boolean isPlace(double lat, double lon) {
+        return isOnEarth(lat, lon) && (Math.abs(lat) >= 1e-3 || Math.abs(lon) >= 1e-3);
+    }
+
+    private static boolean isOnEarth(double lat, double lon) {
+        return Math.abs(lat) <= 90 && Math.abs(lon) <= 180;
+    }
+
     /** Keeps the batch's last row if the cluster would take it, and says whether it did. */
     public boolean commit(Supplier<String> place) {
+        return commit(place, true);
+    }
+
+    /** For a row that only repeats an earlier position. */
+    void commitSignal(Supplier<String> place) {
+        commit(place, false);
+    }
+
+    /** Takes back the last row if it has that id and has not been passed on, and says whether it did. */
+    public boolean withdraw(Sensor sensor, long seq) {
+        int row = batch.size() - 1;
+        boolean isLast = row >= 0 && batch.seq[row] == seq && batch.sensor[row].equals(sensor.name);
+        if (isLast) {
+            batch.resize(row);
+            sensor.nextSeq--;
+        }
+        return isLast;
+    }
+
+    private boolean commit(Supplier<String> place, boolean isSighting) {
         int row = batch.size() - 1;
         try {
             ObservationRules.enforce(batch, row);
@@ -166,6 +203,9 @@ public final class Decoding {
             batch.resize(row);
             skip(INVALID, () -> place.get() + " (" + e.getMessage() + ")");
             return false;
+        }
+        if (isSighting) {
+            calls.onPosition(batch, row);
         }
         if (batch.size() >= BATCH_ROWS) {
             flush();

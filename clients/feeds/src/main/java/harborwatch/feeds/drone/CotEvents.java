@@ -5,6 +5,7 @@ import static harborwatch.feeds.decode.Decoding.NO_TIME;
 import harborwatch.feeds.decode.Decoding;
 import harborwatch.feeds.decode.Decoding.Sensor;
 import harborwatch.feeds.decode.Recent;
+import harborwatch.feeds.decode.Sighting;
 import harborwatch.feeds.decode.Skip;
 import harborwatch.feeds.decode.Transponders;
 import harborwatch.feeds.decode.Units;
@@ -37,10 +38,11 @@ final class CotEvents {
     private static final Skip NOT_CURRENT = Skip.noPosition("an event that is stale already, or starts in the future");
 
     private static final Skip PREDICTED = Skip.noPosition("a position that its source only extrapolated");
-    private static final Skip ALERT_ONLY = Skip.noPosition("an alert without a new position, or its cancellation");
+    private static final Skip ALERT_ONLY =
+            Skip.noPosition("an alert that its sender's positions carry, or that is our own");
 
     /** {@code movedMs} is when it last gave a new position. */
-    private record Alert(long untilMs, double lat, double lon, long movedMs) {}
+    private record Alert(double lat, double lon, long movedMs) {}
 
     private final Decoding out;
     private final Supplier<String> place;
@@ -85,17 +87,22 @@ final class CotEvents {
     }
 
     private void onObject(Event event) {
+        String identity = CotIds.identityOf(event.uid, CotIds.kindOf(event.type));
         event.positionMs = timeOfPosition(event);
+        boolean isCurrent = event.positionMs != NO_TIME && !event.how.startsWith("m-p");
         if (event.cancels) {
-            alerts.remove(event.uid);
+            cancel(event.uid, identity, event.timeMs);
         }
-        if (event.positionMs == NO_TIME || event.how.startsWith("m-p")) {
+        Emergency emergency = Transponders.either(
+                event.emergency, event.alerts && !event.cancels ? Emergency.DISTRESS : Emergency.NONE);
+        if (isCurrent && (emergency == Emergency.NONE || Decoding.isPlace(event.lat, event.lon))) {
+            previous.put(event.uid, event);
+            report(event, emergency != Emergency.NONE);
+        } else if (emergency != Emergency.NONE && event.positionMs != NO_TIME) {
+            out.signals().report(sensor, identity, emergency, event.timeMs, place);
+        } else {
             out.skip(event.positionMs == NO_TIME ? NOT_CURRENT : PREDICTED, place);
-            return;
         }
-        previous.put(event.uid, event);
-        Alert alert = alerts.get(event.uid);
-        report(event, (event.alerts && !event.cancels) || (alert != null && event.timeMs <= alert.untilMs));
     }
 
     /** An alert is an event of its own, which names its sender. The sender's later events say nothing of it. */
@@ -104,30 +111,51 @@ final class CotEvents {
                 ? event.uid.substring(0, event.uid.length() - ALERT_SUFFIX.length())
                 : event.uid;
         String sender = event.linkedUid.isEmpty() ? senderOfAlert.getOrDefault(event.uid, byUid) : event.linkedUid;
-        Alert before = alerts.remove(sender);
-        if (event.cancels || sender.startsWith(CotIds.OWN_UID_PREFIX)) {
+        if (sender.startsWith(CotIds.OWN_UID_PREFIX)) {
             out.skip(ALERT_ONLY, place);
             return;
         }
+        Event own = previous.get(sender);
+        String type = own == null ? typeOfStranger(sender, event.linkedType) : own.type;
+        String identity = CotIds.identityOf(sender, CotIds.kindOf(type));
+        if (event.cancels) {
+            cancel(sender, identity, event.timeMs);
+            return;
+        }
+        Alert before = alerts.get(sender);
         boolean moved = before == null || before.lat != event.lat || before.lon != event.lon;
-        long untilMs = Math.max(event.timeMs, event.staleMs) + ALERT_LIFE_MS;
-        var alert = new Alert(untilMs, event.lat, event.lon, (before == null || moved) ? event.timeMs : before.movedMs);
+        var alert = new Alert(event.lat, event.lon, (before == null || moved) ? event.timeMs : before.movedMs);
         alerts.put(sender, alert);
         senderOfAlert.put(event.uid, sender);
-        Event own = previous.get(sender);
-        boolean hasPosition = Math.abs(event.lat) + Math.abs(event.lon) > 0;
+        long untilMs = Math.max(event.timeMs, event.staleMs) + ALERT_LIFE_MS;
+        out.signals().open(identity, Emergency.DISTRESS, event.timeMs, untilMs);
         // A server repeats an alert with its first position, which the sender may have left since.
-        if (hasPosition && (own == null || moved || own.timeMs <= alert.movedMs)) {
+        if (Decoding.isPlace(event.lat, event.lon) && (own == null || moved || own.timeMs <= alert.movedMs)) {
             event.uid = sender;
-            event.type = own == null ? event.linkedType : own.type;
+            event.type = type;
             event.callsign = own == null ? event.callsign.replaceFirst("-Alert$", "") : "";
             event.positionMs = event.timeMs;
             report(event, true);
-        } else if (own != null && before == null) {
-            report(own, true);
-        } else {
+        } else if (before != null
+                && own != null
+                && own.timeMs > alert.movedMs
+                && event.timeMs - own.timeMs < Units.MINUTE) {
             out.skip(ALERT_ONLY, place);
+        } else {
+            out.signals().report(sensor, identity, Emergency.DISTRESS, event.timeMs, place);
         }
+    }
+
+    /** A drone's identity differs from that of any other sender, and another connection may have heard it. */
+    private String typeOfStranger(String uid, String linkedType) {
+        Sighting last = out.signals().lastSighting(CotIds.identityOf(uid, Kind.DRONE));
+        return last != null && last.kind() == Kind.DRONE ? CotIds.typeOf(Kind.DRONE) : linkedType;
+    }
+
+    private void cancel(String sender, String identity, long timeMs) {
+        alerts.remove(sender);
+        out.signals().close(identity, timeMs);
+        out.signals().report(sensor, identity, Emergency.NONE, timeMs, place);
     }
 
     private void report(Event event, boolean inDistress) {

@@ -5,6 +5,7 @@ import static harborwatch.feeds.decode.Decoding.NO_TIME;
 import harborwatch.feeds.decode.Decoding;
 import harborwatch.feeds.decode.Decoding.Sensor;
 import harborwatch.feeds.decode.Recent;
+import harborwatch.feeds.decode.Repeats;
 import harborwatch.feeds.decode.Skip;
 import harborwatch.feeds.decode.Units;
 import harborwatch.model.Condition;
@@ -18,6 +19,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /** What MAVLink systems say of themselves. Offsets are those of the fields on the wire, where the widest come first. */
@@ -35,6 +37,13 @@ final class MavlinkMessages {
     private static final int STATE_FLIGHT_TERMINATION = 8;
     private static final int UTM_EMERGENCY = 16;
     private static final int UTM_NO_CONTROL = 32;
+    // Sources of an emergency, beside the components whose heartbeats give one.
+    private static final int BY_UTM = 256;
+    private static final int BY_REMOTE_ID = 257;
+    /** The types of heartbeat that a part of a vehicle sends, such as a camera, a battery or a parachute. */
+    private static final Set<Integer> ACCESSORIES =
+            Set.of(18, 26, 27, 30, 32, 33, 34, 36, 37, 38, 39, 40, 41, 42, 44, 48, 49);
+
     private static final int FIX_2D = 2;
     private static final int UNKNOWN_16 = 0xffff;
     private static final int ADDRESS_BYTES = 20;
@@ -55,12 +64,13 @@ final class MavlinkMessages {
     private static final class Vehicle {
         final Sensor sensor;
         final BitSet groundComponents = new BitSet();
+        final BitSet distressBySource = new BitSet();
+        final Repeats repeats = new Repeats();
         String identity;
         Kind kind = Kind.DRONE;
         boolean hasAutopilot;
         boolean simulated;
-        boolean distressByHeartbeat;
-        boolean distressByFlightState;
+        boolean hasMainAutopilot;
         boolean sendsPositions;
         float errM = ERROR_M;
         long onlyRawSinceMs = NO_TIME;
@@ -111,12 +121,10 @@ final class MavlinkMessages {
                         || vehicle.groundComponents.cardinality() > 1;
         long timeMs = receivedMs == NO_TIME ? ownTime(vehicle) : receivedMs;
         switch (message) {
-            case HEARTBEAT -> onHeartbeat(vehicle, component);
+            case HEARTBEAT -> onHeartbeat(vehicle, component, timeMs);
             case SYSTEM_TIME -> onSystemTime(vehicle);
-            case UTM_GLOBAL_POSITION -> {
-                vehicle.distressByFlightState = payload.get(68) == UTM_EMERGENCY || payload.get(68) == UTM_NO_CONTROL;
-                out.skip(NO_POSITION, place);
-            }
+            case UTM_GLOBAL_POSITION ->
+                onState(vehicle, BY_UTM, payload.get(68) == UTM_EMERGENCY || payload.get(68) == UTM_NO_CONTROL, timeMs);
             case GPS_RAW_INT -> onRawFix(vehicle, onGround, timeMs);
             case OPEN_DRONE_ID_BASIC_ID -> {
                 remoteIds.onBasicId(transmitter(vehicle, 2), payload.get(22), payload.get(23), bytes, 24);
@@ -172,19 +180,40 @@ final class MavlinkMessages {
         out.skip(NO_POSITION, place);
     }
 
-    private void onHeartbeat(Vehicle vehicle, int component) {
+    private void onHeartbeat(Vehicle vehicle, int component, long timeMs) {
         int type = payload.get(4);
         // An antenna tracker, a ground station or a charging station.
         boolean onGround = type == 5 || type == 6 || type == 31;
         vehicle.groundComponents.set(component, onGround || component == GROUND_COMPONENT);
-        if (!onGround && payload.get(5) != NO_AUTOPILOT) { // Cameras and gimbals send heartbeats too.
+        // Cameras and gimbals send heartbeats too, and some of them name an autopilot.
+        if (!onGround && payload.get(5) != NO_AUTOPILOT && !ACCESSORIES.contains(type)) {
             vehicle.hasAutopilot = true;
-            vehicle.kind = kindOf(type);
-            vehicle.simulated = (payload.get(6) & HARDWARE_IN_THE_LOOP) != 0;
-            vehicle.distressByHeartbeat =
-                    payload.get(7) == STATE_EMERGENCY || payload.get(7) == STATE_FLIGHT_TERMINATION;
+            vehicle.hasMainAutopilot |= component == AUTOPILOT_COMPONENT;
+            if (component == AUTOPILOT_COMPONENT || !vehicle.hasMainAutopilot) {
+                vehicle.kind = kindOf(type);
+                vehicle.simulated = (payload.get(6) & HARDWARE_IN_THE_LOOP) != 0;
+            }
+            onState(
+                    vehicle,
+                    component,
+                    payload.get(7) == STATE_EMERGENCY || payload.get(7) == STATE_FLIGHT_TERMINATION,
+                    timeMs);
+        } else {
+            out.skip(NO_POSITION, place);
         }
-        out.skip(NO_POSITION, place);
+    }
+
+    /** Each source's word is kept apart, since one may know of an emergency that the others do not. */
+    private void onState(Vehicle vehicle, int source, boolean inDistress, long timeMs) {
+        vehicle.distressBySource.set(source, inDistress);
+        if (inDistress
+                && !vehicle.simulated
+                && timeMs != NO_TIME
+                && vehicle.repeats.isDue(Emergency.DISTRESS, timeMs)) {
+            out.signals().report(vehicle.sensor, vehicle.identity, Emergency.DISTRESS, timeMs, place);
+        } else {
+            out.skip(NO_POSITION, place);
+        }
     }
 
     private static Kind kindOf(int type) {
@@ -246,13 +275,12 @@ final class MavlinkMessages {
         int row = out.begin(vehicle.sensor, timeMs, lat, payload.getInt(latAt + 4) / 1e7, vehicle.kind, place);
         if (row >= 0) {
             Observations batch = out.batch();
-            boolean distress = vehicle.distressByHeartbeat || vehicle.distressByFlightState;
+            Emergency emergency = vehicle.distressBySource.isEmpty() ? Emergency.NONE : Emergency.DISTRESS;
+            vehicle.repeats.onPassedOn(emergency, timeMs);
             batch.errM[row] = vehicle.errM;
             batch.altM[row] = vehicle.kind == Kind.VESSEL ? Float.NaN : altM;
-            batch.condition[row] = Condition.of(
-                    distress ? Emergency.DISTRESS : Emergency.NONE,
-                    NavStatus.UNKNOWN,
-                    headingDeg < 360 ? headingDeg : Double.NaN);
+            batch.condition[row] =
+                    Condition.of(emergency, NavStatus.UNKNOWN, headingDeg < 360 ? headingDeg : Double.NaN);
             batch.setIdentity(row, vehicle.identity);
             vehicle.sendsPositions = true;
         }
@@ -264,8 +292,7 @@ final class MavlinkMessages {
         int status = payload.get(52);
         // An autopilot also tells its own transmitter where it is, which must not make a second drone of it.
         if (transmitter.equals(vehicle.identity) && (vehicle.sendsPositions || vehicle.simulated)) {
-            vehicle.distressByFlightState = status == RemoteIds.EMERGENCY;
-            out.skip(NO_POSITION, place);
+            onState(vehicle, BY_REMOTE_ID, status == RemoteIds.EMERGENCY, timeMs);
             return;
         }
         var location = new RemoteIds.Location(

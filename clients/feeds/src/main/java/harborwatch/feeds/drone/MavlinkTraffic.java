@@ -7,6 +7,7 @@ import harborwatch.feeds.decode.Skip;
 import harborwatch.feeds.decode.Transponders;
 import harborwatch.feeds.text.Ascii;
 import harborwatch.model.Condition;
+import harborwatch.model.Emergency;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.model.Outline;
@@ -52,6 +53,13 @@ final class MavlinkTraffic {
             out.skip(Skip.NOT_REAL, place);
             return;
         }
+        int address = payload.getInt(0) & 0xffffff;
+        Emergency emergency =
+                (flags & HAS_SQUAWK) == 0 ? Emergency.NONE : Transponders.emergencyOfDigits(payload.getChar(24));
+        if ((flags & HAS_POSITION) == 0 && emergency != Emergency.NONE && address != 0) {
+            out.signals().report(sensor, Transponders.identity(address), emergency, receivedMs, place);
+            return;
+        }
         if ((flags & HAS_POSITION) == 0 || emitter == OBSTACLE) {
             out.skip(emitter == OBSTACLE ? Skip.OBSTACLE : MavlinkMessages.NO_POSITION, place);
             return;
@@ -62,14 +70,11 @@ final class MavlinkTraffic {
             return;
         }
         Observations batch = out.batch();
-        int address = payload.getInt(0) & 0xffffff;
         batch.errM[row] = AIRCRAFT_ERROR_M;
         batch.altM[row] = (flags & HAS_ALTITUDE) == 0 ? Float.NaN : payload.getInt(12) / 1000f;
         batch.courseDeg[row] = (flags & HAS_COURSE) == 0 ? Float.NaN : AisValues.courseDeg(payload.getChar(16) / 100.0);
         batch.speedMps[row] = (flags & HAS_SPEED) == 0 ? Float.NaN : payload.getChar(18) / 100f;
-        if ((flags & HAS_SQUAWK) != 0) {
-            batch.condition[row] = Condition.with(Condition.NONE, Transponders.emergencyOfDigits(payload.getChar(24)));
-        }
+        batch.condition[row] = Condition.with(Condition.NONE, emergency);
         Transponders.setIdentity(batch, row, address);
         if (out.commit(place) && address != 0 && (flags & HAS_CALLSIGN) != 0) {
             out.name(Transponders.identity(address), "", Ascii.padded(bytes, 27, 9));

@@ -5,6 +5,8 @@ import static harborwatch.feeds.decode.Decoding.NO_TIME;
 import harborwatch.feeds.decode.Decoding;
 import harborwatch.feeds.decode.Decoding.Sensor;
 import harborwatch.feeds.decode.Recent;
+import harborwatch.feeds.decode.Repeats;
+import harborwatch.feeds.decode.Sighting;
 import harborwatch.feeds.decode.Skip;
 import harborwatch.feeds.decode.Units;
 import harborwatch.feeds.text.Ascii;
@@ -16,6 +18,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +60,10 @@ final class RemoteIds {
         int idType = Integer.MAX_VALUE;
         int idsHeard;
         boolean isObstacle;
+        final Repeats repeats = new Repeats();
+
+        @Nullable
+        Sighting last;
 
         /** A drone may send two names by turns. Only the serial number is used before the other has had its turn. */
         boolean isNamed() {
@@ -122,6 +129,10 @@ final class RemoteIds {
             return;
         }
         long timeMs = timeOf(location.secondOfHour, receivedMs);
+        if (location.status == EMERGENCY && !Decoding.isPlace(location.latE7 / 1e7, location.lonE7 / 1e7)) {
+            onEmergencyWithoutFix(drone, timeMs);
+            return;
+        }
         int row = out.begin(sensor, timeMs, location.latE7 / 1e7, location.lonE7 / 1e7, Kind.DRONE, place);
         if (row < 0) {
             return;
@@ -137,7 +148,19 @@ final class RemoteIds {
         if (drone.identity != null && drone.isNamed()) {
             batch.setIdentity(row, drone.identity);
         }
+        drone.last = Sighting.of(batch, row);
         out.commit(place);
+    }
+
+    private void onEmergencyWithoutFix(Drone drone, long timeMs) {
+        if (!drone.repeats.isDue(Emergency.DISTRESS, timeMs)) {
+            out.skip(NO_LOCATION, place);
+        } else if (drone.last != null) {
+            out.signals().report(sensor, drone.last, Emergency.DISTRESS, timeMs, place);
+        } else {
+            String identity = Objects.requireNonNullElse(drone.identity, "a nameless drone");
+            out.signals().report(sensor, identity, Emergency.DISTRESS, timeMs, place);
+        }
     }
 
     private long timeOf(float secondOfHour, long receivedMs) {

@@ -24,10 +24,10 @@ public record Endpoint(String scheme, String host, int port) {
     private static final long FIRST_RETRY_MS = 100;
     private static final long LAST_RETRY_MS = 2_000;
     private static final int MAX_CONNECTIONS = 2_048;
-    // A peer that died without a goodbye gives up its place after a minute.
-    private static final int KEEP_ALIVE_IDLE_S = 30;
-    private static final int KEEP_ALIVE_INTERVAL_S = 10;
-    private static final int KEEP_ALIVE_PROBES = 3;
+    // A peer that has rebooted resets the first probe. One that is only cut off keeps its backlog for two minutes.
+    private static final int KEEP_ALIVE_IDLE_S = 5;
+    private static final int KEEP_ALIVE_INTERVAL_S = 5;
+    private static final int KEEP_ALIVE_PROBES = 24;
 
     public interface Conversation {
         /** The socket is closed afterwards. {@code peer} names the other end, for messages. */

@@ -5,6 +5,7 @@ import harborwatch.client.Format;
 import harborwatch.client.HarborClient;
 import harborwatch.client.RefusedException;
 import harborwatch.client.Sender;
+import harborwatch.feeds.decode.Calls;
 import harborwatch.feeds.decode.Skip;
 import harborwatch.feeds.decode.SkipTally;
 import harborwatch.feeds.live.Spool.Batch;
@@ -63,6 +64,7 @@ public final class Feed implements AutoCloseable {
     private final Forwarder forwarder;
     private final NameForwarder names;
     private final Resumption resumption;
+    private final Calls calls = new Calls();
     private final SkipTally skips = new SkipTally();
     private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
     private final List<Thread> readers = new CopyOnWriteArrayList<>();
@@ -156,6 +158,10 @@ public final class Feed implements AutoCloseable {
 
     InstantSource clock() {
         return clock;
+    }
+
+    Calls calls() {
+        return calls;
     }
 
     Resumption resumption() {

@@ -59,7 +59,8 @@ final class Receiver implements Sink {
         this.feed = feed;
         this.origin = origin;
         this.named = named;
-        this.decoding = new Decoding(options, LocalDate.ofInstant(feed.clock().instant(), ZoneOffset.UTC), this);
+        this.decoding =
+                new Decoding(options, LocalDate.ofInstant(feed.clock().instant(), ZoneOffset.UTC), feed.calls(), this);
         lastArrivalMs = feed.clock().millis() - LONGEST_BACKLOG_MS;
     }
 

@@ -94,11 +94,18 @@ final class Spool implements AutoCloseable {
         var batch = new Batch(previous == null ? 1 : previous.number + 1, progress, rows);
         Path draft = folder.resolve("draft");
         byte[] bytes = encode(batch);
-        if (disk.freeBytes() < bytes.length + SLACK_BYTES) {
+        if (disk.freeBytes() < bytes.length) {
             return null;
         }
-        Files.write(draft, bytes, CREATE, TRUNCATE_EXISTING, WRITE, DSYNC);
-        Files.move(draft, fileOf(batch), ATOMIC_MOVE);
+        try {
+            Files.write(draft, bytes, CREATE, TRUNCATE_EXISTING, WRITE, DSYNC);
+            Files.move(draft, fileOf(batch), ATOMIC_MOVE);
+        } catch (IOException e) {
+            if (disk.freeBytes() < bytes.length + SLACK_BYTES) {
+                return null;
+            }
+            throw e;
+        }
         sync(folder);
         synchronized (this) {
             newest = batch;

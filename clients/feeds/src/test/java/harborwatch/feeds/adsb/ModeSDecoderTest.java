@@ -87,6 +87,36 @@ final class ModeSDecoderTest {
         assertThat(after(line(4, header().append(29, 5).append(1, 51)))).isEqualTo(Emergency.DISTRESS);
     }
 
+    @ParameterizedTest
+    @CsvSource({"2, 7, DISTRESS", "3, 7, DISTRESS", "3, 2, SQUAWK_7600", "2, 2, NONE"})
+    void anEmergencyStateIsReadByTheTranspondersVersion(int version, int state, Emergency emergency) {
+        String status =
+                line(4, header().append(31, 5).append(0, 35).append(version, 3).append(0, 13));
+
+        assertThat(after(status
+                        + line(
+                                4,
+                                header().append(28 << 3 | 1, 8).append(state, 3).append(0, 45))))
+                .isEqualTo(emergency);
+    }
+
+    @Test
+    void anAircraftThatHasLostItsFixIsMarkedWhereItWasLast() {
+        String squawks = IntStream.range(0, 30)
+                .mapToObj(step -> line(
+                        10 + step,
+                        header().append(28 << 3 | 1, 8)
+                                .append(1, 3)
+                                .append(SQUAWK_7700, 13)
+                                .append(0, 32)))
+                .collect(Collectors.joining());
+        Heard heard = Heard.in(flight(0, 4, 54.2) + squawks);
+
+        assertThat(heard.emergencies()).endsWith(Emergency.NONE, Emergency.SQUAWK_7700, Emergency.SQUAWK_7700);
+        assertThat(heard.lat(4)).isCloseTo(54.2, within(1e-3));
+        assertThat(heard.rows.errM[4]).isGreaterThan(1_000);
+    }
+
     private static Emergency after(String message) {
         return Heard.in(flight(0, 4, 54.2) + message + flight(4, 1, 54.2))
                 .emergencies()

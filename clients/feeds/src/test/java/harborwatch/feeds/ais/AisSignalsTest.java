@@ -2,12 +2,22 @@ package harborwatch.feeds.ais;
 
 import static harborwatch.feeds.Heard.NOON;
 import static harborwatch.feeds.ais.AisSentences.header;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.feeds.Datagrams;
+import harborwatch.feeds.Format;
 import harborwatch.feeds.Heard;
 import harborwatch.feeds.decode.Bits;
+import harborwatch.feeds.decode.DecodeOptions;
+import harborwatch.feeds.decode.Decoding;
+import harborwatch.model.Condition;
 import harborwatch.model.Emergency;
 import harborwatch.model.Outline;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -15,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -40,6 +51,29 @@ final class AisSignalsTest {
         "14, MAN OVERBOARD, MAN_OVERBOARD",
         "14, MAYDAY RELAY YACHT LARK, NONE",
         "14, MAYDAY DRILL, NONE",
+        "14, MAYDAY FIRE ON BOARD THIS IS NOT A DRILL, DISTRESS",
+        "14, MAYDAY. NO DRILL, DISTRESS",
+        "14, MAYDAY TAKING WATER NO ANSWER RECEIVED, DISTRESS",
+        "14, MAYDAY PLEASE RELAY, DISTRESS",
+        "14, PLEASE RELAY MAYDAY ENGINE ROOM FIRE, DISTRESS",
+        "14, MAYDAY MAN INJURED DURING BOAT DRILL, DISTRESS",
+        "14, MAYDAY NOT A FALSE ALARM, DISTRESS",
+        "14, MAYDAY CANCEL MY PILOT, DISTRESS",
+        "14, MAYDAY HAS ANYONE RECEIVED MAYDAY, DISTRESS",
+        "14, PROCEEDING TO PORT WE ARE SINKING, DISTRESS",
+        "14, VESSEL SINKING NEED HELP, DISTRESS",
+        "14, MAN OVERBOARD NOT RECOVERED, MAN_OVERBOARD",
+        "14, MAYDAY MOB OFF THE CAPE, MAN_OVERBOARD",
+        "14, SART ACTIVE, DISTRESS",
+        "14, SART TEST, NONE",
+        "14, THIS IS A DRILL MAN OVERBOARD, NONE",
+        "14, MAYDAY LARK THIS IS PILOT 2 RECEIVED MAYDAY, NONE",
+        "14, RESPONDING TO MAYDAY ETA 10 MIN, NONE",
+        "14, PROCEEDING TO YACHT IN DISTRESS, NONE",
+        "14, SEARCHING FOR MAN OVERBOARD, NONE",
+        "14, KEEP CLEAR OF SINKING BARGE, NONE",
+        "14, MAN OVERBOARD RECOVERED, NONE",
+        "14, AGROUND BUT NOT IN DISTRESS, NONE",
         "14, BOUND FOR SOSNOVY, NONE"
     })
     void aSafetyTextMarksItsSenderForAWhile(int type, String text, Emergency emergency) {
@@ -52,6 +86,145 @@ final class AisSignalsTest {
         assertThat(Heard.in(text(0, 14, "MAYDAY") + text(5, 14, "CANCEL MAYDAY") + fix(10))
                         .emergencies())
                 .containsExactly(Emergency.NONE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "CANCEL MAYDAY, true",
+        "MAYDAY CANCELLED, true",
+        "MOB CANCEL, true",
+        "FALSE ALARM, true",
+        "PILOT CANCELLED, false",
+        "DO NOT CANCEL TUG, false"
+    })
+    void onlyTheCancellationOfADistressIsPassedOn(String text, boolean cancels) {
+        Heard heard = Heard.in(fix(0) + text(5, 14, text));
+
+        assertThat(Condition.cancels(heard.rows.condition[heard.rows.size() - 1]))
+                .isEqualTo(cancels);
+    }
+
+    @Test
+    void aCallWithoutAPositionIsPutWhereItsShipWasLast() {
+        Bits lostFix = header(1, MMSI)
+                .append(14, 4)
+                .append(0, 19)
+                .append(181 * 600_000, 28)
+                .append(91 * 600_000, 27)
+                .append(0, 52);
+        for (String call : List.of(
+                text(60, 14, "MAYDAY"),
+                dsc(60, "CDDSC,12,2400001230,12,05,00,9999999999,8888,,,S,"),
+                at(60, lostFix))) {
+            Heard heard = Heard.in(fix(0) + call);
+
+            assertThat(heard.emergencies()).hasSize(2).last().isNotEqualTo(Emergency.NONE);
+            assertThat(heard.identities()).containsOnly("mmsi:240000123");
+            assertThat(heard.lat(1)).isEqualTo(heard.lat(0));
+            assertThat(heard.rows.errM[1]).isGreaterThan(heard.rows.errM[0]);
+        }
+    }
+
+    @Test
+    void aRelayNeedsNoShipsNumber() {
+        Heard heard = Heard.in(dsc(0, "CDDSC,16,0023700000,12,12,00,0393002315,1200,,05,S,"));
+
+        assertThat(heard.emergencies()).containsExactly(Emergency.DISTRESS);
+        assertThat(heard.identities()).containsExactly("null");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "12,2400001230,12,06,00,0393002315,1200,2400001230,,S, | true",
+                "16,2400001230,12,10,00,0393002315,1200,2400001230,06,S, | true",
+                "12,,12,06,00,0393002315,1200,2400001230,,S, | false",
+                "16,0023700000,12,10,00,0393002315,1200,2400001230,06,S, | false"
+            })
+    void onlyAShipsOwnAcknowledgementCancelsItsAlert(String call, boolean cancels) {
+        Heard heard = Heard.in(dsc(0, "CDDSC," + call));
+
+        assertThat(heard.identities()).containsExactly("mmsi:240000123");
+        assertThat(Condition.cancels(heard.rows.condition[0])).isEqualTo(cancels);
+        assertThat(heard.emergencies()).containsExactly(cancels ? Emergency.NONE : Emergency.DISTRESS);
+    }
+
+    @Test
+    void aStationsLateAcknowledgementDoesNotUndoACancellation() {
+        Heard heard = Heard.in(dsc(0, "CDDSC,16,2400001230,12,10,00,0393002315,1200,2400001230,06,S,")
+                + dsc(5, "CDDSC,16,0023700000,12,10,00,0393002315,1200,2400001230,06,S,")
+                + fix(10));
+
+        assertThat(heard.emergencies()).containsExactly(Emergency.NONE, Emergency.NONE);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "12,2400001230,12,06,00,3393002315,1200,,,S,E | 2400001230",
+                "16,0023700000,12,12,00,3393002315,1200,2400001230,05,S,E | 0023700000"
+            })
+    void anExpansionGivesTheExactPlace(String call, String caller) {
+        Heard heard = Heard.in(dsc(0, "CDDSC," + call)
+                + dsc(0, "CDDSE,1,1,A,2119999990,00,99999999")
+                + dsc(0, "CDDSE,1,1,A," + caller + ",00,60003000"));
+
+        assertThat(heard.identities()).containsExactly("mmsi:240000123");
+        assertThat(List.of(heard.lat(0), heard.lon(0))).containsExactly(-39.51, -23.255);
+        assertThat(heard.rows.errM[0]).isLessThan(50);
+    }
+
+    @Test
+    void anAlertBeforeALogsFirstDateWaitsForIt() {
+        Heard heard = Heard.in("$" + AisSentences.withChecksum("CDDSC,12,2400001230,12,06,00,0393002315,0900,,,S,")
+                + "\n$" + AisSentences.withChecksum("GPZDA,090030,01,02,2020,00,00") + "\n");
+
+        assertThat(heard.times())
+                .containsExactly(Instant.parse("2020-02-01T09:00:00Z").toEpochMilli());
+    }
+
+    @Test
+    void anAlertIsNotHeldBehindARadiosOwnFixes() {
+        byte[] fix = ("$" + AisSentences.withChecksum("GPRMC,120000,A,3930.0,N,02315.0,E,0,0,150324,,") + "\r\n")
+                .getBytes(UTF_8);
+
+        assertThat(Format.detect(fix, fix.length)).isEqualTo(Format.AIS);
+    }
+
+    @Test
+    void theDefaultStatusInTheStandardsWordsIsNoBeacon() {
+        assertThat(CsvCodes.status("not defined = default (also used by AIS-SART under test)"))
+                .isEqualTo(AisValues.UNDEFINED_STATUS);
+        assertThat(CsvCodes.status("AIS-SART (active)")).isEqualTo(AisValues.BEACON_ACTIVE);
+    }
+
+    @Test
+    void twoReceiversOnOnePortKeepTheirPartsApart() throws IOException {
+        var heard = new Heard();
+        Decoding decoding = heard.decoding(DecodeOptions.NONE);
+        var datagrams = new Datagrams(decoding, null, _ -> {});
+        List<List<String>> parts = Stream.of("MAYDAY", "MOORED")
+                .map(word -> header(14, word.equals("MAYDAY") ? MMSI : 1)
+                        .append(0, 2)
+                        .appendText(word + " X".repeat(35), 76))
+                .map(message -> (AisSentences.sentences(message, 'A', 3) + fix(1))
+                        .lines()
+                        .toList())
+                .toList();
+        decoding.setArrival(NOON);
+        for (int part = 0; part < 3; part++) {
+            for (int receiver = 0; receiver < 2; receiver++) {
+                byte[] line = (parts.get(receiver).get(part) + "\n").getBytes(UTF_8);
+                var sender = new InetSocketAddress(InetAddress.getLoopbackAddress(), receiver);
+                datagrams.decode(receiver, () -> sender, line, 0, line.length, () -> "");
+            }
+        }
+        decoding.flush();
+
+        assertThat(heard.damage()).isEmpty();
+        assertThat(heard.emergencies()).containsExactly(Emergency.DISTRESS, Emergency.DISTRESS);
     }
 
     @Test
@@ -118,6 +291,10 @@ final class AisSignalsTest {
 
     private static String text(int second, int type, String text) {
         return at(second, header(type, MMSI).append(0, type == 12 ? 34 : 2).appendText(text, text.length()));
+    }
+
+    private static String dsc(int second, String body) {
+        return (NOON + 1000L * second) + " $" + AisSentences.withChecksum(body) + "\n";
     }
 
     private static String fix(int second) {

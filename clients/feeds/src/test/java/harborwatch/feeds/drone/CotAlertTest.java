@@ -6,6 +6,7 @@ import static harborwatch.model.Emergency.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.feeds.Heard;
+import harborwatch.model.Condition;
 import harborwatch.model.Emergency;
 import harborwatch.model.Name;
 import java.time.Instant;
@@ -27,7 +28,8 @@ final class CotAlertTest {
                 + boat(130));
 
         assertThat(heard.identities()).containsOnly("cot:P1");
-        assertThat(heard.emergencies()).containsExactly(NONE, DISTRESS, DISTRESS, NONE);
+        assertThat(heard.emergencies()).containsExactly(NONE, DISTRESS, DISTRESS, NONE, NONE);
+        assertThat(Condition.cancels(heard.rows.condition[3])).isTrue();
         assertThat(heard.names).map(Name::callsign).containsOnly("ONE");
     }
 

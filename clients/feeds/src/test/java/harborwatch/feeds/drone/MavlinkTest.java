@@ -19,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -118,7 +119,25 @@ final class MavlinkTest {
     void aVehiclesOwnRemoteIdIsNoSecondDrone() throws IOException {
         send(1, 0, position(1, 1, 39.5), basicId(0, "SN1"), location(0, 3), position(1, 1, 39.5));
 
-        assertThat(heard.emergencies()).containsExactly(Emergency.NONE, Emergency.DISTRESS);
+        assertThat(heard.emergencies()).containsExactly(Emergency.NONE, Emergency.DISTRESS, Emergency.DISTRESS);
+        assertThat(Set.copyOf(heard.identities())).hasSize(1);
+    }
+
+    @Test
+    void noCalmWordFromAnotherSourceHidesAnEmergency() throws IOException {
+        byte[] camera = heartbeat(1, 100, 30, 0, 4);
+        byte[] airborne = frame(340, 1, 1, payload(70).put(68, (byte) 3));
+        send(1, 0, position(1, 1, 39.5), heartbeat(1, 1, 2, 12, 6), camera, airborne, position(1, 1, 39.6));
+        send(2, 0, position(1, 1, 38.5), location(0, 3), heartbeat(1, 1, 2, 12, 5), airborne, position(1, 1, 38.6));
+
+        assertThat(heard.emergencies())
+                .containsExactly(
+                        Emergency.NONE,
+                        Emergency.DISTRESS,
+                        Emergency.DISTRESS,
+                        Emergency.NONE,
+                        Emergency.DISTRESS,
+                        Emergency.DISTRESS);
     }
 
     @Test

@@ -9,6 +9,7 @@ import harborwatch.feeds.Heard;
 import harborwatch.model.Emergency;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -72,6 +73,19 @@ final class RemoteIdTest {
 
         assertThat(heard.identities()).containsExactly("uas:SN1", "uas:REG2");
         assertThat(heard.assumptions).singleElement().asString().contains("--date");
+    }
+
+    @Test
+    void aDroneThatHasLostItsFixIsMarkedWhereItWasLast() {
+        byte[] calm = LOCATION.clone();
+        calm[1] = 0x23;
+        byte[] lost = LOCATION.clone();
+        Arrays.fill(lost, 5, 13, (byte) 0);
+        Heard heard = Heard.in(
+                join(hex("f21902"), basicId(0x12, "SN1"), calm), join(hex("f21902"), basicId(0x12, "SN1"), lost));
+
+        assertThat(heard.emergencies()).containsExactly(Emergency.NONE, Emergency.DISTRESS);
+        assertThat(heard.lat(1)).isEqualTo(heard.lat(0));
     }
 
     private static byte[] basicId(int types, String id) {

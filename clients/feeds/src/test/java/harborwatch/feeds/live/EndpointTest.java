@@ -9,7 +9,9 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import jdk.net.ExtendedSocketOptions;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -53,6 +55,19 @@ final class EndpointTest {
         }));
 
         assertThat(List.of(connect(), connect(), connect())).containsExactly(1, 1, -1);
+    }
+
+    @Test
+    void aQuietPeerIsProbedWithinSeconds() throws Exception {
+        var idleS = new CompletableFuture<Integer>();
+        serve(new FutureTask<>(() -> {
+            endpoint.forEachConnection(
+                    (socket, _) -> idleS.complete(socket.getOption(ExtendedSocketOptions.TCP_KEEPIDLE)));
+            return true;
+        }));
+        connect();
+
+        assertThat(idleS.join()).isLessThanOrEqualTo(5);
     }
 
     /** Below the ports that the kernel hands out, so that no other test's connection takes it meanwhile. */

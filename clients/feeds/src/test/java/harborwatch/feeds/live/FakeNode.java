@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import harborwatch.model.ByteReader;
+import harborwatch.model.DistressLane;
 import harborwatch.model.ObservationCodec;
 import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
@@ -23,6 +24,7 @@ import java.util.function.IntFunction;
 final class FakeNode implements AutoCloseable {
     final Map<String, Integer> latitudeById = new ConcurrentHashMap<>();
     final Map<Integer, Long> timeByLatitude = new ConcurrentHashMap<>();
+    final List<Integer> latitudesInDistress = new CopyOnWriteArrayList<>();
     final List<String> nameBodies = new CopyOnWriteArrayList<>();
 
     /** With 503, rows are saved but the sender is not told. */
@@ -62,6 +64,9 @@ final class FakeNode implements AutoCloseable {
         for (int row = 0; row < rows.size(); row++) {
             Verdict verdict = verdictByLatitude.apply(rows.latE7[row]);
             if (verdict == Verdict.SAVED) {
+                if (DistressLane.isDistress(rows, row)) {
+                    latitudesInDistress.add(rows.latE7[row]);
+                }
                 timeByLatitude.put(rows.latE7[row], rows.time[row]);
                 latitudeById.put(rows.sensor[row] + "/" + rows.seq[row], rows.latE7[row]);
             } else {

@@ -11,6 +11,7 @@ import harborwatch.feeds.decode.DecodeOptions;
 import harborwatch.feeds.recording.Recording;
 import harborwatch.feeds.recording.Timeline;
 import harborwatch.model.Verdict;
+import harborwatch.testing.KnownBug;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -179,6 +180,26 @@ final class FeedTest {
     }
 
     @Test
+    void aCallMeetsItsShipsPositionsFromOtherConnections() throws Exception {
+        runToEnd(feed -> {
+            input(ships(1, 1)).run(feed);
+            input(unplacedAlert(1) + unplacedAlert(2)).run(feed);
+            input(ships(1, 3)).run(feed);
+        });
+
+        assertThat(node.latitudesInDistress).containsExactlyInAnyOrder(DEGREE, DEGREE, 2 * DEGREE);
+    }
+
+    @Test
+    @KnownBug("call-without-any-position")
+    void aCallWithoutAPositionReachesTheClusterThoughAnotherFeedHasTheShip() throws Exception {
+        runToEnd(input(ships(1, 1)));
+        runToEnd(input(unplacedAlert(1)));
+
+        assertThat(node.latitudesInDistress).isNotEmpty();
+    }
+
+    @Test
     void aBadTokenStopsAFeedThatHasHeardNothing() {
         node.whoamiStatus = 401;
 
@@ -268,6 +289,10 @@ final class FeedTest {
 
     private static Feed.Input input(String text) {
         return LIVE.stream("test", new ByteArrayInputStream(text.getBytes(UTF_8)));
+    }
+
+    private static String unplacedAlert(int ship) {
+        return "$" + AisSentences.withChecksum("CDDSC,12,00000000" + ship + "0,12,05,00,9999999999,8888,,,S,") + "\n";
     }
 
     /** Each ship is at the latitude of its number. */

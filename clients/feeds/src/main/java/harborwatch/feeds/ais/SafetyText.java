@@ -1,0 +1,71 @@
+package harborwatch.feeds.ais;
+
+import harborwatch.model.Emergency;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells whether a ship's free text is its own distress call, or the end of one. A word counts against a call only where it
+ * stands in a phrase that says so. In doubt, it is a call.
+ */
+final class SafetyText {
+    private static final String SIGNAL = "(MAY ?DAY|SOS|DISTRESS|MOB|SART|EPIRB|(MAN|PERSON) OVER ?BOARD)";
+    private static final String PRACTICE = "(TEST\\w*|DRILL|EXERCISE)";
+
+    /** As in "THIS IS NOT A DRILL", or "INJURED DURING LIFEBOAT DRILL". Such words are taken out first. */
+    private static final Pattern DENIED = words("(NOT|NO|NEVER|DONT|DON T)( AN?| IN| LONGER| LONGER IN| YET| BEEN)? ("
+            + PRACTICE + "|FALSE AL\\w+|CANCEL\\w*|RECOVERED|RESCUED|SINKING|DISTRESS|RECEIVED)"
+            + "|(DURING|AFTER)( \\w+){0,2} " + PRACTICE + "|DRILL (SHIP|RIG|FLOOR)"
+            + "|(PLEASE|PLS|ANYONE|YOU) (RELAY|RECEIVED)|RELAY (PLEASE|PLS)");
+
+    private static final Pattern CANCELS =
+            words("CANCEL\\w*( MY| OUR| THE| LAST| PREVIOUS)* (" + SIGNAL + "|ALERT|ALARM)"
+                    + "|" + SIGNAL + "( ALERT| CALL| IS| NOW)* (CANCEL\\w*(?! (MY|OUR|THE|ALL) (?!" + SIGNAL
+                    + "))|FINI|FEENEE|OFF$)"
+                    + "|^CANCEL$|SEELONCE FEENEE|SILENCE FINI|FALSE AL(ARM|ERT)");
+    private static final Pattern EXERCISE = words("^" + PRACTICE + "|" + PRACTICE + "( ONLY)?$|(IS|ONLY|FOR)( AN?)? "
+            + PRACTICE + "|" + SIGNAL + "( ALERT| CALL)? " + PRACTICE + "|" + PRACTICE + " " + SIGNAL);
+    /** The radio phrases for another ship's distress. */
+    private static final Pattern PASSED_ON =
+            words("^SECURITE|" + SIGNAL + " (RELAY|RECEIVED)|(RELAY\\w*|RECEIVED|SEELONCE"
+                    + "|SILENCE|YOUR|HEARD|RESPONDING TO|PROCEEDING TO|ASSISTING)( AN?| THE| OF)? " + SIGNAL);
+
+    private static final Pattern CALL = words("MAY ?DAY|SOS|^DISTRESS|DISTRESS (ALERT|CALL)|ABANDON(ING)? SHIP"
+            + "|(SART|EPIRB|MOB) ACTIVE|(WE ARE|WE RE|I AM|I M) (SINKING|IN DISTRESS)");
+    /** These are a call unless the text is about somebody else, or says that all is well. */
+    private static final Pattern TROUBLE = words("IN DISTRESS|SINKING|(MAN|PERSON) OVER ?BOARD|^MOB$");
+
+    private static final Pattern ABOUT_OTHERS = words(
+            "(PROCEEDING|RESPONDING|EN ?ROUTE|HEADING) TO( AN?| THE| ASSIST)?"
+                    + "( VESSEL| SHIP| BOAT| YACHT| CRAFT| SCENE| ASSIST| \\w+$| \\w+ \\w+$)|(PROCEEDING|RESPONDING) TO $"
+                    + "|ASSISTING|SEARCHING|STANDING BY|TOWING AN?|(KEEP|STAY) CLEAR|LOOK ?OUT|WARNING|CAUTION|BEWARE|REPORTS? OF");
+    private static final Pattern ALL_WELL = words("RECOVERED|RESCUED|BACK ON ?BOARD");
+    private static final Pattern OVERBOARD = words("MOB|(MAN|PERSON) OVER ?BOARD");
+
+    private SafetyText() {}
+
+    /** {@link Emergency#NONE} if the text cancels its sender's distress, and null if it says nothing of that. */
+    static @Nullable Emergency signalOf(String text) {
+        String plain =
+                DENIED.matcher(text.replaceAll("[^A-Z0-9]+", " ").strip()).replaceAll("_");
+        if (CANCELS.matcher(plain).find()) {
+            return Emergency.NONE;
+        }
+        if (EXERCISE.matcher(plain).find() || PASSED_ON.matcher(plain).find()) {
+            return null;
+        }
+        Matcher trouble = TROUBLE.matcher(plain);
+        boolean isOwnTrouble = trouble.find()
+                && !ABOUT_OTHERS.matcher(plain).region(0, trouble.start()).find()
+                && !ALL_WELL.matcher(plain).find();
+        if (!isOwnTrouble && !CALL.matcher(plain).find()) {
+            return null;
+        }
+        return OVERBOARD.matcher(plain).find() ? Emergency.MAN_OVERBOARD : Emergency.DISTRESS;
+    }
+
+    private static Pattern words(String phrases) {
+        return Pattern.compile("\\b(?:" + phrases + ")\\b");
+    }
+}

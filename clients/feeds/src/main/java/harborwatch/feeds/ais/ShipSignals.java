@@ -1,0 +1,89 @@
+package harborwatch.feeds.ais;
+
+import harborwatch.feeds.decode.Calls;
+import harborwatch.feeds.decode.Decoding;
+import harborwatch.feeds.decode.Decoding.Sensor;
+import harborwatch.feeds.decode.Signals;
+import harborwatch.feeds.decode.Skip;
+import harborwatch.feeds.decode.Transponders;
+import harborwatch.model.Condition;
+import harborwatch.model.Emergency;
+import harborwatch.model.Kind;
+import harborwatch.model.Observations;
+import java.util.function.Supplier;
+
+/** The distress that ships signal apart from their positions: in a safety text, or in a selective call (DSC). */
+final class ShipSignals {
+    private static final Skip OTHER_TEXT = Skip.noPosition("a safety text that is not its sender's distress");
+    private static final Skip NOWHERE = Skip.damaged("a distress call that gives neither a ship nor a position");
+    private static final Skip ANSWER = Skip.noPosition("the acknowledgement of an alert that has been cancelled");
+
+    private final Decoding out;
+    private final Signals signals;
+    private long lastCallSeq = -1;
+    private long lastCallMs;
+
+    ShipSignals(Decoding out) {
+        this.out = out;
+        signals = out.signals();
+    }
+
+    void onText(Sensor sensor, int mmsi, String text, long timeMs, Supplier<String> place) {
+        Emergency emergency = SafetyText.signalOf(text);
+        if (emergency == null) {
+            out.skip(OTHER_TEXT, place);
+        } else {
+            note(mmsi, emergency, timeMs);
+            reportUnplaced(sensor, mmsi, emergency, timeMs, place);
+        }
+    }
+
+    /** It is all that is heard of a boat without AIS. An exact call follows its own rough form. */
+    void onCall(SelectiveCall call, long timeMs, Supplier<String> place) {
+        Sensor sensor = out.sensor("ais", "dsc");
+        String identity = AisValues.identity(call.mmsi());
+        if (call.isAnswer() && call.emergency() != Emergency.NONE && signals.isCancelled(identity, timeMs)) {
+            out.skip(ANSWER, place);
+            return;
+        }
+        note(call.mmsi(), call.emergency(), timeMs);
+        boolean cancels = call.emergency() == Emergency.NONE;
+        if (Double.isNaN(call.lat()) || (cancels && signals.lastSighting(identity) != null)) {
+            reportUnplaced(sensor, call.mmsi(), call.emergency(), timeMs, place);
+            return;
+        }
+        boolean isSecond = call.isExact() && !out.withdraw(sensor, lastCallSeq);
+        // Under the same time, it would pass for a second reception of the rough one.
+        lastCallMs = isSecond ? Math.max(timeMs, lastCallMs + 1) : timeMs;
+        int row = out.begin(sensor, lastCallMs, call.lat(), call.lon(), Kind.VESSEL, place);
+        if (row < 0) {
+            // A radio without a fix may send zeros.
+            reportUnplaced(sensor, call.mmsi(), call.emergency(), timeMs, place);
+            return;
+        }
+        Observations batch = out.batch();
+        lastCallSeq = batch.seq[row];
+        AisValues.setIdentity(batch, row, call.mmsi());
+        batch.errM[row] = call.errorM(timeMs);
+        Emergency named = Transponders.either(Emergency.ofBeacon(batch.identity[row]), call.emergency());
+        batch.condition[row] = cancels ? Signals.CANCELLED : Condition.with(Condition.NONE, named);
+        out.commit(place);
+    }
+
+    /** Many ships share the MMSI 0, so it stands for none of them. */
+    private void note(int mmsi, Emergency emergency, long timeMs) {
+        if (mmsi != 0 && emergency == Emergency.NONE) {
+            signals.close(AisValues.identity(mmsi), timeMs);
+        } else if (mmsi != 0) {
+            signals.open(AisValues.identity(mmsi), emergency, timeMs, timeMs + Calls.LIFE_MS);
+        }
+    }
+
+    private void reportUnplaced(Sensor sensor, int mmsi, Emergency emergency, long timeMs, Supplier<String> place) {
+        if (mmsi == 0) {
+            out.skip(NOWHERE, place);
+        } else {
+            signals.report(sensor, AisValues.identity(mmsi), emergency, timeMs, place);
+        }
+    }
+}

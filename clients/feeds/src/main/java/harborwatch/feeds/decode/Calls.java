@@ -1,0 +1,67 @@
+package harborwatch.feeds.decode;
+
+import harborwatch.model.Condition;
+import harborwatch.model.Emergency;
+import harborwatch.model.Identity;
+import harborwatch.model.NavStatus;
+import harborwatch.model.Observations;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Joins the distress that craft signal apart from their positions to those positions, by identity. A call and a position
+ * may come from different sources, so all the inputs of a feed share one. Thread-safe.
+ */
+public final class Calls {
+    /** A call is repeated about every four minutes until it is answered, and a ship at anchor reports every three. */
+    public static final long LIFE_MS = 15 * Units.MINUTE;
+
+    /** {@link Emergency#NONE} once it is cancelled. */
+    private record Call(Emergency emergency, long fromMs, long untilMs) {}
+
+    private final Map<Long, Call> calls = new Recent<>(10_000);
+    private final Map<Long, Sighting> sightings = new Recent<>(200_000);
+
+    /** Marks the craft's positions for a while, so that the alarm is raised even if the cluster misses the call itself. */
+    synchronized void open(long identity, Emergency emergency, long timeMs, long untilMs) {
+        calls.put(identity, new Call(emergency, timeMs - LIFE_MS, untilMs));
+    }
+
+    synchronized void cancel(long identity, long timeMs) {
+        calls.put(identity, new Call(Emergency.NONE, timeMs, timeMs + LIFE_MS));
+    }
+
+    synchronized boolean isCancelled(long identity, long timeMs) {
+        Call call = at(identity, timeMs);
+        return call != null && call.emergency == Emergency.NONE;
+    }
+
+    synchronized @Nullable Sighting lastSighting(long identity) {
+        return sightings.get(identity);
+    }
+
+    /** Notes where a craft is, and marks the report if the craft has a call open. */
+    synchronized void onPosition(Observations rows, int row) {
+        long identity = rows.identity[row];
+        if (identity == Identity.NONE) {
+            return;
+        }
+        Sighting last = sightings.get(identity);
+        // A rough position, such as a radio's, does not displace a better one.
+        if (last == null || !(rows.errM[row] > last.errorAt(rows.time[row]))) {
+            sightings.put(identity, Sighting.of(rows, row));
+        }
+        Call call = calls.isEmpty() ? null : at(identity, rows.time[row]);
+        char condition = rows.condition[row];
+        if (call != null && call.emergency != Emergency.NONE && Condition.emergency(condition) == Emergency.NONE) {
+            boolean test = Condition.navStatus(condition) == NavStatus.BEACON_TEST;
+            rows.condition[row] =
+                    Condition.with(test ? Condition.with(condition, NavStatus.UNKNOWN) : condition, call.emergency);
+        }
+    }
+
+    private @Nullable Call at(long identity, long timeMs) {
+        Call call = calls.get(identity);
+        return call != null && timeMs >= call.fromMs && timeMs <= call.untilMs ? call : null;
+    }
+}

@@ -1,0 +1,77 @@
+package harborwatch.feeds.decode;
+
+import harborwatch.feeds.decode.Decoding.Sensor;
+import harborwatch.model.Condition;
+import harborwatch.model.Degrees;
+import harborwatch.model.Emergency;
+import harborwatch.model.Identity;
+import harborwatch.model.NavStatus;
+import harborwatch.model.Observations;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes on distress, and its end, that a message signals without a position. Each becomes an observation at the craft's
+ * last known position, with an error that fits its age.
+ */
+public final class Signals {
+    public static final char CANCELLED = Condition.with(Condition.NONE, NavStatus.DISTRESS_CANCELLED);
+
+    private static final Skip UNPLACED =
+            Skip.noPosition("a distress call or its end, from a craft whose position is not known yet");
+
+    private final Decoding out;
+    private final Calls calls;
+
+    Signals(Decoding out, Calls calls) {
+        this.out = out;
+        this.calls = calls;
+    }
+
+    /** For a call that is made once, and that the craft's own positions say nothing of. It holds until that time. */
+    public void open(String identity, Emergency emergency, long timeMs, long untilMs) {
+        long key = Identity.keyOf(identity);
+        Emergency ofBeacon = Emergency.ofBeacon(key);
+        calls.open(key, ofBeacon == Emergency.NONE ? emergency : ofBeacon, timeMs, untilMs);
+    }
+
+    public void close(String identity, long timeMs) {
+        calls.cancel(Identity.keyOf(identity), timeMs);
+    }
+
+    public boolean isCancelled(String identity, long timeMs) {
+        return calls.isCancelled(Identity.keyOf(identity), timeMs);
+    }
+
+    public @Nullable Sighting lastSighting(String identity) {
+        return calls.lastSighting(Identity.keyOf(identity));
+    }
+
+    /** {@link Emergency#NONE} cancels. */
+    public void report(Sensor sensor, String identity, Emergency emergency, long timeMs, Supplier<String> place) {
+        Sighting last = lastSighting(identity);
+        if (last != null) {
+            report(sensor, last, emergency, timeMs, place);
+            return;
+        }
+        if (emergency != Emergency.NONE) {
+            out.assume(identity + " signals distress with no position, so it is shown only when one comes");
+        }
+        out.skip(UNPLACED, place);
+    }
+
+    /** {@link Emergency#NONE} cancels. */
+    public void report(Sensor sensor, Sighting last, Emergency emergency, long timeMs, Supplier<String> place) {
+        double lat = Degrees.fromE7(last.latE7());
+        int row = out.begin(sensor, timeMs, lat, Degrees.fromE7(last.lonE7()), last.kind(), place);
+        if (row >= 0) {
+            Observations batch = out.batch();
+            Emergency named = Transponders.either(Emergency.ofBeacon(last.identity()), emergency);
+            batch.identity[row] = last.identity();
+            batch.identityText[row] = last.identityText();
+            batch.errM[row] = last.errorAt(timeMs);
+            batch.condition[row] = emergency == Emergency.NONE ? CANCELLED : Condition.with(Condition.NONE, named);
+            out.commitSignal(place);
+        }
+    }
+}
