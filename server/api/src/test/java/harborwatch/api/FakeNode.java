@@ -2,10 +2,13 @@ package harborwatch.api;
 
 import harborwatch.api.access.Confirmation;
 import harborwatch.api.access.Freshness;
+import harborwatch.control.Refusal;
 import harborwatch.control.registry.Registry;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,6 +21,13 @@ public final class FakeNode implements Registry, Freshness {
 
     public volatile long catchingUpForMs;
     public volatile boolean cutOff;
+    /** The controller cannot be asked. */
+    public volatile boolean unanswered;
+    /** It has not been asked since this node started. */
+    public volatile boolean unconfirmed;
+    /** What the controller has committed, and this node learns only by asking. */
+    public final Map<String, Map<String, String>> unheard = new ConcurrentHashMap<>();
+
     public volatile Confirmation confirmation = Confirmation.BY_ALL;
 
     private final List<Runnable> watchers = new CopyOnWriteArrayList<>();
@@ -28,13 +38,37 @@ public final class FakeNode implements Registry, Freshness {
     }
 
     @Override
-    public CompletableFuture<Void> update(String table, Map<String, String> puts, Set<String> removals) {
+    public CompletableFuture<Void> update(
+            String table, Map<String, String> puts, Set<String> removals, List<Expected> expected) {
+        if (!expected.stream().allMatch(one -> Objects.equals(table(one.table()).get(one.key()), one.value()))) {
+            return CompletableFuture.failedFuture(new Refusal("it changed meanwhile"));
+        }
         var changed = new HashMap<>(table(table));
         changed.keySet().removeAll(removals);
         changed.putAll(puts);
         tables.put(table, changed);
         watchers.forEach(Runnable::run);
         return CompletableFuture.allOf();
+    }
+
+    @Override
+    public CompletableFuture<Void> sync() {
+        if (unanswered) {
+            return CompletableFuture.failedFuture(new IOException("the controller does not answer"));
+        }
+        tables.putAll(unheard);
+        unheard.clear();
+        return CompletableFuture.allOf();
+    }
+
+    @Override
+    public CompletableFuture<Void> confirm() {
+        return sync().thenRun(() -> unconfirmed = false);
+    }
+
+    @Override
+    public boolean isCurrent() {
+        return !cutOff && catchingUpForMs == 0 && !unconfirmed;
     }
 
     @Override

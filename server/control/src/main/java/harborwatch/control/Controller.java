@@ -4,6 +4,7 @@ import harborwatch.control.plan.Health;
 import harborwatch.control.plan.Placer;
 import harborwatch.control.plan.Probation;
 import harborwatch.control.plan.WorkerSpread;
+import harborwatch.control.registry.Tables;
 import harborwatch.control.state.Change;
 import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.Entry;
@@ -22,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,14 +34,21 @@ import org.slf4j.LoggerFactory;
  */
 public final class Controller implements LogMachine {
     private static final Logger logger = LoggerFactory.getLogger(Controller.class);
-    private static final String LOST_ENTRIES = "the controller's disks have lost changes that the nodes know of, so"
-            + " nothing more can be changed; make a new cluster with harbor-watch init";
     private static final long LEADER_POLL_MS = 100;
     private static final long FOLLOWER_POLL_MS = 1000;
     private static final long PLACE_EVERY_MS = 300;
     private static final long SPREAD_EVERY_MS = 1500;
     private static final long STALL_MS = 5000;
     private static final int MAX_WAITING_REQUESTS = 1000;
+
+    /** Any later, and the caller would have given up on the reply, and sent the request again. */
+    private static final long DECIDE_WITHIN_MS = 1500;
+
+    /** A version's high bits hold the term in which the controller last resumed. */
+    private static final int CHANGE_BITS = 32;
+
+    /** A vouch skips far more terms than this. */
+    private static final long RESUME_AFTER_TERMS = 1000;
 
     /**
      * The world outside the log.
@@ -54,7 +63,7 @@ public final class Controller implements LogMachine {
             Workers workers,
             LongSupplier monotonicMs) {}
 
-    private record Waiting(Request request, CompletableFuture<Long> version) {}
+    private record Waiting(Request request, long sinceMs, CompletableFuture<Long> version) {}
 
     private record Appended(ByteBuffer entry, long atMs, CompletableFuture<Long> version) {}
 
@@ -71,11 +80,12 @@ public final class Controller implements LogMachine {
 
     /** On the log's thread. Gives the version that has the change, or fails: with {@link Refusal} if for good. */
     public CompletableFuture<Long> submit(Request request) {
-        if (leading == null || leading.waiting.size() >= MAX_WAITING_REQUESTS) {
+        Queue<Waiting> queue = leading == null ? null : leading.queueFor(request);
+        if (queue == null || queue.size() >= MAX_WAITING_REQUESTS) {
             return CompletableFuture.failedFuture(new IOException("the controller is not taking requests here"));
         }
         var version = new CompletableFuture<Long>();
-        leading.waiting.add(new Waiting(request, version));
+        queue.add(new Waiting(request, context.monotonicMs().getAsLong(), version));
         return version;
     }
 
@@ -85,10 +95,20 @@ public final class Controller implements LogMachine {
         if (entry.follows() != state.version()) {
             return;
         }
+        if (entry.change() instanceof Change.Barrier) {
+            if (leading != null && leading.awaits(bytes)) {
+                leading.onApplied(bytes);
+            }
+            return;
+        }
         state = state.after(entry);
         context.copy().apply(entry);
         context.copy().install(state);
         if (leading != null) {
+            if (state.version() == 1 || entry.change() instanceof Change.Resume) {
+                // The state may have another number of shards than this leader began with.
+                leading.cellMover = leading.newCellMover();
+            }
             leading.onApplied(bytes);
         }
     }
@@ -130,19 +150,28 @@ public final class Controller implements LogMachine {
     /** What the leader holds for one term. */
     private final class Term {
         private final long term;
-        private final Queue<Waiting> waiting = new ArrayDeque<>();
+        private final Queue<Waiting> syncs = new ArrayDeque<>();
+        private final Queue<Waiting> urgent = new ArrayDeque<>();
+        private final Queue<Waiting> others = new ArrayDeque<>();
         private final Probation probation = new Probation();
         private CellMover cellMover;
         private @Nullable Appended appended;
         private long placedAtMs;
         private long spreadAtMs;
-        private long behindSinceMs = Long.MAX_VALUE;
-        private boolean toldOfLoss;
+        private long barriers;
+        private boolean barrierWasLast;
 
         Term(long term) {
             this.term = term;
             placedAtMs = spreadAtMs = context.monotonicMs().getAsLong();
             cellMover = newCellMover();
+        }
+
+        Queue<Waiting> queueFor(Request request) {
+            if (request instanceof Request.EditTable table) {
+                return Tables.URGENT.contains(table.edit().table()) ? urgent : others;
+            }
+            return request instanceof Request.Sync ? syncs : urgent;
         }
 
         void poll(long nowMs) {
@@ -153,15 +182,31 @@ public final class Controller implements LogMachine {
                 }
                 return;
             }
-            if (context.copy().get().version() > state.version()) {
-                refuseIfStillBehind(nowMs);
+            ClusterState known = context.copy().get();
+            boolean mayBeRewound = state.version() > 0 && term >= (state.version() >> CHANGE_BITS) + RESUME_AFTER_TERMS;
+            if (known.version() > state.version() || mayBeRewound) {
+                resume(known, nowMs);
                 return;
             }
             Topology next = plan(nowMs);
             if (state.version() == 0 || !next.equals(state.topology())) {
                 append(new Change.NewTopology(next), new CompletableFuture<>(), nowMs);
             }
-            for (Waiting first; appended == null && (first = waiting.poll()) != null; ) {
+            // Barriers take turns with changes, since anyone who sends a wrong token causes one.
+            if (!barrierWasLast) {
+                answerSyncs(nowMs);
+            }
+            decideFirst(urgent, nowMs);
+            decideFirst(others, nowMs);
+            answerSyncs(nowMs);
+        }
+
+        private void decideFirst(Queue<Waiting> queue, long nowMs) {
+            for (Waiting first; appended == null && (first = queue.poll()) != null; ) {
+                if (nowMs - first.sinceMs() > DECIDE_WITHIN_MS) {
+                    first.version().completeExceptionally(new IOException("the controller is busy"));
+                    continue;
+                }
                 try {
                     append(first.request().decide(state), first.version(), nowMs);
                 } catch (Refusal refusal) {
@@ -170,24 +215,38 @@ public final class Controller implements LogMachine {
             }
         }
 
-        /** A deposed leader is behind for a moment. One that stays so has lost entries, and nodes would ignore it. */
-        private void refuseIfStillBehind(long nowMs) {
-            behindSinceMs = Math.min(behindSinceMs, nowMs);
-            if (nowMs - behindSinceMs > STALL_MS) {
-                if (!toldOfLoss) {
-                    logger.error("controller-lost-entries why=\"{}\"", LOST_ENTRIES);
-                    toldOfLoss = true;
+        private void answerSyncs(long nowMs) {
+            if (appended == null && !syncs.isEmpty()) {
+                var version = new CompletableFuture<Long>();
+                for (Waiting sync : syncs) {
+                    var _ = version.whenComplete((reached, failure) -> {
+                        var _ = failure == null
+                                ? sync.version().complete(reached)
+                                : sync.version().completeExceptionally(failure);
+                    });
                 }
-                waiting.forEach(request -> request.version().completeExceptionally(new Refusal(LOST_ENTRIES)));
-                waiting.clear();
+                syncs.clear();
+                append(new Change.Barrier(term, barriers++), version, nowMs);
             }
         }
 
+        /**
+         * A log that has lost entries goes on from the newest state at hand. Its version leaps, so that a node which
+         * returns with what was lost takes this state whole, and never adds new entries to its own. A leader that is
+         * behind only because it was deposed cannot commit this.
+         */
+        private void resume(ClusterState known, long nowMs) {
+            long version = Math.max(term, (known.version() >> CHANGE_BITS) + 1) << CHANGE_BITS;
+            logger.warn("controller-resuming log_version={} known_version={}", state.version(), known.version());
+            var whole = new ClusterState(version, known.topology(), known.tables());
+            append(new Change.Resume(whole), new CompletableFuture<>(), nowMs);
+        }
+
+        boolean awaits(ByteBuffer entry) {
+            return appended != null && appended.entry().equals(entry);
+        }
+
         void onApplied(ByteBuffer entry) {
-            if (state.version() == 1) {
-                // It may be an earlier leader's, with another number of shards.
-                cellMover = newCellMover();
-            }
             if (appended != null && appended.entry().equals(entry)) {
                 appended.version().complete(state.version());
             } else if (appended != null) {
@@ -198,7 +257,9 @@ public final class Controller implements LogMachine {
 
         void end() {
             var deposed = new IOException("the controller's leader changed");
-            waiting.forEach(request -> request.version().completeExceptionally(deposed));
+            Stream.of(syncs, urgent, others)
+                    .flatMap(Queue::stream)
+                    .forEach(request -> request.version().completeExceptionally(deposed));
             if (appended != null) {
                 appended.version().completeExceptionally(deposed);
             }
@@ -240,6 +301,7 @@ public final class Controller implements LogMachine {
                     ? TopologyEdit.between(state.topology(), next)
                     : change;
             new Entry(state.version(), entered).write(out);
+            barrierWasLast = change instanceof Change.Barrier;
             appended = new Appended(out.view(), nowMs, version);
             log.append(term, out.view());
         }

@@ -8,6 +8,7 @@ import harborwatch.model.ByteWriter;
 import harborwatch.stream.cluster.Peers;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Takes requests from any node to the controller's leader, through elections. */
 public final class ControllerClient implements Registry {
@@ -25,11 +27,15 @@ public final class ControllerClient implements Registry {
     private static final long TIMEOUT_MS = 2000;
     private static final long RETRY_AFTER_MS = 250;
     private static final long GIVE_UP_AFTER_MS = 5000;
+    private static final long SYNC_WITHIN_MS = 2000;
+    private static final long SYNC_EVERY_MS = 100;
 
     private final Peers peers;
     private final StateCopy copy;
     private final IntSupplier leader;
     private final BooleanSupplier mayAsk;
+    private CompletableFuture<Boolean> maySync = CompletableFuture.completedFuture(true);
+    private @Nullable CompletableFuture<Void> unsentSync;
 
     /** A request that comes while {@code mayAsk} is false fails at once, so it cannot land when the links return. */
     public ControllerClient(Peers peers, StateCopy copy, IntSupplier leader, BooleanSupplier mayAsk) {
@@ -59,11 +65,36 @@ public final class ControllerClient implements Registry {
         if (!mayAsk.getAsBoolean()) {
             return CompletableFuture.failedFuture(new IOException(NO_ANSWER));
         }
+        return ask(request, GIVE_UP_AFTER_MS).thenCompose(_ -> copy.spread()).thenAccept(_ -> {});
+    }
+
+    /** Callers share one request, but only until it is sent. */
+    @Override
+    public synchronized CompletableFuture<Void> sync() {
+        CompletableFuture<Void> shared = unsentSync;
+        if (shared == null) {
+            shared = maySync.thenComposeAsync(_ -> sendSync()).orTimeout(SYNC_WITHIN_MS, TimeUnit.MILLISECONDS);
+            unsentSync = shared;
+        }
+        return shared.copy();
+    }
+
+    private CompletableFuture<Void> sendSync() {
+        synchronized (this) {
+            unsentSync = null;
+            maySync = after(SYNC_EVERY_MS);
+        }
+        return ask(new Request.Sync(), SYNC_WITHIN_MS);
+    }
+
+    private CompletableFuture<Void> ask(Request request, long giveUpAfterMs) {
         var out = new ByteWriter().putByte(VERSION);
         request.write(out);
-        var timeIsUp =
-                new CompletableFuture<Boolean>().completeOnTimeout(true, GIVE_UP_AFTER_MS, TimeUnit.MILLISECONDS);
-        return attempt(out.view(), timeIsUp).thenCompose(this::onReply);
+        return attempt(out.view(), after(giveUpAfterMs)).thenCompose(this::onReply);
+    }
+
+    private static CompletableFuture<Boolean> after(long ms) {
+        return new CompletableFuture<Boolean>().completeOnTimeout(true, ms, TimeUnit.MILLISECONDS);
     }
 
     @Override
@@ -72,9 +103,10 @@ public final class ControllerClient implements Registry {
     }
 
     @Override
-    public CompletableFuture<Void> update(String table, Map<String, String> puts, Set<String> removals) {
+    public CompletableFuture<Void> update(
+            String table, Map<String, String> puts, Set<String> removals, List<Expected> expected) {
         var edit = new Change.TableEdit(table, puts, removals);
-        return submit(new Request.EditTable(edit));
+        return submit(new Request.EditTable(edit, expected));
     }
 
     @Override
@@ -106,9 +138,7 @@ public final class ControllerClient implements Registry {
         if (!refusal.isEmpty()) {
             throw new Refusal(refusal);
         }
-        return copy.fetch(in.getVarintAsInt(), version)
-                .thenCompose(_ -> copy.spread())
-                .thenAccept(_ -> {});
+        return copy.fetch(in.getVarintAsInt(), version);
     }
 
     private static ByteBuffer reply(long version, String refusal, int from) {

@@ -2,15 +2,21 @@ package harborwatch.control;
 
 import harborwatch.control.plan.Placer;
 import harborwatch.control.registry.Registry;
+import harborwatch.control.registry.Registry.Expected;
 import harborwatch.control.state.Change;
 import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.Entry;
+import harborwatch.control.topology.Lists;
 import harborwatch.control.topology.Member;
 import harborwatch.control.topology.Standing;
 import harborwatch.control.topology.Topology;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.FormatException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Something that a node or an operator asks of the controller. Asking twice does no more than asking once. */
 public sealed interface Request {
@@ -25,7 +31,9 @@ public sealed interface Request {
             case Join.TAG -> new Join(Member.read(in), in.getVarintAsInt());
             case SetStanding.TAG -> new SetStanding(in.getVarintAsInt(), Standing.values()[in.getByte()]);
             case SetBalancing.TAG -> new SetBalancing(in.getByte() == 1);
-            case EditTable.TAG -> new EditTable((Change.TableEdit) Change.read(in));
+            case EditTable.TAG ->
+                new EditTable((Change.TableEdit) Change.read(in), Lists.read(in, EditTable::readExpected));
+            case Sync.TAG -> new Sync();
             default -> throw new FormatException("unknown kind of request " + tag);
         };
     }
@@ -101,11 +109,35 @@ public sealed interface Request {
         }
     }
 
-    record EditTable(Change.TableEdit edit) implements Request {
-        static final int TAG = 3;
+    /** Asks for the version that holds all that has been committed. */
+    record Sync() implements Request {
+        static final int TAG = 4;
 
         @Override
         public Change decide(ClusterState state) {
+            throw new IllegalStateException("a sync changes nothing");
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.putByte(TAG);
+        }
+    }
+
+    record EditTable(Change.TableEdit edit, List<Expected> expected) implements Request {
+        static final int TAG = 3;
+
+        public EditTable(Change.TableEdit edit) {
+            this(edit, List.of());
+        }
+
+        @Override
+        public Change decide(ClusterState state) {
+            for (Expected one : expected) {
+                if (!Objects.equals(state.table(one.table()).get(one.key()), one.value()) && !isMadeIn(state)) {
+                    throw new Refusal("the cluster's " + one.table() + " changed meanwhile; ask again");
+                }
+            }
             if (state.after(new Entry(state.version(), edit)).tableChars() > Registry.MAX_CHARS) {
                 throw new Refusal("the registry is full: it holds " + Registry.MAX_CHARS + " characters");
             }
@@ -115,6 +147,22 @@ public sealed interface Request {
         @Override
         public void write(ByteWriter out) {
             edit.write(out.putByte(TAG));
+            Lists.write(out, expected, (one, _) -> {
+                out.putString(one.table()).putString(one.key());
+                Lists.write(out, Stream.ofNullable(one.value()).toList(), (value, _) -> out.putString(value));
+            });
+        }
+
+        private static Expected readExpected(ByteReader in) {
+            return new Expected(in.getString(), in.getString(), in.getCount() == 0 ? null : in.getString());
+        }
+
+        /** As it is when a request is repeated because its reply was lost. */
+        private boolean isMadeIn(ClusterState state) {
+            Map<String, String> table = state.table(edit.table());
+            return table.entrySet().containsAll(edit.puts().entrySet())
+                    && edit.removals().stream()
+                            .allMatch(key -> edit.puts().containsKey(key) || !table.containsKey(key));
         }
     }
 }

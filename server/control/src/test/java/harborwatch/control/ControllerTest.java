@@ -7,6 +7,7 @@ import harborwatch.control.plan.Health;
 import harborwatch.control.plan.Placer;
 import harborwatch.control.plan.WorkerSpread.Handover;
 import harborwatch.control.registry.Registry;
+import harborwatch.control.registry.Tables;
 import harborwatch.control.state.Change;
 import harborwatch.control.state.Change.TableEdit;
 import harborwatch.control.state.ClusterState;
@@ -30,7 +31,10 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node 1 holds the controller's only replica, on a log that commits when the test says so. */
 final class ControllerTest implements ReplicatedLog, Workers {
@@ -101,17 +105,78 @@ final class ControllerTest implements ReplicatedLog, Workers {
         assertThat(change).isCompletedExceptionally();
     }
 
-    /** The nodes would ignore its changes, so a token would seem to be revoked and go on working. */
     @Test
-    void aControllerThatHasLostEntriesWhichTheNodesKnowRefusesChanges() {
-        copy.install(new ClusterState(9, founding, Map.of()));
+    void aControllerThatHasLostEntriesWhichTheNodesKnowGoesOnFromThose() {
+        copy.install(new ClusterState(9, founding, Map.of("t", Map.of("lost", ""))));
         var change = controller.submit(put("key", ""));
         run();
-        assertThat(change).isNotDone();
 
-        nowMs += 10_000;
+        assertThat(change).isCompletedWithValue(copy.get().version());
+        assertThat(copy.get().table("t")).containsOnlyKeys("lost", "key");
+    }
+
+    /** Whether it returns with a higher version than the controller had reached, or a lower one. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 60})
+    void aNodeThatReturnsAfterAVouchWithWhatWasLostTakesTheControllersStateWhole(int version) {
+        StateCopy returning = copyOn(2);
+        returning.install(new ClusterState(version, founding, Map.of("t", Map.of("lost", ""))));
+        controller.onLeader(100_001);
+        for (String key : List.of("a", "b", "c")) {
+            var _ = controller.submit(put(key, ""));
+            run();
+        }
+
+        copy.onPeerAt(2, returning.get().version());
+        returning.onPeerAt(1, copy.get().version());
+        assertThat(List.of(copy, returning))
+                .allSatisfy(each -> assertThat(each.get().table("t")).containsOnlyKeys("a", "b", "c"));
+    }
+
+    @Test
+    void aSyncIsAnsweredOnlyByACommitThatWasAppendedAfterItCame() {
+        var early = controller.submit(new Request.Sync());
+        controller.poll();
+        var late = controller.submit(new Request.Sync());
+        assertThat(early).isNotDone();
+
+        controller.onCommitted(0, 1, appended.element().duplicate());
+        controller.poll();
+        controller.onCommitted(0, 1, appended.remove());
+        assertThat(early).isCompletedWithValue(1L);
+        assertThat(late).isNotDone();
+
+        controller.onFollower();
+        assertThat(late).isCompletedExceptionally();
+    }
+
+    @Test
+    void aChangeOfTokensWaitsBehindNoOtherTableAndWhatHasWaitedTooLongIsDropped() {
+        var names = Stream.generate(() -> controller.submit(put("key", "")))
+                .limit(2000)
+                .toList();
+        var revocation =
+                controller.submit(new Request.EditTable(new TableEdit(Tables.TOKENS, Map.of(), Set.of("hash"))));
+        controller.poll();
+        controller.onCommitted(0, 1, appended.remove());
+        assertThat(revocation).isCompletedWithValue(2L);
+
+        nowMs += 2000;
         run();
-        assertThatThrownBy(change::join).cause().isInstanceOf(Refusal.class).hasMessageContaining("new cluster");
+        assertThat(names).allMatch(CompletableFuture::isCompletedExceptionally);
+    }
+
+    @Test
+    void anEditIsRefusedIfWhatItExpectsHasChangedButNotIfItIsOnlyRepeated() {
+        var absent = List.of(new Registry.Expected("t", "key", null));
+        var outcomes = Stream.of("first", "second", "first")
+                .map(value -> controller.submit(
+                        new Request.EditTable(new TableEdit("t", Map.of("key", value), Set.of()), absent)))
+                .toList();
+        run();
+
+        assertThat(outcomes).map(CompletableFuture::isCompletedExceptionally).containsExactly(false, true, false);
+        assertThat(copy.get().table("t")).containsEntry("key", "first");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package harborwatch.node;
 
+import harborwatch.api.access.FoundingToken;
 import harborwatch.api.access.Tokens;
 import harborwatch.api.cluster.AdminEndpoints;
 import harborwatch.api.cluster.ClusterEndpoints;
@@ -39,10 +40,13 @@ import io.vertx.core.VertxOptions;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** A node's client port, with every endpoint on it. */
 final class HttpFront implements AutoCloseable {
+    private static final long RECORD_AGAIN_AFTER_MS = 100;
+
     private final Vertx vertx = Vertx.vertx(new VertxOptions()
             .setPreferNativeTransport(true)
             .setEventLoopPoolSize(Math.max(ApiServer.EVENT_LOOPS, VertxOptions.DEFAULT_EVENT_LOOP_POOL_SIZE)));
@@ -50,6 +54,7 @@ final class HttpFront implements AutoCloseable {
     private final Limits limits;
     private final NodeConfig config;
     private final ClusterView cluster;
+    private final FoundingToken foundingToken;
     private final Tokens tokens;
     private final SensorEndpoints sensors;
     private final List<Endpoints> endpoints;
@@ -60,6 +65,7 @@ final class HttpFront implements AutoCloseable {
             DataPath data,
             PrometheusRegistry metrics,
             Contact contact,
+            InstantSource clock,
             WarmUp warmUp)
             throws IOException {
         this.metrics = metrics;
@@ -67,7 +73,8 @@ final class HttpFront implements AutoCloseable {
         limits = Limits.forNode(runtime.maxMemory(), (double) runtime.availableProcessors() / config.nodesOnThisHost());
         this.config = config;
         this.cluster = cluster;
-        tokens = new Tokens(config.adminTokenSha256(), cluster.controller(), contact);
+        foundingToken = new FoundingToken(config.id(), config.adminTokenSha256(), cluster.controller());
+        tokens = new Tokens(foundingToken, contact, clock);
         var ledger = new SensorLedger(limits.sensors(), InstantSource.system());
         sensors = new SensorEndpoints(
                 ledger,
@@ -82,8 +89,7 @@ final class HttpFront implements AutoCloseable {
                 new PictureEndpoints(data.picture()),
                 new SearchEndpoint(data.picture(), data.history()::tracksOf, data.names()),
                 new StorageEndpoint(cluster.self(), config.data(), data.history(), cluster.controller(), metrics),
-                new BackupEndpoints(
-                        config.clusterId(), data.backups(), cluster.controller(), tokens, InstantSource.system()),
+                new BackupEndpoints(config.clusterId(), data.backups(), cluster.controller(), tokens, clock),
                 new ObservationEndpoints(data.history()),
                 new HistoryEndpoints(data.history(), data.names()),
                 sensors,
@@ -91,11 +97,11 @@ final class HttpFront implements AutoCloseable {
                 new EmergencyEndpoint(data.picture()),
                 new NameEndpoints(data.names(), tokens),
                 new OgcEndpoints(data.picture()::tracksWithUnconfirmed),
-                new CotEndpoints(data.picture()::tracksWithUnconfirmed, InstantSource.system()),
+                new CotEndpoints(data.picture()::tracksWithUnconfirmed, clock),
                 new ClusterEndpoints(cluster),
                 new AdminEndpoints(cluster),
                 new MapEndpoints(chart.geojson(), chart.tiles(), chart.attribution()),
-                new TokenEndpoints(tokens, InstantSource.system()),
+                new TokenEndpoints(tokens, clock),
                 new MonitoringEndpoints(
                         metrics,
                         () -> ClusterStatus.whyNotReady(cluster)
@@ -113,6 +119,18 @@ final class HttpFront implements AutoCloseable {
                 address.host(), address.port(), ClientPortTls.of(config, vertx), this::nodeUrls, tileOrigins, limits);
         var _ = ApiServer.start(vertx, api, tokens, metrics, endpoints);
         vertx.setPeriodic(SensorEndpoints.WATCH_MS, _ -> sensors.watch(lowerNodesUp()));
+        recordFoundingToken();
+    }
+
+    /** Until the controller has it. */
+    private void recordFoundingToken() {
+        CompletableFuture<Void> recorded = tokens.freshness().isCurrent()
+                ? foundingToken.record()
+                : CompletableFuture.failedFuture(new IOException("this node's copy may be old"));
+        var _ = recorded.exceptionally(_ -> {
+            vertx.setTimer(RECORD_AGAIN_AFTER_MS, _ -> recordFoundingToken());
+            return null;
+        });
     }
 
     private long lowerNodesUp() {

@@ -28,6 +28,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -91,22 +92,24 @@ public final class Node implements Closeable {
         stateKeeper = new StateKeeper(stateFile, saved, Timers::monotonicMs);
         copy = new StateCopy(saved, peers, ForkJoinPool.commonPool());
         gossip = new Gossip(peers, links::nodes, copy, System::currentTimeMillis, Timers::monotonicMs);
+        // A node joins and catches up on the strength of its certificate, and not of a token.
+        var ownRequests = new ControllerClient(peers, copy, this::controllerLeader, () -> true);
         contact = new Contact(
                 gossip,
                 copy,
+                ownRequests::sync,
                 config.servesInMinority(),
                 Timers::monotonicMs,
                 ms -> CompletableFuture.delayedExecutor(ms, TimeUnit.MILLISECONDS));
         warmUp = new WarmUp(gossip::health, Timers::monotonicMs, Compilation.ofThisJvm());
         var controller = new ControllerClient(peers, copy, this::controllerLeader, contact::mayAskForChanges);
-        // A node joins on the strength of its certificate, and not of a token.
-        membership = new Membership(
-                config, links, copy, gossip, new ControllerClient(peers, copy, this::controllerLeader, () -> true));
+        membership = new Membership(config, links, copy, gossip, ownRequests);
 
         var shards = new HostedShards(Executors.newFixedThreadPool(
                 DISK_READ_THREADS,
                 Thread.ofPlatform().name("log-read-", 1).daemon().factory()));
-        var names = new NameDirectory(controller, InstantSource.system());
+        InstantSource clock = () -> Instant.ofEpochMilli(gossip.clock().bestEstimateMs());
+        var names = new NameDirectory(controller, clock);
         data = DataPath.create(config, peers, gossip, shards, names);
         var workers = new RemoteWorkers(peers, gossip.directory(), shards);
         logs = startLogs(onFatal);
@@ -140,6 +143,7 @@ public final class Node implements Closeable {
                 data,
                 metrics,
                 contact,
+                clock,
                 warmUp);
     }
 
@@ -258,7 +262,11 @@ public final class Node implements Closeable {
         if (mayHost) {
             hosting.startMissing(Founding.decided(state));
         }
-        if (informed && state.version() > 0 && state.version() == copy.get().version()) {
+        // Following deletes replicas, which a copy that only gossip has borne out may wrongly place elsewhere.
+        if (informed
+                && contact.isConfirmed()
+                && state.version() > 0
+                && state.version() == copy.get().version()) {
             hosting.follow(state.topology());
         }
         if (membership.isRemoved()) {

@@ -1,12 +1,13 @@
 package harborwatch.node;
 
+import harborwatch.control.registry.Tables;
 import harborwatch.control.state.ClusterState;
 import java.io.IOException;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Decides when the {@link StateFile} is written: at once for a new placement, otherwise at a bounded rate. */
+/** Decides when the {@link StateFile} is written: at once for a new placement or a change of tokens, otherwise at a bounded rate. */
 final class StateKeeper {
     private static final Logger log = LoggerFactory.getLogger(StateKeeper.class);
     private static final int BYTES_PER_MS = 500;
@@ -25,10 +26,12 @@ final class StateKeeper {
         restUntilMs = monotonicMs.getAsLong();
     }
 
-    /** A replica that the saved placement did not list would be deleted at the next start, so call this first. */
+    /** A node that restarts while the controller is down has only this file, so it should know its replicas and revocations. */
+    @SuppressWarnings("ReferenceEquality") // An unchanged table is the same object.
     synchronized void saveIfDue(ClusterState state) {
-        boolean placed = !state.topology().groups().equals(tried.topology().groups());
-        if (placed || monotonicMs.getAsLong() >= restUntilMs) {
+        boolean urgent = !state.topology().groups().equals(tried.topology().groups())
+                || Tables.URGENT.stream().anyMatch(table -> state.table(table) != tried.table(table));
+        if (urgent || monotonicMs.getAsLong() >= restUntilMs) {
             save(state);
         }
     }

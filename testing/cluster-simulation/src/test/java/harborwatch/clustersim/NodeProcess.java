@@ -69,7 +69,7 @@ final class NodeProcess implements Directory, LocalShards {
         Set<Integer> others = cluster.neighboursOf(node);
         gossip = new Gossip(
                 peers, () -> others, copy, () -> nowMs() + skewMs + cluster.host(node).clockErrorMs, this::nowMs);
-        contact = new Contact(gossip, copy, true, this::nowMs, ms -> task -> after(ms, task));
+        contact = new Contact(gossip, copy, CompletableFuture::allOf, true, this::nowMs, ms -> task -> after(ms, task));
         context = new ShardContext(cluster.scheduler::nanoTime, gossip.clock(), this::send, this, Tracker::new);
         Executor queue = task -> after(0, task);
         picture = new Picture(

@@ -13,7 +13,9 @@ public enum Access {
     BACKUP,
     WRITE,
     CORRECT,
-    MANAGE;
+    MANAGE,
+    /** For the same, to bring back a controller that waits, and so can confirm no list of tokens. */
+    RESCUE;
 
     public boolean allows(Role role) {
         return switch (this) {
@@ -22,13 +24,18 @@ public enum Access {
             case BACKUP -> role == Role.BACKUP || role == Role.ADMIN;
             case WRITE -> role == Role.SENSOR || role == Role.ADMIN;
             case CORRECT -> role == Role.SUPERVISOR || role == Role.ADMIN;
-            case MANAGE -> role == Role.ADMIN;
+            case MANAGE, RESCUE -> role == Role.ADMIN;
         };
     }
 
     /** A node that is cut off cannot know of revocations, but must still let people find out what is wrong. */
     public boolean needsFreshTokens() {
         return this != PUBLIC && this != ANY_TOKEN && this != STATUS;
+    }
+
+    /** Whether the controller must also have confirmed the node's list. */
+    public boolean needsConfirmedTokens() {
+        return needsFreshTokens() && this != RESCUE;
     }
 
     /** Whether the node's log says who asked for what. */

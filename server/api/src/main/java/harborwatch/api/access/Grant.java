@@ -25,10 +25,6 @@ public record Grant(String hash, String name, Role role, List<String> sensors, l
         this(hash, name, role, sensors, issuedAt, NEVER);
     }
 
-    public boolean hasExpired() {
-        return System.currentTimeMillis() >= expiresAt;
-    }
-
     /** Names the token in lists and logs, and is of no use as a credential. */
     public String id() {
         return hash.substring(0, ID_LENGTH);

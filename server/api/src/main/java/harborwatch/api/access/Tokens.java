@@ -1,15 +1,21 @@
 package harborwatch.api.access;
 
+import static harborwatch.control.registry.Tables.FOUNDING_TOKEN;
+import static harborwatch.control.registry.Tables.REVOKED_FOUNDING_TOKENS;
+import static harborwatch.control.registry.Tables.TOKENS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import harborwatch.control.registry.Registry;
+import harborwatch.control.registry.Registry.Expected;
 import java.security.SecureRandom;
+import java.time.InstantSource;
 import java.util.Base64;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -21,20 +27,31 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 public final class Tokens {
-    private static final String TABLE = "tokens";
-    // The founding token's hash is in every node's configuration, so revoking it takes a record of its own.
-    private static final String REVOKED_FOUNDERS = "revoked-founding-tokens";
+    /** A revoked token's grant stays behind this mark, so that any node is sure of it, and it can be revoked again. */
+    private static final String REVOKED = "!";
+
+    /** Beyond these, revoked tokens are merely unknown. */
+    private static final int REVOKED_KEPT = 1000;
+
     private static final int TOKEN_BYTES = 32;
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final Registry registry;
-    private final Grant founder;
+    private final FoundingToken founding;
     private final Freshness freshness;
+    private final InstantSource clock;
 
-    public Tokens(String foundingAdminHash, Registry registry, Freshness freshness) {
+    /** {@code clock} is the cluster's. */
+    public Tokens(FoundingToken founding, Freshness freshness, InstantSource clock) {
+        this.founding = founding;
         this.freshness = freshness;
-        this.registry = registry;
-        founder = new Grant(foundingAdminHash, "founding admin", Role.ADMIN, List.of(), 0);
+        this.clock = clock;
+        registry = founding.registry();
+    }
+
+    /** For a server that is alone, and so goes by its own clock. */
+    public Tokens(String foundingAdminHash, Registry registry, Freshness freshness) {
+        this(new FoundingToken(1, foundingAdminHash, registry), freshness, InstantSource.system());
     }
 
     public static String mint() {
@@ -52,57 +69,112 @@ public final class Tokens {
         return freshness;
     }
 
+    public boolean hasExpired(Grant grant) {
+        return grant.expiresAt() != Grant.NEVER && clock.millis() >= grant.expiresAt();
+    }
+
     /** Whether it was issued and not revoked. Cheaper than {@link #withHash}. */
     public boolean isValid(String hash) {
-        return hash.equals(founder.hash())
-                ? !registry.table(REVOKED_FOUNDERS).containsKey(hash)
-                : registry.table(TABLE).containsKey(hash);
+        String stored = registry.table(TOKENS).get(hash);
+        return stored == null ? hash.equals(founding.hash()) && !isRevoked(hash) : !isRevoked(hash);
+    }
+
+    /** True is final, however old this node's list is. */
+    public boolean isRevoked(String hash) {
+        return registry.table(TOKENS).getOrDefault(hash, "").startsWith(REVOKED)
+                || registry.table(REVOKED_FOUNDING_TOKENS).containsKey(hash)
+                || founding.wasReplaced(hash);
     }
 
     /** Null if no such token was issued, or it was revoked. */
     public @Nullable Grant withHash(String hash) {
-        if (hash.equals(founder.hash())) {
-            return isValid(hash) ? founder : null;
-        }
-        String encoded = registry.table(TABLE).get(hash);
-        return encoded == null ? null : Grant.decode(hash, encoded);
+        Grant grant = issued(hash);
+        return grant == null || isRevoked(hash) ? null : grant;
+    }
+
+    /** Also if it has been revoked. */
+    public Optional<Grant> withId(String id) {
+        return everIssued().filter(grant -> grant.id().equals(id)).findAny();
     }
 
     /** Oldest first, with those that have expired. */
     public List<Grant> all() {
-        return Stream.concat(Stream.of(founder.hash()), registry.table(TABLE).keySet().stream())
-                .flatMap(hash -> Stream.ofNullable(withHash(hash)))
-                .sorted(Comparator.comparingLong(Grant::issuedAt))
-                .toList();
+        return everIssued().filter(grant -> !isRevoked(grant.hash())).toList();
     }
 
     public CompletableFuture<Void> add(Grant grant) {
-        return registry.update(TABLE, Map.of(grant.hash(), grant.encode()), Set.of());
+        return registry.update(TOKENS, Map.of(grant.hash(), grant.encode()), Set.of());
+    }
+
+    /** Refused if the issuer's own token is revoked first. */
+    public CompletableFuture<Void> add(Grant grant, Grant issuer) {
+        return registry.update(TOKENS, Map.of(grant.hash(), grant.encode()), Set.of(), stillValid(issuer));
     }
 
     /** Every valid token's grant by its hash, the founding one's too, for a backup. */
     public Map<String, String> encodeAll() {
-        return all().stream().collect(Collectors.toMap(Grant::hash, Grant::encode, (one, _) -> one));
+        return all().stream().collect(Collectors.toMap(Grant::hash, Grant::encode));
     }
 
-    /** Takes what {@link #encodeAll} gave, in this cluster or another. */
+    /** Takes what {@link #encodeAll} gave, in this cluster or another. What was revoked here stays so. */
     public CompletableFuture<Void> addAll(Map<String, String> encoded) {
         var others = new HashMap<>(encoded);
-        others.remove(founder.hash());
+        others.keySet().removeIf(hash -> hash.equals(founding.hash()) || isRevoked(hash));
         others.forEach(Grant::decode);
-        return registry.update(TABLE, others, Set.of());
+        return registry.update(TOKENS, others, Set.of());
     }
 
     public CompletableFuture<Confirmation> revoke(Grant grant) {
-        CompletableFuture<Void> revoked = grant.equals(founder)
-                ? registry.update(REVOKED_FOUNDERS, Map.of(grant.hash(), ""), Set.of())
-                : registry.update(TABLE, Map.of(), Set.of(grant.hash()));
-        return revoked.thenCompose(_ -> freshness.reachAll());
+        return revoke(grant, List.of());
+    }
+
+    /** Refused if the revoker's own token is revoked first, so two admins cannot lock each other out. */
+    public CompletableFuture<Confirmation> revoke(Grant grant, Grant revoker) {
+        return revoke(grant, stillValid(revoker));
     }
 
     /** Calls {@code listener}, which must not block, after each change. */
     public void watch(Runnable listener) {
-        registry.watch(TABLE, listener);
-        registry.watch(REVOKED_FOUNDERS, listener);
+        List.of(TOKENS, REVOKED_FOUNDING_TOKENS, FOUNDING_TOKEN).forEach(table -> registry.watch(table, listener));
+    }
+
+    private CompletableFuture<Confirmation> revoke(Grant grant, List<Expected> expected) {
+        // The founding token's hash is in every node's file, so its revocation is never forgotten.
+        CompletableFuture<Void> revoked = grant.hash().equals(founding.hash())
+                ? registry.update(REVOKED_FOUNDING_TOKENS, Map.of(grant.hash(), ""), Set.of(), expected)
+                : registry.update(TOKENS, Map.of(grant.hash(), REVOKED + grant.encode()), oldestRevoked(), expected);
+        return revoked.thenCompose(_ -> freshness.reachAll());
+    }
+
+    private Set<String> oldestRevoked() {
+        List<String> revoked =
+                everIssued().map(Grant::hash).filter(this::isRevoked).toList();
+        return Set.copyOf(revoked.subList(0, Math.max(0, revoked.size() + 1 - REVOKED_KEPT)));
+    }
+
+    private List<Expected> stillValid(Grant grant) {
+        String stored = registry.table(TOKENS).get(grant.hash());
+        return List.of(
+                new Expected(TOKENS, grant.hash(), stored == null ? null : unmarked(stored)),
+                new Expected(REVOKED_FOUNDING_TOKENS, grant.hash(), null));
+    }
+
+    private Stream<Grant> everIssued() {
+        return Stream.concat(Stream.of(founding.hash()), registry.table(TOKENS).keySet().stream())
+                .distinct()
+                .flatMap(hash -> Stream.ofNullable(issued(hash)))
+                .sorted(Comparator.comparingLong(Grant::issuedAt));
+    }
+
+    private @Nullable Grant issued(String hash) {
+        String stored = registry.table(TOKENS).get(hash);
+        if (stored != null) {
+            return Grant.decode(hash, unmarked(stored));
+        }
+        return hash.equals(founding.hash()) ? new Grant(hash, "founding admin", Role.ADMIN, List.of(), 0) : null;
+    }
+
+    private static String unmarked(String stored) {
+        return stored.startsWith(REVOKED) ? stored.substring(REVOKED.length()) : stored;
     }
 }

@@ -34,7 +34,7 @@ public final class AdminEndpoints implements Endpoints {
         routes.post("/v1/nodes/:id/drain", Access.MANAGE, request -> setStanding(request, Standing.DRAINING));
         routes.post("/v1/nodes/:id/activate", Access.MANAGE, request -> setStanding(request, Standing.ACTIVE));
         routes.delete("/v1/nodes/:id", Access.MANAGE, request -> setStanding(request, Standing.LEAVING));
-        routes.post("/v1/nodes/:id/vouch", Access.MANAGE, this::vouch);
+        routes.post("/v1/nodes/:id/vouch", Access.RESCUE, this::vouch);
         routes.post("/v1/balancer", Access.MANAGE, this::switchBalancer);
         routes.post("/v1/cells/:cell/move", Access.MANAGE, this::moveCell);
     }

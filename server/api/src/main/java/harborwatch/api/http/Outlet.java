@@ -1,6 +1,5 @@
 package harborwatch.api.http;
 
-import harborwatch.api.access.Freshness;
 import harborwatch.api.access.Grant;
 import harborwatch.api.access.Tokens;
 import io.vertx.ext.web.RoutingContext;
@@ -41,10 +40,9 @@ public final class Outlet {
         if (isShut) {
             return;
         }
-        // In this order, since a node goes from cut off, through catching up, to knowing.
-        Freshness freshness = tokens.freshness();
-        boolean isStale = freshness.isCutOff() || freshness.catchingUpForMs() > 0;
-        if (!tokens.isValid(caller.hash()) || caller.hasExpired()) {
+        // In this order, since a list that is current by now may not have been a moment ago.
+        boolean isStale = !tokens.freshness().isCurrent();
+        if (!tokens.isValid(caller.hash()) || tokens.hasExpired(caller)) {
             fail(new ApiException(401, "the token has expired, or has been revoked"));
         } else if (!isStale) {
             while (!held.isEmpty()) {

@@ -114,7 +114,7 @@ public final class Routes {
         if (access == Access.PUBLIC) {
             return route;
         }
-        return route.handler(check::awaitTokens).handler(request -> {
+        return route.handler(request -> check.awaitTokens(request, access)).handler(request -> {
             Grant caller = check.authorise(request, access);
             Client.of(request).onAuthorised(caller.hash(), isRead(request));
             Runnable again = () -> check.authorise(request, access);

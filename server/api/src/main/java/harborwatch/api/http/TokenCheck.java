@@ -1,6 +1,7 @@
 package harborwatch.api.http;
 
 import harborwatch.api.access.Access;
+import harborwatch.api.access.Freshness;
 import harborwatch.api.access.Grant;
 import harborwatch.api.access.Tokens;
 import io.vertx.core.http.HttpHeaders;
@@ -13,6 +14,10 @@ final class TokenCheck {
     static final long LONGEST_WAIT_MS = 3000;
 
     private static final String SCHEME = "Bearer ";
+    private static final String HASH = "token-hash";
+    private static final String WAS_SOUGHT = "token-was-sought";
+    private static final String UNCONFIRMED =
+            "this node cannot check the token with the cluster's controller; use another";
 
     private final Tokens tokens;
 
@@ -20,15 +25,20 @@ final class TokenCheck {
         this.tokens = tokens;
     }
 
-    /** A node that was paused or cut off would otherwise honour a token that was revoked meanwhile. */
-    void awaitTokens(RoutingContext request) {
-        awaitTokens(request, 0);
+    /** A node that was down, paused or cut off would otherwise honour a revoked token, or refuse a new one. */
+    void awaitTokens(RoutingContext request, Access access) {
+        String header = Objects.requireNonNullElse(request.request().getHeader(HttpHeaders.AUTHORIZATION), "");
+        if (!header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
+            throw new ApiException(401, "send a token, in the header Authorization: Bearer TOKEN");
+        }
+        request.put(HASH, Tokens.hash(header.substring(SCHEME.length()).strip()));
+        awaitTokens(request, access, 0);
     }
 
-    private void awaitTokens(RoutingContext request, long waitedMs) {
+    private void awaitTokens(RoutingContext request, Access access, long waitedMs) {
         long waitMs = tokens.freshness().catchingUpForMs();
         if (waitMs == 0) {
-            request.next();
+            confirmIfInDoubt(request, access);
         } else if (waitedMs >= LONGEST_WAIT_MS) {
             request.fail(new ApiException(503, "this node is catching up with the others; use another"));
         } else {
@@ -36,30 +46,54 @@ final class TokenCheck {
             request.vertx().setTimer(waitMs, _ -> {
                 request.request().resume();
                 if (!request.response().closed()) {
-                    awaitTokens(request, waitedMs + waitMs);
+                    awaitTokens(request, access, waitedMs + waitMs);
                 }
             });
         }
     }
 
-    Grant authorise(RoutingContext request, Access access) {
-        String header = Objects.requireNonNullElse(request.request().getHeader(HttpHeaders.AUTHORIZATION), "");
-        if (!header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
-            throw new ApiException(401, "send a token, in the header Authorization: Bearer TOKEN");
+    /** A token that is unknown here may have been issued a moment ago, behind a link that has just failed. */
+    private void confirmIfInDoubt(RoutingContext request, Access access) {
+        Freshness freshness = tokens.freshness();
+        String hash = request.get(HASH);
+        boolean inDoubt = tokens.isValid(hash)
+                ? access.needsConfirmedTokens() && !freshness.isCurrent()
+                : !tokens.isRevoked(hash);
+        if (!inDoubt || freshness.isCutOff()) {
+            request.next();
+            return;
         }
-        Grant grant =
-                tokens.withHash(Tokens.hash(header.substring(SCHEME.length()).strip()));
-        if (grant == null) {
+        request.request().pause();
+        Replies.when(request, freshness.confirm().handle((_, failure) -> failure == null), confirmed -> {
+            request.request().resume();
+            if (!request.response().closed()) {
+                request.put(WAS_SOUGHT, confirmed).next();
+            }
+        });
+    }
+
+    /** After {@link #awaitTokens}, and as often as the request needs. Only what is sure gets 401, which clients take as final. */
+    Grant authorise(RoutingContext request, Access access) {
+        Freshness freshness = tokens.freshness();
+        // Before the list is read, since one that is current by now may not have been a moment ago.
+        boolean isCurrent = freshness.isCurrent();
+        boolean isCutOff = !isCurrent && freshness.isCutOff();
+        String hash = request.get(HASH);
+        Grant grant = tokens.withHash(hash);
+        if (grant == null && (tokens.isRevoked(hash) || request.get(WAS_SOUGHT, false))) {
             throw new ApiException(401, "the token is unknown, or has been revoked");
         }
-        if (grant.hasExpired()) {
+        if (isCutOff && (grant == null || tokens.hasExpired(grant) || access.needsFreshTokens())) {
+            throw new ApiException(503, "this node is cut off from the others; use another");
+        }
+        if (grant == null || (!isCurrent && access.needsConfirmedTokens())) {
+            throw new ApiException(503, UNCONFIRMED);
+        }
+        if (tokens.hasExpired(grant)) {
             throw new ApiException(401, "the token expired at " + Instant.ofEpochMilli(grant.expiresAt()));
         }
         if (!access.allows(grant.role())) {
             throw new ApiException(403, "a token with the role " + grant.role().label() + " may not do this");
-        }
-        if (access.needsFreshTokens() && tokens.freshness().isCutOff()) {
-            throw new ApiException(503, "this node is cut off from the others; use another");
         }
         return grant;
     }

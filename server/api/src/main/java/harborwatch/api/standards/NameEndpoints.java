@@ -57,7 +57,7 @@ public final class NameEndpoints implements Endpoints {
             names.add(new Name(identity, name, callsign, hull));
         }
         List<Grant> valid =
-                tokens.all().stream().filter(grant -> !grant.hasExpired()).toList();
+                tokens.all().stream().filter(grant -> !tokens.hasExpired(grant)).toList();
         Replies.when(request, directory.put(names, Routes.caller(request), valid), refused -> {
             var reasons = refused.stream()
                     .map(name -> Map.of("identity", name.identity(), "reason", "forbidden", "detail", HELD))

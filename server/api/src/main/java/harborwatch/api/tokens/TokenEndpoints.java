@@ -85,7 +85,7 @@ public final class TokenEndpoints implements Endpoints {
                 sensors(body.path("sensors"), role),
                 clock.millis(),
                 expiry(body.path("expires_in_s")));
-        Replies.when(request, tokens.add(grant), added -> {
+        Replies.when(request, tokens.add(grant, Routes.caller(request)), added -> {
             LOG.info(
                     "token-issued id={} role={} by={}",
                     grant.id(),
@@ -97,16 +97,22 @@ public final class TokenEndpoints implements Endpoints {
     }
 
     private void revoke(RoutingContext request) {
-        List<Grant> all = tokens.all();
-        Grant grant = all.stream()
-                .filter(candidate -> candidate.id().equals(request.pathParam("id")))
-                .findFirst()
-                .orElseThrow(() -> new ApiException(404, "no token has that id"));
+        // The token may be too new for this node's list.
+        Replies.when(
+                request,
+                tokens.freshness().confirm(),
+                _ -> revoke(
+                        request,
+                        tokens.withId(request.pathParam("id"))
+                                .orElseThrow(() -> new ApiException(404, "no token has that id"))));
+    }
+
+    private void revoke(RoutingContext request, Grant grant) {
         // Whoever revokes keeps a token that is known to work, so the cluster is not locked by mistake.
         if (grant.equals(Routes.caller(request))) {
             throw new ApiException(409, "a token cannot revoke itself; issue another admin token and use that");
         }
-        Replies.when(request, tokens.revoke(grant), confirmation -> {
+        Replies.when(request, tokens.revoke(grant, Routes.caller(request)), confirmation -> {
             LOG.info(
                     "token-revoked id={} by={} unconfirmed=\"{}\"",
                     grant.id(),

@@ -1,8 +1,10 @@
 package harborwatch.control.registry;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Small named tables of strings that the controller replicates. Every node keeps a whole copy, in memory and on its
@@ -11,6 +13,9 @@ import java.util.concurrent.CompletableFuture;
 public interface Registry {
     /** The most that all keys and values together may hold, in characters. */
     int MAX_CHARS = 16 << 20;
+
+    /** What a key must hold when a change is decided. A null value means that it must be absent. */
+    record Expected(String table, String key, @Nullable String value) {}
 
     /**
      * This node's copy of a table, empty if nothing was ever put there. It is immutable, and stays the same object
@@ -23,7 +28,19 @@ public interface Registry {
      * {@link harborwatch.control.Refusal} if it was refused, such as past {@link #MAX_CHARS}. After any other
      * failure the outcome is unknown.
      */
-    CompletableFuture<Void> update(String table, Map<String, String> puts, Set<String> removals);
+    default CompletableFuture<Void> update(String table, Map<String, String> puts, Set<String> removals) {
+        return update(table, puts, removals, List.of());
+    }
+
+    /** The same, but refused unless all that is expected holds, or the change has already been made. */
+    CompletableFuture<Void> update(
+            String table, Map<String, String> puts, Set<String> removals, List<Expected> expected);
+
+    /**
+     * Completes once this node's copy holds all that was committed before the call. It fails within 2 s if the
+     * controller has no leader that can commit.
+     */
+    CompletableFuture<Void> sync();
 
     /** Calls {@code listener}, which must not block, after each change to this node's copy of a table. */
     void watch(String table, Runnable listener);

@@ -10,7 +10,8 @@ import java.util.Map;
 import java.util.Set;
 
 /** One step from a {@link ClusterState} to the next. */
-public sealed interface Change permits Change.NewTopology, Change.TableEdit, TopologyEdit {
+public sealed interface Change
+        permits Change.NewTopology, Change.TableEdit, Change.Barrier, Change.Resume, TopologyEdit {
     void write(ByteWriter out);
 
     static Change read(ByteReader in) {
@@ -20,6 +21,8 @@ public sealed interface Change permits Change.NewTopology, Change.TableEdit, Top
             case TopologyEdit.TAG -> TopologyEdit.read(in);
             case TableEdit.TAG ->
                 new TableEdit(in.getString(), readTable(in), Set.copyOf(Lists.read(in, ByteReader::getString)));
+            case Barrier.TAG -> new Barrier(in.getVarint(), in.getVarint());
+            case Resume.TAG -> new Resume(ClusterState.read(new ByteReader(in.getBlob())));
             default -> throw new FormatException("unknown kind of change " + tag);
         };
     }
@@ -56,6 +59,26 @@ public sealed interface Change permits Change.NewTopology, Change.TableEdit, Top
         public void write(ByteWriter out) {
             writeTable(out.putByte(TAG).putString(table), puts);
             Lists.write(out, removals, (key, _) -> out.putString(key));
+        }
+    }
+
+    /** Changes nothing, not even the version. Its commit proves that the leader who appended it had missed nothing. */
+    record Barrier(long term, long number) implements Change {
+        static final int TAG = 3;
+
+        @Override
+        public void write(ByteWriter out) {
+            out.putByte(TAG).putVarint(term).putVarint(number);
+        }
+    }
+
+    /** Goes on from a whole state, whose version is beyond any that entries lost from the log can have reached. */
+    record Resume(ClusterState state) implements Change {
+        static final int TAG = 4;
+
+        @Override
+        public void write(ByteWriter out) {
+            out.putByte(TAG).putBlob(state.toBytes());
         }
     }
 }

@@ -11,7 +11,7 @@ import java.util.Map;
 /**
  * All that the controller has decided. Immutable.
  *
- * @param version the number of changes so far. At 0 the topology is only what this node's settings imply.
+ * @param version rises with each change. At 0 the topology is only what this node's settings imply.
  */
 public record ClusterState(long version, Topology topology, Map<String, Map<String, String>> tables) {
     private static final int FORMAT_VERSION = 1;
@@ -39,6 +39,8 @@ public record ClusterState(long version, Topology topology, Map<String, Map<Stri
         }
         return switch (entry.change()) {
             case Change.NewTopology(Topology next) -> new ClusterState(version + 1, next, tables);
+            case Change.Barrier _ -> this;
+            case Change.Resume(ClusterState whole) -> whole;
             case TopologyEdit edit -> new ClusterState(version + 1, edit.applyTo(topology), tables);
             case Change.TableEdit edit -> {
                 var table = new HashMap<>(table(edit.table()));

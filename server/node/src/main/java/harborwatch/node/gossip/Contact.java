@@ -10,15 +10,18 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Notices when this node may have missed a decision, because it was paused or cut off. It is in touch while it hears the
  * controller's majority. It also is while it hears most nodes and some shard's majority, since the picture must then
- * stay live, but it asks for no change. Thread-safe.
+ * stay live, but it asks for no change. After a start, a pause or a cut, its copy of the cluster's state is current only
+ * once the controller's leader has confirmed it: all the nodes that it hears may have copies as old. Thread-safe.
  */
 public final class Contact implements Freshness {
     private static final Logger log = LoggerFactory.getLogger(Contact.class);
@@ -27,15 +30,20 @@ public final class Contact implements Freshness {
 
     private final Gossip gossip;
     private final StateCopy copy;
+    private final Supplier<CompletableFuture<Void>> sync;
     private final boolean servesInMinority;
     private final LongSupplier monotonicMs;
     private final LongFunction<Executor> afterMs;
     private volatile long reviewedAtMs;
     private volatile long caughtUpAtMs;
+    private volatile long absences = 1;
+    private final AtomicLong confirmedAbsences = new AtomicLong();
+    private CompletableFuture<Void> confirming = CompletableFuture.allOf();
     private volatile boolean cutOff = true;
     private volatile boolean withoutController = true;
 
     /**
+     * @param sync as in {@link harborwatch.control.registry.Registry#sync}
      * @param servesInMinority whether any shard's majority is enough to be in touch. That keeps those shards' picture live
      *     with half of the nodes gone. It is off because such a node cannot learn of revoked tokens, so turn it on only when
      *     the others are known to be dead (journal/links-and-gossip.md).
@@ -44,11 +52,13 @@ public final class Contact implements Freshness {
     public Contact(
             Gossip gossip,
             StateCopy copy,
+            Supplier<CompletableFuture<Void>> sync,
             boolean servesInMinority,
             LongSupplier monotonicMs,
             LongFunction<Executor> afterMs) {
         this.gossip = gossip;
         this.copy = copy;
+        this.sync = sync;
         this.servesInMinority = servesInMinority;
         this.monotonicMs = monotonicMs;
         this.afterMs = afterMs;
@@ -63,6 +73,7 @@ public final class Contact implements Freshness {
         boolean withController = hearsController();
         if (nowMs - reviewedAtMs >= DOWN_AFTER_MS || (cutOff && inTouch) || (withoutController && withController)) {
             caughtUpAtMs = nowMs + CATCH_UP_MS;
+            absences = absences + 1;
         } else if (nowMs < caughtUpAtMs && gossip.isBehind()) {
             caughtUpAtMs = Math.max(caughtUpAtMs, nowMs + 2 * BEAT_EVERY_MS);
         }
@@ -72,6 +83,26 @@ public final class Contact implements Freshness {
         cutOff = !inTouch;
         withoutController = !withController;
         reviewedAtMs = nowMs;
+        if (!isConfirmed() && inTouch && confirming.isDone()) {
+            confirming = confirm();
+        }
+    }
+
+    @Override
+    public CompletableFuture<Void> confirm() {
+        long before = absences;
+        return sync.get().thenRun(() -> confirmedAbsences.accumulateAndGet(before, Math::max));
+    }
+
+    @Override
+    public boolean isCurrent() {
+        // In this order, since a node goes from cut off, through catching up, to being confirmed.
+        return !isCutOff() && catchingUpForMs() == 0 && (isConfirmed() || (servesInMinority && !hearsController()));
+    }
+
+    /** Whether the controller's leader has confirmed this node's copy since the node was last away. */
+    public boolean isConfirmed() {
+        return confirmedAbsences.get() == absences;
     }
 
     @Override
@@ -106,14 +137,17 @@ public final class Contact implements Freshness {
 
     /** Whether no revocation can have passed this node by. Else a change that it asks for may be a revoked token's. */
     public boolean mayAskForChanges() {
-        return hearsController() && catchingUpForMs() == 0;
+        return hearsController() && isCurrent();
     }
 
     public Optional<String> whyNotReady() {
         if (isCutOff()) {
             return Optional.of("this node hears too few of the others");
         }
-        return catchingUpForMs() > 0 ? Optional.of("this node is catching up with the others") : Optional.empty();
+        if (catchingUpForMs() > 0) {
+            return Optional.of("this node is catching up with the others");
+        }
+        return isCurrent() ? Optional.empty() : Optional.of("this node has yet to hear from the controller's leader");
     }
 
     /**

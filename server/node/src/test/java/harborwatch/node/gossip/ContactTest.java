@@ -17,6 +17,7 @@ import harborwatch.control.topology.Placement;
 import harborwatch.control.topology.Topology;
 import harborwatch.node.FakeNetwork;
 import harborwatch.stream.cluster.Peers;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -40,6 +41,7 @@ final class ContactTest {
     private final TreeMap<Long, Runnable> timers = new TreeMap<>();
     private BiPredicate<Integer, Integer> reaches = (_, _) -> true;
     private boolean servesInMinority;
+    private int leader = 1;
     private long nowMs;
 
     @Test
@@ -200,6 +202,49 @@ final class ContactTest {
         assertThat(issue.get()).isCompleted();
     }
 
+    @Test
+    void nodesThatStartWithEquallyOldCopiesAreNotCurrentUntilTheLeaderSaysSo() {
+        leader = 0;
+        start(3);
+        pass(10_000);
+        for (Node node : nodes) {
+            assertThat(node.contact.isCurrent()).isFalse();
+            assertThat(node.contact.mayAskForChanges()).isFalse();
+            assertThat(node.contact.whyNotReady()).get().asString().contains("controller");
+        }
+
+        leader = 1;
+        pass(Gossip.BEAT_EVERY_MS);
+        assertThat(nodes).allMatch(node -> node.contact.isCurrent());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aNodeThatWasPausedOrCutOffMustBeConfirmedAgainAndNoOtherNeed(boolean pause) {
+        start(3);
+        leader = 0;
+        if (pause) {
+            paused.add(node(3));
+        } else {
+            cutOff(Set.of(3));
+        }
+        pass(2000);
+        paused.clear();
+        reaches = (_, _) -> true;
+        pass(5000);
+        assertThat(nodes).map(node -> node.contact.isCurrent()).containsExactly(true, true, false);
+
+        leader = 1;
+        pass(Gossip.BEAT_EVERY_MS);
+        assertThat(node(3).contact.isCurrent()).isTrue();
+    }
+
+    private CompletableFuture<Void> sync(int asker) {
+        return leader != 0 && reaches.test(asker, leader)
+                ? node(asker).copy.fetch(leader, node(leader).copy.get().version())
+                : CompletableFuture.failedFuture(new IOException("no leader"));
+    }
+
     private CompletableFuture<Confirmation> revokeOn(int id) {
         node(id).copy.apply(new Entry(0, new Change.TableEdit("tokens", Map.of(), Set.of("hash"))));
         return node(id).contact.reachAll();
@@ -243,7 +288,12 @@ final class ContactTest {
             var copy = new StateCopy(founding, peers, Runnable::run);
             var gossip = new Gossip(peers, () -> others, copy, () -> nowMs, () -> nowMs);
             var contact = new Contact(
-                    gossip, copy, servesInMinority, () -> nowMs, ms -> task -> timers.put(nowMs + ms, task));
+                    gossip,
+                    copy,
+                    () -> sync(member.id()),
+                    servesInMinority,
+                    () -> nowMs,
+                    ms -> task -> timers.put(nowMs + ms, task));
             nodes.add(new Node(peers, copy, gossip, contact));
         }
         pass(2000);

@@ -1,0 +1,97 @@
+package harborwatch.api.access;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.api.FakeNode;
+import harborwatch.control.registry.Tables;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+final class TokensTest {
+    private static final String LOST = Tokens.hash("lost");
+    private static final String NEW = Tokens.hash("new");
+
+    private final FakeNode cluster = new FakeNode();
+    private long clusterTimeMs;
+
+    @Test
+    void aReplacedFoundingTokenComesBackWithNoOldFile() {
+        start(1, LOST);
+        Tokens notYetRestarted = start(2, LOST);
+        Tokens edited = start(1, NEW);
+        Tokens added = start(4, LOST);
+        Tokens reinstalled = start(1, LOST);
+
+        assertThat(List.of(notYetRestarted, edited, added, reinstalled))
+                .allMatch(node -> node.isValid(NEW) && !node.isValid(LOST) && node.withHash(LOST) == null);
+    }
+
+    @Test
+    void aNewNodesFileDoesNotChangeTheFoundingToken() {
+        start(1, NEW);
+        Tokens added = start(4, LOST);
+
+        assertThat(added.all()).map(Grant::hash).containsExactly(NEW);
+    }
+
+    @Test
+    void expiryGoesByTheClustersTimeWhateverThisMachinesIs() {
+        Tokens tokens = start(1, NEW);
+        for (long expiresAt : List.of(1000L, Long.MAX_VALUE / 2)) {
+            var grant = new Grant(LOST, "n", Role.OFFICER, List.of(), 0, expiresAt);
+            clusterTimeMs = expiresAt - 1;
+            assertThat(tokens.hasExpired(grant)).isFalse();
+            clusterTimeMs = expiresAt;
+            assertThat(tokens.hasExpired(grant)).isTrue();
+        }
+    }
+
+    @Test
+    void aRequestThatItsCallersRevocationOvertakesIsRefused() {
+        Tokens tokens = start(1, NEW);
+        tokens.add(admin(0)).join();
+        tokens.add(admin(1)).join();
+
+        for (Grant caller : List.of(admin(0), tokens.all().getFirst())) {
+            tokens.revoke(caller).join();
+            assertThat(tokens.add(admin(2), caller)).isCompletedExceptionally();
+            assertThat(tokens.revoke(admin(1), caller)).isCompletedExceptionally();
+        }
+        assertThat(tokens.all()).containsExactly(admin(1));
+    }
+
+    @Test
+    void aRestoreRevivesNoTokenThatWasRevokedHere() {
+        Tokens tokens = start(1, NEW);
+        tokens.add(admin(0)).join();
+        Map<String, String> backup = tokens.encodeAll();
+        tokens.revoke(admin(0)).join();
+        tokens.addAll(backup).join();
+
+        assertThat(tokens.isValid(admin(0).hash())).isFalse();
+    }
+
+    @Test
+    void revokedTokensDoNotFillTheRegistry() {
+        Tokens tokens = start(1, NEW);
+        for (int i = 0; i < 1010; i++) {
+            tokens.add(admin(i)).join();
+            tokens.revoke(admin(i)).join();
+        }
+
+        assertThat(cluster.table(Tables.TOKENS)).hasSize(1000);
+        assertThat(tokens.all()).hasSize(1);
+    }
+
+    private Tokens start(int node, String hashInFile) {
+        var founding = new FoundingToken(node, hashInFile, cluster);
+        founding.record().join();
+        return new Tokens(founding, cluster, () -> Instant.ofEpochMilli(clusterTimeMs));
+    }
+
+    private static Grant admin(int number) {
+        return new Grant(Tokens.hash("admin " + number), "admin", Role.ADMIN, List.of(), 1L + number);
+    }
+}
