@@ -41,6 +41,11 @@ public final class LocalReplicas<R extends LocalReplicas.Replica> {
     public interface Host<R> {
         R start(int group, List<Integer> members) throws IOException;
 
+        /** False while too little is known of the log for its replica here to be given up. Asked just before each drop. */
+        default boolean mayDrop(int group) {
+            return true;
+        }
+
         /** Stops the replica if it runs, and deletes it. */
         void drop(int group) throws IOException;
     }
@@ -96,7 +101,8 @@ public final class LocalReplicas<R extends LocalReplicas.Replica> {
             R replica = replicas.get(group);
             if (!placement.includes(self)) {
                 failures.remove(group);
-                if (leftovers.remove(group)) {
+                if (leftovers.contains(group) && host.mayDrop(group)) {
+                    leftovers.remove(group);
                     drop(group);
                 }
             } else if (replica != null) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>It confirms and commits only what it has matched with this term's leader and has on disk.
- *   <li>It truncates only from an entry that conflicts with the leader's.
+ *   <li>It truncates only from an entry that conflicts with the leader's, and never what a vouch may have cut off.
  *   <li>While it hears its leader it backs no pre-vote, so one bad link causes no election.
  * </ul>
  */
@@ -135,6 +135,9 @@ final class Follower implements Role {
                 return false;
             }
             check(entry.index() > matched, "the leader changed its entry", entry.index());
+            if (Eras.of(log.at(entry.index()).term()) < Eras.of(raft.term()) && !Eras.covers(entry.end(), log.end())) {
+                throw new DivergedException(entry.index());
+            }
             log.truncateFrom(entry.index());
             raft.writer.onTruncated(entry.index());
         }

@@ -240,6 +240,10 @@ public final class Raft {
                 role.leader(),
                 term,
                 shownCommit,
+                gate.isOpen()
+                        && role.leader() != 0
+                        && log.knowsTermAt(shownCommit)
+                        && log.at(shownCommit).term() == term,
                 log.voters(),
                 role instanceof Leader leader ? leader.caughtUp() : List.of(),
                 role instanceof Leader leader && leader.isChangingMembers(),

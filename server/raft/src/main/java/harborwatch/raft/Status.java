@@ -6,6 +6,7 @@ import java.util.List;
  * One replica, as it sees itself.
  *
  * @param leader 0 if none is known
+ * @param inStep its gate is open, and it has committed an entry of the leader that it knows now
  * @param caughtUp on a leader, the other voters that answer and are close behind
  * @param changingMembers on a leader, whether a change has yet to be finished or given up
  * @param waitingFor why the vote gate is shut; empty if it is open
@@ -15,6 +16,7 @@ public record Status(
         int leader,
         long term,
         long commitIndex,
+        boolean inStep,
         List<Integer> voters,
         List<Integer> caughtUp,
         boolean changingMembers,

@@ -42,9 +42,6 @@ final class VoteGate {
     /** A fence costs an election, so slow peers and an election that is under way get this long. */
     private static final long FENCE_AFTER_MS = 300;
 
-    /** If the word is wrong, the silent disk may come back. Its log must not outrank what is committed from now on. */
-    private static final long TERMS_SKIPPED_ON_WORD = 100_000;
-
     private static final String UNLESS_VOUCHED = "; put the lost disks back, or vouch to go on with what is left";
 
     private record Heard(Report report, long atMs) {}
@@ -157,7 +154,7 @@ final class VoteGate {
         if (vouched && (silent(fresh).isEmpty() || raft.nowMs - raft.startedMs >= LISTEN_BEFORE_WORD_MS)) {
             vouched = false;
             Progress highest = fresh.highest();
-            lowerTarget(new Progress(highest.term() + TERMS_SKIPPED_ON_WORD, highest.end()), true);
+            lowerTarget(new Progress(Eras.termAfterVouch(highest.term()), highest.end()), true);
             return;
         }
         if (!fresh.areEnough() || mayHaveGrown(fresh) || !isLower(fresh.highest())) {

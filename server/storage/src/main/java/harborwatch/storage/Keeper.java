@@ -2,6 +2,7 @@ package harborwatch.storage;
 
 import harborwatch.raft.DivergedException;
 import harborwatch.raft.Entry;
+import harborwatch.raft.LogEnd;
 import harborwatch.raft.Room;
 import harborwatch.raft.Status;
 import harborwatch.storage.copy.Exports;
@@ -56,6 +57,7 @@ final class Keeper implements RunningLog.Owner {
     private volatile boolean hasSetAside;
     private volatile @Nullable Throwable failure;
     private volatile long neededIndex = -1;
+    private long caughtUpInTerm;
     private long nextCutNs = System.nanoTime();
     private final CheckpointSchedule checkpoints;
     private volatile Room room = Room.AMPLE;
@@ -108,6 +110,12 @@ final class Keeper implements RunningLog.Owner {
                 waitingFor);
     }
 
+    /** Whether it has found out if its log is part of its leader's. */
+    boolean hasCompared() {
+        RunningLog run = current;
+        return !running || (run != null && run.status().inStep());
+    }
+
     Exports exports() {
         return exports;
     }
@@ -130,8 +138,12 @@ final class Keeper implements RunningLog.Owner {
         }
     }
 
+    private ReplicaFolder.Contents inspect() throws IOException {
+        return folder.inspect(!services.room().level().takesLoad(), fileBytes);
+    }
+
     private void runOnce() throws IOException {
-        ReplicaFolder.Contents disk = folder.inspect(!services.room().level().takesLoad(), fileBytes);
+        ReplicaFolder.Contents disk = inspect();
         hasSetAside = folder.hasSetAside();
         String damage = folder.store().damage();
         if (damage != null) {
@@ -157,6 +169,7 @@ final class Keeper implements RunningLog.Owner {
     private Optional<Checkpoint> runRaft(ReplicaFolder.Contents disk) throws IOException {
         failure = null;
         neededIndex = -1;
+        caughtUpInTerm = 0;
         LogCutter cutter =
                 new LogCutter(services.retention(), fileBytes, disk.files().times());
         checkpoints.onLogOpened();
@@ -193,7 +206,7 @@ final class Keeper implements RunningLog.Owner {
                 running = false;
                 String why = "it holds entries that the other replicas went on without, after a vouch. Start the node"
                         + " again: it will keep this copy in abandoned/, and take a peer's";
-                services.listener().onFatal(group, new IOException(why, failed));
+                services.onDiverged().accept(group, new IOException(why, failed));
             }
             if (failed != null) {
                 throw new IOException(rootMessage(failed), failed);
@@ -269,6 +282,9 @@ final class Keeper implements RunningLog.Owner {
                 long bytes = services.copies().fetch(node, group, least, folder.incoming(), () -> running);
                 long copyMs = Duration.ofNanos(System.nanoTime() - startNs).toMillis();
                 Checkpoint copy = folder.verifyIncoming();
+                if (copy.end().term() < delivery.appliedTerm()) {
+                    throw new IOException("it holds entries that this replica was vouched to go on without");
+                }
                 long checkMs = Duration.ofNanos(System.nanoTime() - startNs).toMillis() - copyMs;
                 log.info(
                         "checkpoint copied group={} from={} bytes={} copy_ms={} check_ms={}",
@@ -293,9 +309,10 @@ final class Keeper implements RunningLog.Owner {
             return;
         }
         whyStopped = "installing a peer's checkpoint";
+        LogEnd own = inspect().end();
         delivery.await(delivery.restore(copy, () -> {
             try {
-                folder.install(copy);
+                folder.install(copy, own);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -310,12 +327,9 @@ final class Keeper implements RunningLog.Owner {
                 log.warn("replica is waiting group={} why=\"{}\"", group, status().gate());
             }
         }
-        if (open && hasSetAside) {
-            if (raft.voters().size() == 1) {
-                // No peer has a copy, and damage can look like a torn tail.
-                folder.keepWhatWasSetAside();
-            }
-            folder.deleteWhatWasSetAside();
+        if (raft.inStep() && raft.term() > caughtUpInTerm) {
+            folder.onCaughtUp(raft.term(), raft.voters().size() > 1);
+            caughtUpInTerm = raft.term();
             hasSetAside = false;
         }
     }

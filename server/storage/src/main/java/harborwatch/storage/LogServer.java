@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ import java.util.regex.Pattern;
 /** A node's replicas of the cluster's logs. Each log is known by a number, its group. Thread-safe. */
 public final class LogServer implements Closeable {
     private static final Pattern GROUP_FOLDER = Pattern.compile("group_(-?\\d{1,9})");
+    private static final Duration COMPARE_WITHIN = Duration.ofSeconds(5);
 
     /**
      * Where and how a node keeps its logs.
@@ -77,7 +79,24 @@ public final class LogServer implements Closeable {
                 room,
                 new Copies(links, workers, room, group -> hosted(group).exports()),
                 settings.retention,
-                listener);
+                listener,
+                (group, why) -> workers.execute(() -> stopOnceAllHaveCompared(group, why)));
+    }
+
+    /** A disk that has missed a vouch has as a rule missed it in every log, and one stop should do for all. */
+    private void stopOnceAllHaveCompared(int group, IOException why) {
+        try {
+            long endNs = System.nanoTime() + COMPARE_WITHIN.toNanos();
+            while (endNs - System.nanoTime() > 0
+                    && !groupsOnDisk().stream()
+                            .map(replicas::get)
+                            .allMatch(replica -> replica != null && replica.hasCompared())) {
+                Thread.sleep(20);
+            }
+        } catch (IOException | InterruptedException e) {
+            why.addSuppressed(e);
+        }
+        services.listener().onFatal(group, why);
     }
 
     /** The links must stay open until the server has closed. */
@@ -133,14 +152,18 @@ public final class LogServer implements Closeable {
         }
     }
 
-    /** Stops a replica, if it is hosted, and deletes its data. The log should first have removed this member. */
-    public void drop(int group) throws IOException {
+    /**
+     * Stops a replica, if it is hosted, and deletes its data. The log should first have removed this member.
+     *
+     * @param term that of the log's leader now. If a vouch that this replica missed came before it, the data is kept for the operator.
+     */
+    public void drop(int group, long term) throws IOException {
         Replica<?> replica = replicas.remove(group);
         if (replica != null) {
             stop(List.of(replica));
         }
 
-        DurableFiles.delete(folder(group));
+        new ReplicaFolder(folder(group), group).delete(term);
         Files.deleteIfExists(mark(group));
     }
 
@@ -148,7 +171,7 @@ public final class LogServer implements Closeable {
         Set<Integer> groups = new TreeSet<>();
         for (Path folder : DurableFiles.list(settings.dataFolder)) {
             Matcher name = GROUP_FOLDER.matcher(folder.getFileName().toString());
-            if (name.matches()) {
+            if (name.matches() && ReplicaFolder.holdsAReplica(folder)) {
                 groups.add(Integer.parseInt(name.group(1)));
             }
         }

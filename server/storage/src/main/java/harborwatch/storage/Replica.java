@@ -118,6 +118,10 @@ public final class Replica<M extends LogMachine> implements LogReader {
         return run != null && run.vouch();
     }
 
+    boolean hasCompared() {
+        return keeper.hasCompared();
+    }
+
     Exports exports() {
         return keeper.exports();
     }

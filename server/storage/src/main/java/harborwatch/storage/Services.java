@@ -3,7 +3,15 @@ package harborwatch.storage;
 import harborwatch.storage.copy.Copies;
 import harborwatch.storage.disk.DiskRoom;
 import harborwatch.storage.driver.Driver;
+import java.io.IOException;
+import java.util.function.BiConsumer;
 
 /** What the replicas of one node share. */
 record Services(
-        int self, Driver driver, DiskRoom room, Copies copies, Retention retention, LogServer.Listener listener) {}
+        int self,
+        Driver driver,
+        DiskRoom room,
+        Copies copies,
+        Retention retention,
+        LogServer.Listener listener,
+        BiConsumer<Integer, IOException> onDiverged) {}

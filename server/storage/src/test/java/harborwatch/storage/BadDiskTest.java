@@ -313,7 +313,7 @@ class BadDiskTest extends LogFixture {
 
     @Test
     void aCheckpointFromALaterVersionIsRefusedAndLeftAlone() throws Exception {
-        byte[] later = ByteBuffer.allocate(1 + Integer.BYTES).put((byte) 3).array();
+        byte[] later = ByteBuffer.allocate(1 + Integer.BYTES).put((byte) 4).array();
         CRC32C checksum = new CRC32C();
         checksum.update(later, 0, 1);
         ByteBuffer.wrap(later).putInt(1, (int) checksum.getValue());

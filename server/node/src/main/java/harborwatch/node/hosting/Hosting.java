@@ -23,6 +23,9 @@ public final class Hosting {
         Replica<?> start(int group, List<Integer> members) throws IOException;
 
         void detach(int group);
+
+        /** The term of the log's leader, if one is heard. */
+        Optional<Long> termOf(int group);
     }
 
     private record Hosted(Replica<?> replica) implements LocalReplicas.Replica {
@@ -50,15 +53,24 @@ public final class Hosting {
         this.self = self;
         this.shards = shards;
         var host = new LocalReplicas.Host<Hosted>() {
+            private long term;
+
             @Override
             public Hosted start(int group, List<Integer> members) throws IOException {
                 return new Hosted(machines.start(group, members));
             }
 
             @Override
+            public boolean mayDrop(int group) {
+                Optional<Long> heard = machines.termOf(group);
+                term = heard.orElse(0L);
+                return heard.isPresent();
+            }
+
+            @Override
             public void drop(int group) throws IOException {
                 machines.detach(group);
-                logs.drop(group);
+                logs.drop(group, term);
             }
         };
         replicas = new LocalReplicas<>(self, host, logs.groupsOnDisk());

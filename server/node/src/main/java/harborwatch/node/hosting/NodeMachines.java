@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.MoreExecutors;
 import harborwatch.api.monitoring.PromiseWatch;
 import harborwatch.control.Controller;
 import harborwatch.control.Request;
+import harborwatch.control.plan.GroupReport;
 import harborwatch.control.topology.Topology;
 import harborwatch.history.History;
 import harborwatch.history.ShardHistory;
@@ -25,6 +26,7 @@ import harborwatch.stream.shard.ShardReplica;
 import harborwatch.tracking.Tracker;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -85,6 +87,11 @@ public final class NodeMachines implements Hosting.Machines {
             parts.shards().remove(group);
             parts.history().remove(group);
         }
+    }
+
+    @Override
+    public Optional<Long> termOf(int group) {
+        return parts.gossip().currentReport(group).map(GroupReport::epoch);
     }
 
     /** Hands a request to the controller's replica here, which takes it only if it leads. */

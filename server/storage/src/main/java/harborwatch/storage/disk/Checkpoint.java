@@ -3,6 +3,7 @@ package harborwatch.storage.disk;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.raft.Entry;
+import harborwatch.raft.Eras;
 import harborwatch.raft.LogEnd;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -13,10 +14,19 @@ import org.jspecify.annotations.Nullable;
  * A replica's state as of one entry.
  *
  * @param members the log's last membership entry up to there; null only before the first entry
+ * @param forks the last entry before each vouch, as far as that is known
  * @param storeWrites how many writes the store had taken; a store with fewer is not this checkpoint's
  */
-public record Checkpoint(LogEnd end, Entry.@Nullable Members members, long storeWrites, ByteBuffer state) {
-    private static final int VERSION = 2;
+public record Checkpoint(
+        LogEnd end, Entry.@Nullable Members members, List<LogEnd> forks, long storeWrites, ByteBuffer state) {
+    private static final int VERSION = 3;
+
+    /** Whether a replica whose log ends there loses nothing that was ever committed, if this takes its place. */
+    boolean covers(LogEnd own) {
+        return own.equals(LogEnd.EMPTY)
+                || Eras.of(own.term()) == Eras.of(end.term())
+                || forks.stream().anyMatch(fork -> Eras.covers(fork, own));
+    }
 
     /** A file's bytes, in parts, so that the state is not copied. */
     List<ByteBuffer> encode() {
@@ -26,6 +36,8 @@ public record Checkpoint(LogEnd end, Entry.@Nullable Members members, long store
             members.voters().forEach(out::putVarint);
             out.putLong(members.term()).putLong(members.index());
         }
+        out.putVarint(forks.size());
+        forks.forEach(fork -> out.putLong(fork.term()).putLong(fork.index()));
         ByteBuffer head = out.putLong(storeWrites).putVarint(state.remaining()).view();
         return List.of(head, state, ByteBuffer.wrap(DurableFiles.seal(head, state)));
     }
@@ -36,7 +48,17 @@ public record Checkpoint(LogEnd end, Entry.@Nullable Members members, long store
         int version = in.getVersion("checkpoint", VERSION);
         var end = new LogEnd(in.getLong(), in.getLong());
         return new Checkpoint(
-                end, version == 1 ? membersOfRatis(in) : members(in), in.getLong(), in.take(in.getCount()));
+                end,
+                version == 1 ? membersOfRatis(in) : members(in),
+                version < 3 ? List.of() : forks(in),
+                in.getLong(),
+                in.take(in.getCount()));
+    }
+
+    private static List<LogEnd> forks(ByteReader in) {
+        return Stream.generate(() -> new LogEnd(in.getLong(), in.getLong()))
+                .limit(in.getCount())
+                .toList();
     }
 
     private static Entry.@Nullable Members members(ByteReader in) {

@@ -102,6 +102,12 @@ final class RaftFiles {
         return describe(run, checkpoint, new LogFiles(folder, run, fileBytes, writeBuffer));
     }
 
+    List<Path> files() throws IOException {
+        return Files.isDirectory(folder)
+                ? Segment.list(folder).stream().map(Segment::file).toList()
+                : List.of();
+    }
+
     /** Takes back the entries that were set aside for want of their checkpoint, unless the log has gone on since. */
     void putBack(Path aside) throws IOException {
         DurableFiles.createFolder(folder);

@@ -24,6 +24,9 @@ import org.slf4j.LoggerFactory;
  * One replica's checkpoint, store and log on disk, kept consistent with each other through crashes. Only proven damage
  * takes anything out of use, and it is then set aside until the replica has caught up. Meanwhile a note says that the
  * replica is incomplete.
+ *
+ * <p>Nothing else discards a replica's state. This does so only for a history that is shown to hold all of it, and
+ * otherwise leaves it to the operator: see {@link SetAside}.
  */
 public final class ReplicaFolder implements Closeable {
     private static final Logger log = LoggerFactory.getLogger(ReplicaFolder.class);
@@ -42,7 +45,8 @@ public final class ReplicaFolder implements Closeable {
     private final Path checkpointFile;
     private final Path storeFolder;
     private final Path note;
-    private final Path damaged;
+    private final Path noCheckpointYet;
+    private final SetAside setAside;
     private final Path diverged;
     private final RaftFiles raft;
     private final RocksStore store;
@@ -57,7 +61,8 @@ public final class ReplicaFolder implements Closeable {
         checkpointFile = folder.resolve("checkpoint");
         storeFolder = folder.resolve("store");
         note = folder.resolve("incomplete");
-        damaged = folder.resolve("damaged");
+        noCheckpointYet = folder.resolve("store-is-new");
+        setAside = new SetAside(folder);
         diverged = folder.resolve("diverged");
         store = new RocksStore(storeFolder);
     }
@@ -71,22 +76,25 @@ public final class ReplicaFolder implements Closeable {
             abandonEverything();
         }
         try {
-            Checkpoint checkpoint = Checkpoint.decode(Files.readAllBytes(checkpointFile));
+            Checkpoint checkpoint = Checkpoint.decode(DurableFiles.read(checkpointFile));
             store.open(checkpoint.storeWrites());
             remember(checkpoint);
             return Optional.of(checkpoint);
         } catch (DamageException e) {
             markIncomplete(String.valueOf(e.getMessage()));
-            DurableFiles.move(checkpointFile, aside(checkpointFile));
+            Files.deleteIfExists(noCheckpointYet);
+            setAside.take(checkpointFile);
         } catch (NoSuchFileException e) {
-            // Either there has been none yet, and the log has everything, or the repair will find that it has not.
+            if (Files.exists(noCheckpointYet)) {
+                // All that this store holds came from the log, which is never cut before a checkpoint.
+                DurableFiles.delete(storeFolder);
+            }
         }
-        if (Files.exists(storeFolder)) {
-            DurableFiles.move(storeFolder, aside(storeFolder));
-        }
+        setAside.take(storeFolder);
         if (putBackIfSound()) {
             return open();
         }
+        DurableFiles.write(noCheckpointYet, new byte[0]);
         store.create();
         return Optional.empty();
     }
@@ -96,11 +104,12 @@ public final class ReplicaFolder implements Closeable {
      * set aside is used again if every byte of it is sound. The replica stays incomplete, as its log may not be whole.
      */
     private boolean putBackIfSound() throws IOException {
+        Path damaged = setAside.damaged;
         Path checkpoint = damaged.resolve("checkpoint");
         try {
             RocksStore.verify(
                     damaged.resolve("store"),
-                    Checkpoint.decode(Files.readAllBytes(checkpoint)).storeWrites());
+                    Checkpoint.decode(DurableFiles.read(checkpoint)).storeWrites());
         } catch (DamageException | NoSuchFileException e) {
             return false;
         }
@@ -118,27 +127,42 @@ public final class ReplicaFolder implements Closeable {
 
     private void abandonEverything() throws IOException {
         markIncomplete("it held entries that the others had been vouched to go on without");
-        for (Path part : List.of(checkpointFile, storeFolder, folder.resolve("log"))) {
-            if (Files.exists(part)) {
-                DurableFiles.move(part, aside(part));
-            }
+        if (Files.exists(checkpointFile) || !Files.exists(noCheckpointYet)) {
+            setAside.take(checkpointFile);
+            setAside.take(storeFolder);
         }
-        keepWhatWasSetAside();
-        Files.delete(diverged);
+        for (Path file : raft.files()) {
+            setAside.take(file);
+        }
+        setAside.abandon();
+        Files.deleteIfExists(diverged);
         DurableFiles.sync(folder);
     }
 
-    private Path aside(Path path) throws IOException {
-        DurableFiles.createFolder(damaged);
-        return unused(damaged.resolve(path.getFileName()));
+    /** For a replica that is closed, and whose log has gone on elsewhere to that term. What was abandoned stays. */
+    public void delete(long term) throws IOException {
+        if (holdsAReplica(folder)) {
+            if (Files.exists(diverged) || setAside.hasMissedAVouch(term)) {
+                abandonEverything();
+            }
+            for (Path part : DurableFiles.list(folder)) {
+                if (!SetAside.isAbandoned(part)) {
+                    DurableFiles.delete(part);
+                }
+            }
+            if (DurableFiles.list(folder).isEmpty()) {
+                Files.delete(folder);
+            }
+        }
     }
 
-    private static Path unused(Path wanted) {
-        Path name = wanted;
-        for (int number = 2; Files.exists(name); number++) {
-            name = wanted.resolveSibling(wanted.getFileName() + "." + number);
+    /** False if all that is left there is the operator's. */
+    public static boolean holdsAReplica(Path folder) throws IOException {
+        if (!Files.isDirectory(folder)) {
+            return false;
         }
-        return name;
+        List<Path> parts = DurableFiles.list(folder);
+        return parts.isEmpty() || !parts.stream().allMatch(SetAside::isAbandoned);
     }
 
     /** Repairs the log, and says what is left. Raft must not be running on it. */
@@ -151,7 +175,7 @@ public final class ReplicaFolder implements Closeable {
 
             @Override
             public Path aside(Path file) throws IOException {
-                return ReplicaFolder.this.aside(file);
+                return setAside.nameFor(file);
             }
         });
         savedTerm = raft.term();
@@ -181,7 +205,7 @@ public final class ReplicaFolder implements Closeable {
             markIncomplete(state.incomplete());
         }
         if (state.abandon()) {
-            keepWhatWasSetAside();
+            setAside.abandon();
         }
         if (!savedTerm.equals(OptionalLong.of(state.term()))) {
             raft.saveTerm(state.term());
@@ -201,22 +225,13 @@ public final class ReplicaFolder implements Closeable {
         }
     }
 
-    /** For when the replica goes on without proof that a peer had what was set aside. Only an operator deletes it. */
-    public void keepWhatWasSetAside() throws IOException {
-        if (Files.exists(damaged)) {
-            Path kept = unused(folder.resolve("abandoned"));
-            DurableFiles.move(damaged, kept);
-            log.warn("damaged files may hold what no replica has, and are kept folder={}", kept);
-        }
-    }
-
     public boolean hasSetAside() {
-        return Files.exists(damaged);
+        return setAside.exists();
     }
 
-    /** For a replica that has caught up with its peers. */
-    public void deleteWhatWasSetAside() throws IOException {
-        DurableFiles.delete(damaged);
+    /** The replica has committed an entry of that term's leader, and lacks nothing that it once acknowledged. */
+    public void onCaughtUp(long term, boolean hasPeers) throws IOException {
+        setAside.onCaughtUp(term, hasPeers);
     }
 
     private void markComplete() throws IOException {
@@ -247,13 +262,18 @@ public final class ReplicaFolder implements Closeable {
         return checkpoint;
     }
 
-    /** Replaces the checkpoint and the store with the verified copy. The next repair fits the log to it. */
-    public void install(Checkpoint checkpoint) throws IOException {
+    /** Replaces the checkpoint and the store with the verified copy. The next repair fits the log, which ends at {@code own}, to it. */
+    public void install(Checkpoint checkpoint, LogEnd own) throws IOException {
         boolean wasComplete = !Files.exists(note);
         markIncomplete("it was being rebuilt from a peer's checkpoint");
+        store.close();
+        if (!checkpoint.covers(own)) {
+            markDiverged();
+            abandonEverything();
+        }
+        setAside.enter(checkpoint.end().term());
         Files.deleteIfExists(checkpointFile);
         DurableFiles.sync(folder);
-        store.close();
         DurableFiles.delete(storeFolder);
         DurableFiles.move(incoming(), storeFolder);
         store.open(checkpoint.storeWrites());
@@ -264,7 +284,10 @@ public final class ReplicaFolder implements Closeable {
         }
     }
 
-    private void remember(Checkpoint checkpoint) {
+    private void remember(Checkpoint checkpoint) throws IOException {
+        if (Files.deleteIfExists(noCheckpointYet)) {
+            DurableFiles.sync(folder);
+        }
         checkpointEnd = checkpoint.end();
         checkpointMembers = checkpoint.members();
     }

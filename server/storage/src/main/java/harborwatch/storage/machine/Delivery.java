@@ -2,6 +2,7 @@ package harborwatch.storage.machine;
 
 import harborwatch.model.ByteWriter;
 import harborwatch.raft.Entry;
+import harborwatch.raft.Eras;
 import harborwatch.raft.LogEnd;
 import harborwatch.storage.disk.Checkpoint;
 import harborwatch.storage.disk.RocksStore;
@@ -9,6 +10,7 @@ import harborwatch.stream.log.LogMachine;
 import harborwatch.stream.log.LogReader;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -16,6 +18,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +42,7 @@ public final class Delivery {
     // Written on the machine's thread.
     private volatile LogEnd applied = LogEnd.EMPTY;
     private Entry.@Nullable Members members;
+    private List<LogEnd> forks = List.of();
     private long ledTerm;
 
     /** A commit frees answers, transfers and ghosts. {@code inOneBurst} has them leave together, for each peer. */
@@ -57,6 +61,11 @@ public final class Delivery {
     /** The last index that the machine has taken. */
     public long appliedIndex() {
         return applied.index();
+    }
+
+    /** The term of the last entry that the machine has taken. */
+    public long appliedTerm() {
+        return applied.term();
     }
 
     /** False while the machine is far behind, and should be given no more. */
@@ -102,6 +111,9 @@ public final class Delivery {
         if (!amidPieces) {
             lastIndex = position.index();
             thread.enqueue(() -> {
+                if (applied.index() >= 0 && Eras.of(position.term()) > Eras.of(applied.term())) {
+                    forks = Stream.concat(forks.stream(), Stream.of(applied)).toList();
+                }
                 applied = position;
                 members = entry;
             });
@@ -124,11 +136,16 @@ public final class Delivery {
 
     /** Waits for the state after all that has been delivered. The store's part is not yet durable. */
     public Checkpoint capture() throws IOException {
-        record Captured(LogEnd end, Entry.@Nullable Members members, long storeWrites, Consumer<ByteWriter> state) {}
+        record Captured(
+                LogEnd end,
+                Entry.@Nullable Members members,
+                List<LogEnd> forks,
+                long storeWrites,
+                Consumer<ByteWriter> state) {}
         CompletableFuture<Captured> captured = new CompletableFuture<>();
         thread.enqueue(() -> {
             try {
-                captured.complete(new Captured(applied, members, store.writes(), machine.capture()));
+                captured.complete(new Captured(applied, members, forks, store.writes(), machine.capture()));
             } catch (IOException e) {
                 captured.completeExceptionally(e);
             }
@@ -138,7 +155,7 @@ public final class Delivery {
         var state = new ByteWriter(stateBytes + stateBytes / 4);
         moment.state.accept(state);
         stateBytes = state.size();
-        return new Checkpoint(moment.end, moment.members, moment.storeWrites, state.view());
+        return new Checkpoint(moment.end, moment.members, moment.forks, moment.storeWrites, state.view());
     }
 
     /** Replaces the machine's state, just after a step that readies its store. A failure of either is fatal. */
@@ -150,6 +167,7 @@ public final class Delivery {
             readyStore.run();
             applied = checkpoint.end();
             members = checkpoint.members();
+            forks = checkpoint.forks();
             byte[] state = new byte[checkpoint.state().remaining()];
             checkpoint.state().duplicate().get(state);
             thread.restore(state);

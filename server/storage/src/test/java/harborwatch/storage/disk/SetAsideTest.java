@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -19,7 +20,7 @@ final class SetAsideTest {
         try (var folder = new ReplicaFolder(path, GROUP)) {
             folder.open();
             folder.store().put(new byte[] {1}, new byte[] {42});
-            folder.save(new Checkpoint(new LogEnd(3, 70), null, 1, ByteBuffer.wrap(new byte[] {7})));
+            folder.save(new Checkpoint(new LogEnd(3, 70), null, List.of(), 1, ByteBuffer.wrap(new byte[] {7})));
         }
         Files.move(path.resolve("store/CURRENT"), path.resolve("mislaid"));
         for (int start = 0; start < 2; start++) {

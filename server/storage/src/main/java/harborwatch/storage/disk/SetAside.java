@@ -1,0 +1,107 @@
+package harborwatch.storage.disk;
+
+import harborwatch.raft.Eras;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The files that a replica has taken out of use. They wait in {@code damaged/} until it has caught up. If nothing then
+ * shows that its peers have all that the files held, they move to {@code abandoned/}, which only an operator deletes.
+ *
+ * <p>Damaged files cannot say how far they went. So a note holds the last {@link Eras era} in which the replica was
+ * known to share its peers' history, and whatever is aside when a later one is met is kept.
+ */
+final class SetAside {
+    private static final Logger log = LoggerFactory.getLogger(SetAside.class);
+    private static final String ABANDONED = "abandoned";
+
+    final Path damaged;
+
+    private final Path folder;
+    private final Path eraNote;
+    private long era = -1;
+
+    SetAside(Path folder) {
+        this.folder = folder;
+        damaged = folder.resolve("damaged");
+        eraNote = folder.resolve("era");
+    }
+
+    static boolean isAbandoned(Path path) {
+        return path.getFileName().toString().startsWith(ABANDONED);
+    }
+
+    boolean exists() {
+        return Files.exists(damaged);
+    }
+
+    /** A new name under which to keep this file. */
+    Path nameFor(Path path) throws IOException {
+        DurableFiles.createFolder(damaged);
+        return unused(damaged.resolve(path.getFileName()));
+    }
+
+    void take(Path path) throws IOException {
+        if (Files.exists(path)) {
+            DurableFiles.move(path, nameFor(path));
+        }
+    }
+
+    private static Path unused(Path wanted) {
+        Path name = wanted;
+        for (int number = 2; Files.exists(name); number++) {
+            name = wanted.resolveSibling(wanted.getFileName() + "." + number);
+        }
+        return name;
+    }
+
+    synchronized void abandon() throws IOException {
+        if (exists() && !DurableFiles.list(damaged).isEmpty()) {
+            Path kept = unused(folder.resolve(ABANDONED));
+            DurableFiles.move(damaged, kept);
+            log.warn("files that may hold what no other replica has are kept folder={}", kept);
+        }
+    }
+
+    /** Whether a vouch lies between the history that this replica last shared and that term. */
+    synchronized boolean hasMissedAVouch(long term) throws IOException {
+        if (era < 0) {
+            try {
+                era = DurableFiles.unseal(DurableFiles.read(eraNote), "the era").getLong();
+            } catch (NoSuchFileException | DamageException e) {
+                era = 0;
+            }
+        }
+        return Eras.of(term) > era;
+    }
+
+    /** The files in use are now part of that term's history. */
+    synchronized void enter(long term) throws IOException {
+        if (hasMissedAVouch(term)) {
+            abandon();
+            ByteBuffer next = ByteBuffer.allocate(Long.BYTES).putLong(0, Eras.of(term));
+            DurableFiles.write(
+                    eraNote,
+                    ByteBuffer.allocate(Long.BYTES + Integer.BYTES)
+                            .put(next.array())
+                            .put(DurableFiles.seal(next))
+                            .array());
+            era = Eras.of(term);
+        }
+    }
+
+    /** The replica has all that was committed up to that term. */
+    synchronized void onCaughtUp(long term, boolean hasPeers) throws IOException {
+        enter(term);
+        if (!hasPeers) {
+            // Damage can look like a torn tail.
+            abandon();
+        }
+        DurableFiles.delete(damaged);
+    }
+}

@@ -1,0 +1,139 @@
+package harborwatch.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.storage.disk.DurableFiles;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A disk that was given up for lost comes back, after the others were vouched to go on without it. */
+class ReturningDiskTest extends LogFixture {
+    private static final Retention NO_CHECKPOINTS = new Retention(Duration.ofHours(1), 1 << 30, Duration.ofDays(1000));
+
+    private int holder;
+    private int stale;
+    private long lastOnlyOnHolder;
+
+    @Test
+    void entriesThatNoCheckpointShowsToBeCommittedAreKept() throws Exception {
+        nodes.retention = NO_CHECKPOINTS;
+        goOnWithoutTheHolder(5, false);
+        restartTheHolderAfterItsStop();
+        assertKept();
+    }
+
+    @ParameterizedTest(name = "checkpoint damaged: {0}")
+    @ValueSource(booleans = {false, true})
+    void aCopyFromTheLeaderOverwritesNothing(boolean damaged) throws Exception {
+        goOnWithoutTheHolder(5, true);
+        writeUntilCut();
+        if (damaged) {
+            flipMiddleByte(files(holder, "checkpoint").findAny().orElseThrow());
+        }
+        start(holder);
+        awaitComplete(1, 2, 3);
+        assertKept();
+    }
+
+    @Test
+    void filesThatWereSetAsideAsDamagedOutliveTheCatchingUp() throws Exception {
+        goOnWithoutTheHolder(5, true);
+        flipMiddleByte(files(holder, "checkpoint").findAny().orElseThrow());
+        flipByte(files(holder, "log_").findFirst().orElseThrow(), 10);
+        start(holder);
+        awaitComplete(1, 2, 3);
+        await("the files to be settled", () -> !Files.exists(nodes.data(holder).resolve("group_0/damaged")));
+        assertKept();
+    }
+
+    @Test
+    void aReplicaWhoseLogHasMovedAwayMeanwhileIsKept() throws Exception {
+        goOnWithoutTheHolder(5, true);
+        LogServer server = nodes.start(holder);
+        server.drop(GROUP, replica(stale).status().term());
+        assertThat(server.groupsOnDisk()).isEmpty();
+        assertKept();
+    }
+
+    @Test
+    void whatWasAbandonedStaysWhenTheReplicaMovesAway() throws Exception {
+        goOnWithoutTheHolder(5, true);
+        restartTheHolderAfterItsStop();
+        nodes.server(holder).drop(GROUP, replica(stale).status().term());
+        assertThat(nodes.server(holder).groupsOnDisk()).isEmpty();
+        assertKept();
+    }
+
+    @Test
+    void aDiskThatHoldsNothingMoreThanTheOthersIsNotKept() throws Exception {
+        goOnWithoutTheHolder(0, true);
+        writeUntilCut();
+        start(holder);
+        awaitComplete(1, 2, 3);
+        nodes.server(holder).drop(GROUP, replica(stale).status().term());
+        assertThat(files(holder, "")).containsExactly(nodes.data(holder).resolve("lock"));
+    }
+
+    @Test
+    void aPlainRestartBeforeTheFirstCheckpointSetsNothingAside() throws Exception {
+        nodes.retention = NO_CHECKPOINTS;
+        start(1, List.of(1));
+        write(3, 100);
+        stop(1);
+        start(1, List.of(1));
+        awaitComplete(1);
+        assertThat(files(1, "").map(Path::toString)).noneMatch(file -> file.matches(".*/(damaged|abandoned)/.*"));
+    }
+
+    private void goOnWithoutTheHolder(int entriesOnlyThere, boolean checkpointed) throws Exception {
+        start(1, 2, 3);
+        write(3, 100);
+        awaitComplete(1, 2, 3);
+        holder = leader();
+        stale = holder % 3 + 1;
+        int wiped = stale % 3 + 1;
+        stop(stale);
+        List<Long> kept = List.copyOf(written);
+        write(entriesOnlyThere, 100);
+        lastOnlyOnHolder = written.getLast();
+        long last = replica(holder).status().commitIndex();
+        await("a checkpoint of everything", () -> !checkpointed || checkpointIndex(holder) >= last);
+        nodes.network.filter = (_, _, _) -> true;
+        stop(wiped, holder);
+        nodes.network.filter = (_, _, _) -> false;
+        DurableFiles.delete(nodes.data(wiped));
+        for (int node : THREE) {
+            nodes.clearMarks(node);
+        }
+        start(stale, wiped);
+        await("a leader", () -> {
+            nodes.server(stale).vouch();
+            nodes.server(wiped).vouch();
+            return currentLeader().isPresent();
+        });
+        written.retainAll(kept);
+        write(1, 100);
+    }
+
+    private void restartTheHolderAfterItsStop() throws Exception {
+        start(holder);
+        await("its stop", () -> nodes.fatal.removeIf(why -> why.toString().contains("after a vouch")));
+        stop(holder);
+        start(holder);
+        awaitComplete(1, 2, 3);
+    }
+
+    private void assertKept() throws IOException {
+        String entry = new String(Ledger.entry(lastOnlyOnHolder, 100).array(), StandardCharsets.ISO_8859_1);
+        assertThat(files(holder, "log_").filter(file -> file.toString().contains("abandoned")))
+                .anySatisfy(file ->
+                        assertThat(file).content(StandardCharsets.ISO_8859_1).contains(entry));
+    }
+}
