@@ -5,6 +5,7 @@ import harborwatch.control.topology.Topology;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -41,6 +42,9 @@ public final class LocalReplicas<R extends LocalReplicas.Replica> {
     public interface Host<R> {
         R start(int group, List<Integer> members) throws IOException;
 
+        /** Comes before the start of a replica that this node is known never to have held, whatever became of its disk. */
+        default void declareNew(int group) throws IOException {}
+
         /** False while too little is known of the log for its replica here to be given up. Asked just before each drop. */
         default boolean mayDrop(int group) {
             return true;
@@ -60,6 +64,11 @@ public final class LocalReplicas<R extends LocalReplicas.Replica> {
     private final int self;
     private final Host<R> host;
     private final Set<Integer> leftovers;
+
+    /** The logs that this node may have held. All, until a current topology has shown which there are. */
+    private final Set<Integer> perhapsHeld = new HashSet<>();
+
+    private boolean hasFollowed;
     private final Map<Integer, R> replicas = new ConcurrentSkipListMap<>();
     private final Map<Integer, String> failures = new ConcurrentSkipListMap<>();
     private final Map<Integer, Step> steps = new ConcurrentHashMap<>();
@@ -97,6 +106,8 @@ public final class LocalReplicas<R extends LocalReplicas.Replica> {
     /** Deletes the replicas that belong elsewhere, and moves logs on. Only for a topology that no live peer knows to be old. */
     public void follow(Topology topology) {
         leftovers.addAll(replicas.keySet());
+        perhapsHeld.addAll(topology.groups().keySet());
+        hasFollowed = true;
         topology.groups().forEach((group, placement) -> {
             R replica = replicas.get(group);
             if (!placement.includes(self)) {
@@ -113,6 +124,10 @@ public final class LocalReplicas<R extends LocalReplicas.Replica> {
 
     private void start(int group, Placement placement) {
         try {
+            // A replica that has promised nothing need not hear from all the others, so a majority can begin the log.
+            if (perhapsHeld.add(group) && hasFollowed && placement.settled()) {
+                host.declareNew(group);
+            }
             replicas.put(group, host.start(group, placement.replicas()));
             failures.remove(group);
         } catch (IOException e) {

@@ -1,5 +1,7 @@
 package harborwatch.storage;
 
+import harborwatch.raft.Mark;
+import harborwatch.raft.Progress;
 import harborwatch.storage.copy.Copies;
 import harborwatch.storage.disk.DiskRoom;
 import harborwatch.storage.disk.DurableFiles;
@@ -129,8 +131,7 @@ public final class LogServer implements Closeable {
     }
 
     /**
-     * Opens or creates this node's replica of a log. It takes part once its gate allows; a new log starts when all its
-     * members host it, and the first of them leads.
+     * Opens or creates this node's replica of a log. It takes part once its gate allows; a new log starts when all its members host it, or a majority that {@link #declareNew declared it new}. The first of them leads.
      *
      * @param members whom to ask; what the log itself records has the last word. To join, leave this node out.
      */
@@ -149,6 +150,17 @@ public final class LogServer implements Closeable {
             try (folder) {
                 throw e;
             }
+        }
+    }
+
+    /**
+     * For a log that is about to be hosted, and was made after this process started. This node has then promised it
+     * nothing, which an empty disk alone cannot show. So its replica takes part at once.
+     */
+    public void declareNew(int group) throws IOException {
+        ProgressMark mark = new ProgressMark(mark(group));
+        if (mark.get().isEmpty() && !Files.exists(folder(group))) {
+            mark.set(new Mark(Progress.NONE, List.of()));
         }
     }
 

@@ -62,6 +62,12 @@ abstract class LogFixture {
         replicas.put(node, nodes.start(node).host(GROUP, members, Ledger::new));
     }
 
+    void startAsNew(int node) throws IOException {
+        LogServer server = nodes.start(node);
+        server.declareNew(GROUP);
+        replicas.put(node, server.host(GROUP, THREE, Ledger::new));
+    }
+
     void stop(int... which) throws IOException {
         for (int node : which) {
             replicas.remove(node);

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MoveTest extends LogFixture {
     @Test
@@ -105,6 +107,19 @@ class MoveTest extends LogFixture {
         newSide.forEach(node -> assertThat(this.<List<Long>>ask(node, ledger -> List.copyOf(ledger.numbers)))
                 .containsExactly(1L));
         nodes.network.filter = (_, _, _) -> false;
+        awaitComplete(1, 2, 3);
+    }
+
+    @ParameterizedTest(name = "without node {0}")
+    @ValueSource(ints = {1, 3})
+    void aMajorityBeginsALogThatItKnowsToBeNew(int absent) throws Exception {
+        for (int node : THREE) {
+            if (node != absent) {
+                startAsNew(node);
+            }
+        }
+        write(2, 100);
+        start(absent);
         awaitComplete(1, 2, 3);
     }
 }

@@ -61,6 +61,11 @@ public final class Hosting {
             }
 
             @Override
+            public void declareNew(int group) throws IOException {
+                logs.declareNew(group);
+            }
+
+            @Override
             public boolean mayDrop(int group) {
                 Optional<Long> heard = machines.termOf(group);
                 term = heard.orElse(0L);
