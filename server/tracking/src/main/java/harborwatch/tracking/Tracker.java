@@ -11,6 +11,7 @@ import harborwatch.tracking.edges.Edges;
 import harborwatch.tracking.existence.Corrections;
 import harborwatch.tracking.existence.DoubleOdds;
 import harborwatch.tracking.existence.Lifecycle;
+import harborwatch.tracking.existence.Steadiness;
 import harborwatch.tracking.existence.Vigilance;
 import harborwatch.tracking.filtering.LateReports;
 import harborwatch.tracking.filtering.Updater;
@@ -22,6 +23,7 @@ import harborwatch.tracking.sensor.SensorSnapshot;
 import harborwatch.tracking.sensor.Sensors;
 import harborwatch.tracking.state.AwakeClock;
 import harborwatch.tracking.state.Changes;
+import harborwatch.tracking.state.Outage;
 import harborwatch.tracking.state.RowCodec;
 import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
@@ -29,7 +31,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.List;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 
 /**
  * The tracker. Each step reviews a share of the tracks that are due, so that none waits over a second, and then
@@ -55,6 +56,7 @@ public final class Tracker implements Tracking {
     private final Associator associator;
     private long reviewedUntilMs;
     private long snapshotAwakeMs;
+    private Outage snapshotOutage = Outage.NONE;
 
     /** {@code newTrackIds} gives ids that no tracker has used, and never zero. */
     public Tracker(Territory territory, LongSupplier newTrackIds) {
@@ -76,25 +78,26 @@ public final class Tracker implements Tracking {
     }
 
     @Override
-    public void restore(TrackRows rows, byte[] sensorModels, long nowMs) {
+    public void restore(TrackRows rows, byte[] sensorModels, long stoppedMs, long nowMs) {
         enter(nowMs);
-        SensorSnapshot.read(sensorModels, sensors, clock.awakeMs());
+        TrackerSnapshot snapshot = TrackerSnapshot.of(sensorModels);
+        SensorSnapshot.read(snapshot.sensors(), sensors, clock.awakeMs());
         snapshotAwakeMs = clock.awakeMs();
+        snapshotOutage = snapshot.outage();
         Long2ObjectMap<Patch> watched = sensors.radarPatches();
         edges.awaitGhosts();
         var codec = new RowCodec(tracks);
-        long stoppedMs = Math.min(
-                nowMs,
-                IntStream.range(0, rows.size()).mapToLong(rows::time).max().orElse(nowMs));
-        clock.noteDowntime(nowMs - stoppedMs);
+        clock.resume(stoppedMs, snapshot.outage());
         for (int row = 0; row < rows.size(); row++) {
             Track track = codec.read(rows, row, clock);
             track.watchedSinceMs = (int) nowMs;
             track.patch = watched.get(Patch.TILING.tileAt(track.latE7, track.lonE7));
             track.plotAwakeMs = clock.awakeMs();
             track.countedAwakeMs = Integer.MIN_VALUE;
-            // A track's silence counts up to the outage, but not through it.
-            track.heardAwakeMs -= Math.max(0, stoppedMs - track.timeMs);
+            // A track's silence counts up to an outage, but not through it.
+            track.heardAwakeMs -= snapshot.outage().awakeMsBetween(track.timeMs, stoppedMs);
+            Steadiness.resume(
+                    track, clock.awakeMs() - snapshot.outage().awakeMsBetween(track.identityTimeMs, stoppedMs));
         }
     }
 
@@ -165,11 +168,12 @@ public final class Tracker implements Tracking {
     }
 
     private byte[] snapshotIfDue() {
-        if (clock.awakeMs() - snapshotAwakeMs < SNAPSHOT_MS) {
+        if (clock.awakeMs() - snapshotAwakeMs < SNAPSHOT_MS && clock.outage().equals(snapshotOutage)) {
             return SensorSnapshot.NONE;
         }
         snapshotAwakeMs = clock.awakeMs();
-        return SensorSnapshot.write(sensors, clock.awakeMs());
+        snapshotOutage = clock.outage();
+        return new TrackerSnapshot(snapshotOutage, SensorSnapshot.write(sensors, clock.awakeMs())).toBytes();
     }
 
     private void reviewWhatIsDue() {

@@ -13,8 +13,10 @@ public interface Tracking {
     /**
      * Carries on from the newest row of each track that an earlier tracker owned, and from its newest sensor models, which
      * may be empty. Called first, if at all.
+     *
+     * @param stoppedMs the time of that tracker's last step
      */
-    void restore(TrackRows tracks, byte[] sensorModels, long nowMs);
+    void restore(TrackRows tracks, byte[] sensorModels, long stoppedMs, long nowMs);
 
     /** Applies or forwards each observation by the end of the step. The batch is not kept. */
     void observe(Observations batch, long nowMs);

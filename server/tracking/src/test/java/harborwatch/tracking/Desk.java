@@ -167,7 +167,8 @@ final class Desk {
                 }
             }
             trackers.set(number, newTracker(number));
-            trackers.get(number).restore(own, sensorModels.getOrDefault(number, SensorSnapshot.NONE), nowMs);
+            trackers.get(number)
+                    .restore(own, sensorModels.getOrDefault(number, SensorSnapshot.NONE), nowMs - outageMs, nowMs);
         }
     }
 

@@ -44,6 +44,9 @@ final class Composer {
     private final LoadMeter meter;
     private final ShardTerritory territory;
     private final CellMoves moves;
+    /** The log time of the last record before this composer's first. */
+    private final long stoppedAt;
+
     private final Observations admitted = new Observations();
     private final SegmentEncoder observations = new SegmentEncoder();
     private final ByteWriter scratch = new ByteWriter();
@@ -66,6 +69,7 @@ final class Composer {
         moves = new CellMoves(outgoing);
         this.meter = meter;
         logTime = context.time().disproves(state.logTime) ? context.time().nowMs() : state.logTime;
+        stoppedAt = logTime;
         tracksBorn = state.tracksBorn;
         dependencies = state.dependencies;
         territory = new ShardTerritory(shard, state.ownership, outgoing::isReachable);
@@ -92,8 +96,8 @@ final class Composer {
      * @param earlierIds every id that was saved before this record
      */
     ByteBuffer compose(Pending record, long clusterTimeMs, StepInput input, List<IdSet> earlierIds) {
-        Tracking tracking = tracker();
         begin(record, clusterTimeMs);
+        Tracking tracking = tracker();
         territory.useHint(context.directory().cells());
         for (Ghosts update : input.ghosts()) {
             tracking.acceptGhosts(update.fromShard(), update.ghosts(), logTime);
@@ -177,7 +181,7 @@ final class Composer {
     private Tracking tracker() {
         if (tracker == null) {
             tracker = context.trackers().apply(territory, this::newTrackId);
-            tracker.restore(state.tracks(), forgetsSensors ? new byte[0] : state.sensorModels, logTime);
+            tracker.restore(state.tracks(), forgetsSensors ? new byte[0] : state.sensorModels, stoppedAt, logTime);
         }
         return tracker;
     }

@@ -197,7 +197,7 @@ public final class Edges {
         queue.addForwarded(ObservationCodec.read(in), in.getBlob());
         for (int row = 0; row < parcel.tracks().size(); row++) {
             Track track = codec.read(parcel.tracks(), row, clock);
-            track.ghostOf = Track.NONE;
+            tracks.setOwner(track, Track.NONE);
             track.countedAwakeMs = clock.awakeMs();
             track.stayAwakeMs = clock.awakeMs() + SHORTEST_STAY_MS;
             track.heardAwakeMs -= in.getVarint();

@@ -40,6 +40,7 @@ public final class Ghosts {
     private static final int BELIED = 1;
     private static final int HAS_RECEIVERS = 2;
 
+    private static final int MOST_GHOSTS = 250_000;
     private static final long NAMESAKE_SEARCH_MS = 12_000;
     private static final double NAMESAKE_SEARCH_M = 8_000;
     private static final double ALERT_M = 60;
@@ -128,7 +129,9 @@ public final class Ghosts {
         for (int row = 0; row < rows.size(); row++) {
             long renewalMs = in.getVarint();
             Track known = tracks.withId(rows.id(row));
-            if (known != null && (!known.isGhost() || known.version > rows.version(row))) {
+            if (known == null
+                    ? tracks.ghosts() >= MOST_GHOSTS
+                    : !known.isGhost() || known.version > rows.version(row)) {
                 skipNote(in);
             } else {
                 boolean wasLive = known != null && known.isLive();
@@ -200,7 +203,7 @@ public final class Ghosts {
     }
 
     private void haunt(Track ghost, int owner, long renewalMs) {
-        ghost.ghostOf = owner;
+        tracks.setOwner(ghost, owner);
         ghost.heardAwakeMs = clock.awakeMs();
         ghost.renewalAwakeMs = clock.awakeMs() + renewalMs;
         setAlarm(ghost);
@@ -268,9 +271,13 @@ public final class Ghosts {
 
     /** A fix that may be wild, or a ship that shares its identity, is shown much further than its reports can fall. */
     private int[] audienceOf(Track track) {
-        boolean mayHaveNamesake = track.hasIdentity()
-                && (track.hits == 1 || !track.isLive() || (track.flags & TrackRows.FLAG_IDENTITY_CONFLICT) != 0)
-                && (track.isLive() || clock.awakeMs() - track.heardAwakeMs < NAMESAKE_SEARCH_MS);
+        boolean isAsking =
+                (track.hits == 1 || !track.isLive()) && clock.awakeMs() - track.heardAwakeMs < NAMESAKE_SEARCH_MS;
+        // A ship at anchor has one fix for minutes. Once nobody has answered for it, it is like any other.
+        boolean hasNamesake = track.isLive()
+                && ((track.flags & TrackRows.FLAG_IDENTITY_CONFLICT) != 0
+                        || (track.hits == 1 && tracks.holders.namesake(track) != null));
+        boolean mayHaveNamesake = track.hasIdentity() && (isAsking || hasNamesake);
         int[] near = borders.neighboursOf(track);
         if (track.removal != null && track.removal.survivorId != 0) {
             int[] around = borders.neighboursWithin(track, NAMESAKE_SEARCH_M);

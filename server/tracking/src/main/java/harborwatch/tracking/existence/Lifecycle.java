@@ -488,9 +488,7 @@ public final class Lifecycle {
                 return true;
             }
         }
-        if (track.hits == 1
-                && tracks.size() > CROWDED_TRACKS
-                && (!track.isLive() || tracks.size() > 2 * CROWDED_TRACKS)) {
+        if (track.hits == 1 && !track.isOnScreen() && !track.isSuppressed() && tracks.owned() > CROWDED_TRACKS) {
             return quietMs > CROWDED_QUIET_TO_END_MS;
         }
         boolean ship = track.hasIdentity() && track.wasEverLive && track.speedMps() < Motion.FASTEST_VESSEL_MPS;

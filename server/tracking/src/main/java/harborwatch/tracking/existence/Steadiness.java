@@ -1,5 +1,6 @@
 package harborwatch.tracking.existence;
 
+import harborwatch.tracking.Tuning;
 import harborwatch.tracking.identity.Identities;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.state.Track;
@@ -45,6 +46,18 @@ public final class Steadiness {
     /** Call it for a fix of a track's own transponder, if the track lies on it. */
     public static void noteFix(Track track, Report fix) {
         vouch(track, fix.dueAwakeMs + Identities.patienceMs(track));
+    }
+
+    /**
+     * Call it for a track that was taken over. A row does not say until when it was vouched for, but it has the time of
+     * the last fix, and what was vouched for is on the screen.
+     */
+    public static void resume(Track track, long fixAwakeMs) {
+        if (track.isOnScreen() && track.hasIdentity()) {
+            // Plots since the fix may have given a ship at rest a little speed, within its error.
+            boolean mayRest = track.speedMps() < Tuning.AT_REST_MPS + track.errMps;
+            vouch(track, fixAwakeMs + Identities.patienceMs(track, mayRest));
+        }
     }
 
     private static void vouch(Track track, long untilAwakeMs) {

@@ -74,7 +74,11 @@ public final class Identities {
 
     /** For how long after a fix its transponder's silence is no sign that the object has gone. */
     public static long patienceMs(Track track) {
-        if (track.speedMps() < Tuning.AT_REST_MPS && track.kind == Kind.VESSEL) {
+        return patienceMs(track, track.speedMps() < Tuning.AT_REST_MPS);
+    }
+
+    public static long patienceMs(Track track, boolean isAtRest) {
+        if (isAtRest && track.kind == Kind.VESSEL) {
             return FIX_AT_REST_HOLDS_MS;
         }
         return track.identityIntervalS > 0 ? (long) (2_500 * track.identityIntervalS) + 2_000 : FIX_UNDER_WAY_HOLDS_MS;

@@ -8,26 +8,46 @@ public final class AwakeClock {
     private long awakeMs;
     private long downtimeMs;
     private long resumedAwakeMs;
+    private Outage outage = Outage.NONE;
+    /** One that an earlier tracker came back from. Its ships may not all have been found again. */
+    private long inheritedMs;
+
+    private long inheritedAwakeMs;
 
     public void advanceTo(long timeMs) {
-        if (nowMs != 0 && timeMs - nowMs > LONGEST_TICK_MS) {
-            awakeMs += LONGEST_TICK_MS;
-            noteDowntime(timeMs - nowMs);
-        } else {
-            awakeMs += Math.clamp(timeMs - nowMs, 0, LONGEST_TICK_MS);
-        }
+        long beforeMs = nowMs;
         nowMs = timeMs;
+        awakeMs += Math.clamp(timeMs - beforeMs, 0, LONGEST_TICK_MS);
+        if (timeMs - beforeMs > LONGEST_TICK_MS) {
+            noteDowntime(beforeMs);
+        }
     }
 
-    /** No tracker has run for this long, up to now. */
-    public void noteDowntime(long lengthMs) {
-        downtimeMs = lengthMs;
-        resumedAwakeMs = awakeMs;
+    /** Carries on from a tracker that last ran at {@code stoppedMs}, or zero if none has, and that knew of an outage. */
+    public void resume(long stoppedMs, Outage earlier) {
+        outage = earlier;
+        inheritedMs = earlier.lengthMs();
+        inheritedAwakeMs = awakeMs - Math.max(0, stoppedMs - earlier.untilMs());
+        noteDowntime(stoppedMs);
+    }
+
+    private void noteDowntime(long sinceMs) {
+        if (sinceMs != 0) {
+            downtimeMs = Math.max(0, nowMs - sinceMs);
+            resumedAwakeMs = awakeMs;
+            outage = downtimeMs > LONGEST_TICK_MS ? new Outage(sinceMs, nowMs) : outage;
+        }
+    }
+
+    /** The last downtime that was longer than a takeover. */
+    public Outage outage() {
+        return outage;
     }
 
     /** The length of the last downtime, if that has ended since a moment. */
     public long downtimeSince(long thenAwakeMs) {
-        return thenAwakeMs <= resumedAwakeMs ? downtimeMs : 0;
+        return Math.max(
+                thenAwakeMs <= resumedAwakeMs ? downtimeMs : 0, thenAwakeMs <= inheritedAwakeMs ? inheritedMs : 0);
     }
 
     public long nowMs() {

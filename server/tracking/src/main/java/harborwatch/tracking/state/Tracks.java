@@ -37,6 +37,7 @@ public final class Tracks {
     private final IntArrayList freeSlots = new IntArrayList();
     private @Nullable Track[] bySlot = new Track[16];
     private int slots;
+    private int ghosts;
 
     public Tracks(AwakeClock clock) {
         this.clock = clock;
@@ -75,7 +76,14 @@ public final class Tracks {
         track.id = 0;
     }
 
+    /** The owner is a neighbour, or {@link Track#NONE} for a track of ours. */
+    public void setOwner(Track track, int owner) {
+        ghosts += (owner == Track.NONE ? 0 : 1) - (track.isGhost() ? 1 : 0);
+        track.ghostOf = owner;
+    }
+
     public void remove(Track track) {
+        ghosts -= track.isGhost() ? 1 : 0;
         byId.remove(track.id);
         holders.unbind(track);
         index.remove(track);
@@ -100,8 +108,13 @@ public final class Tracks {
         return slots;
     }
 
-    public int size() {
-        return slots - freeSlots.size();
+    /** How many are ours. */
+    public int owned() {
+        return slots - freeSlots.size() - ghosts;
+    }
+
+    public int ghosts() {
+        return ghosts;
     }
 
     /** The action may remove tracks. */

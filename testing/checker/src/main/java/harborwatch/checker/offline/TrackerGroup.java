@@ -27,6 +27,7 @@ public final class TrackerGroup {
     private long revision;
     private long lastTrackId;
     private long trackerNanos;
+    private long steppedMs;
 
     private record Delivery(long dueMs, LongConsumer arrive) {}
 
@@ -49,6 +50,7 @@ public final class TrackerGroup {
 
     /** Gives every tracker what has reached it, and passes on what each then does. */
     public void step(long nowMs, Consumer<Step> published) {
+        steppedMs = nowMs;
         long began = System.nanoTime();
         while (!inTransit.isEmpty() && inTransit.element().dueMs <= nowMs) {
             inTransit.remove().arrive.accept(nowMs);
@@ -63,7 +65,7 @@ public final class TrackerGroup {
     public void restartAll(long nowMs) {
         for (Member member : members) {
             member.tracker = member.newTracker();
-            member.tracker.restore(member.committed.rows(), member.sensorModels, nowMs);
+            member.tracker.restore(member.committed.rows(), member.sensorModels, steppedMs, nowMs);
         }
     }
 

@@ -68,7 +68,7 @@ final class CellTask {
         repeats = new Repeats(context.getStateStore(TrackingApp.IDS));
         store = new TrackStore(context.getStateStore(TrackingApp.TRACKS));
         tracker = new Tracker(new Share(cells, partition), () -> store.nextTrackNumber() << PARTITION_BITS | partition);
-        tracker.restore(store.tracks().copy(), store.sensorModels(), store.lastStepMs());
+        tracker.restore(store.tracks().copy(), store.sensorModels(), store.lastStepMs(), store.lastStepMs());
         lagMs = store.lastStepMs() == 0 ? 0 : context.currentSystemTimeMs() - store.lastStepMs();
     }
 
