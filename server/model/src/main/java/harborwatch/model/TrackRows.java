@@ -35,7 +35,7 @@ public final class TrackRows {
     public static final int FLAG_IDENTITY_CORRECTED = 32;
     /** It takes the reports of a track that a supervisor has removed, so that they start no other. */
     public static final int FLAG_SUPPRESSED = 64;
-    /** The format of the memo of a track that a supervisor has corrected, or that is in distress. */
+    /** From this format on, the memo of a suppressed track begins with the id that was removed. */
     public static final int CORRECTED_MEMO = 2;
 
     static final int ID = 0;
@@ -279,7 +279,7 @@ public final class TrackRows {
 
     /** The id of the track whose reports a suppressed one has taken over, and else zero. */
     public long suppressedFor(int row) {
-        return (flags(row) & FLAG_SUPPRESSED) != 0 && (memo(row, 3) & 0xf) == CORRECTED_MEMO ? memo(row, 0) : 0;
+        return (flags(row) & FLAG_SUPPRESSED) != 0 && (memo(row, 3) & 0xf) >= CORRECTED_MEMO ? memo(row, 0) : 0;
     }
 
     public long mergedInto(int row) {

@@ -210,9 +210,15 @@ public final class Tracker implements Tracking {
     }
 
     private void review(Track track) {
-        tracks.census.review(track);
+        if (!track.isRelic()) {
+            tracks.census.review(track);
+        }
         if (track.isGhost()) {
             edges.ghosts.review(track);
+            return;
+        }
+        if (track.isRelic()) {
+            corrections.reviewRelic(track);
             return;
         }
         lateReports.review(track);

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Two trackers, whose border lies about 1,100 m north of the origin. */
 class CorrectionsTest {
     private static final String NAMED = "mmsi:240000123";
+    private static final String OTHER = "mmsi:240000456";
 
     private final Desk desk = new Desk(391_000_000, 232_000_000, 2, (latE7, _) -> latE7 > 391_100_000 ? 1 : 0);
     private final Map<Long, Long> merges = new HashMap<>();
@@ -178,13 +179,8 @@ class CorrectionsTest {
         desk.play(20, 30, traffic);
         desk.failOver(0);
         desk.play(30, 40, traffic);
-        TrackRows rows = desk.picture.rows();
-        int suppressed = IntStream.range(0, rows.size())
-                .filter(row -> rows.suppressedFor(row) == removed)
-                .findAny()
-                .orElseThrow();
 
-        desk.correct(Action.UNDO, rows.id(suppressed), 0, null);
+        undo(removed);
         desk.play(40, 41, traffic);
 
         assertThat(identityOf(idNear(0, apartM))).isEqualTo(Identity.keyOf(NAMED));
@@ -236,6 +232,141 @@ class CorrectionsTest {
         assertThat(desk.everLive).containsExactly(id);
         assertThat(desk.hides).isZero();
         assertThat(idNear(600, 0)).isEqualTo(id);
+    }
+
+    @ParameterizedTest(name = "{0}, silent for {1} s, down for {2} s")
+    @CsvSource({"END,14,0", "END,40,0", "END,0,38", "END,0,70", "MERGE,14,0", "MERGE,0,38"})
+    void aRemovedNamelessTrackStaysAwayThroughASilenceOrAnOutage(Action action, int silentS, int downS) {
+        IntConsumer traffic = second -> {
+            if (second % 2 == 0) {
+                desk.report("radar", 3 * second, 0);
+                desk.report("radar", 3 * second, -600);
+            }
+        };
+        desk.play(0, 30, traffic);
+        long removed = idNear(84, 0);
+        desk.correct(action, removed, idNear(84, -600), null);
+        desk.play(30, 46, traffic);
+
+        desk.failOver(1_000L * downS);
+        desk.play(0, silentS, _ -> {});
+        desk.play(46 + silentS + downS, 150, traffic);
+
+        assertThat(desk.everLive).hasSize(2);
+        assertThat(desk.unconfirmedRows()).isEmpty();
+        undo(removed);
+        desk.play(150, 151, traffic);
+        assertThat(desk.liveRows()).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {100, 900, 30_000})
+    void mergedShipsComeApartAfterFourHundredMetresWhateverTakeoversAndHandoffsCome(double apartM) {
+        IntConsumer traffic = second -> {
+            desk.fix("ais", NAMED, 0, 0, 0, 0);
+            desk.fix("ais", OTHER, 0, apartM + 5 * second, 5, 0);
+            if (second % 25 == 24) {
+                desk.failOver(0);
+            }
+        };
+        desk.play(0, 10, traffic);
+        desk.correct(Action.MERGE, idNear(0, apartM + 45), idNear(0, 0), null);
+
+        desk.play(10, 85, traffic);
+        assertThat(desk.liveRows()).hasSize(1);
+        desk.play(85, 96, traffic);
+        assertThat(desk.liveRows()).hasSize(2);
+    }
+
+    @ParameterizedTest(name = "at {0}, {1} and {2} m north")
+    @CsvSource({"0,150,300", "850,1000,1250", "1000,1250,1400", "0,30000,300", "30000,0,30300"})
+    void aMergeHoldsWhenItsSurvivorIsMergedInTurn(double firstM, double secondM, double thirdM) {
+        IntConsumer traffic = second -> {
+            desk.report("radar", 3 * second, firstM);
+            desk.report("radar", 3 * second, secondM);
+            desk.report("radar", 3 * second, thirdM);
+        };
+        desk.play(0, 20, traffic);
+        long first = idNear(57, firstM);
+        long second = idNear(57, secondM);
+        long third = idNear(57, thirdM);
+        desk.correct(Action.MERGE, first, second, null);
+        desk.play(20, 32, traffic);
+
+        desk.correct(Action.MERGE, second, third, null);
+        desk.play(32, 33, traffic);
+        desk.failOver(0);
+        desk.play(33, 90, traffic);
+        assertThat(desk.liveRows()).containsExactly(desk.picture.rowOf(third));
+
+        undo(second);
+        desk.play(90, 120, traffic);
+        assertThat(desk.liveRows()).hasSize(2).noneMatch(row -> desk.missM(row, 357, firstM) < 50);
+        undo(first);
+        desk.play(120, 125, traffic);
+        assertThat(desk.liveRows()).hasSize(3);
+        desk.assertAllApplied();
+    }
+
+    @ParameterizedTest(name = "survivor named: {0}, merged at {1} s, {2} m apart")
+    @CsvSource({"true,120,330", "false,35,330", "true,15,330", "false,15,330", "true,120,30000", "false,15,30000"})
+    void aMergeIntoATrackThatFallsSilentCanBeUndone(boolean named, int orderedS, double apartM) {
+        IntConsumer traffic = second -> {
+            desk.fix("ais", OTHER, 2 * second, apartM, 2, 90);
+            desk.stateError(5);
+            if (second < 20 && named) {
+                desk.fix("ais", NAMED, 0, 0, 0, 0);
+            } else if (second < 20) {
+                desk.report("radar", 0, 0);
+            }
+        };
+        desk.play(0, 14, traffic);
+        long survivor = idNear(0, 0);
+        long merged = idNear(26, apartM);
+        desk.play(14, orderedS, traffic);
+        desk.correct(Action.MERGE, merged, survivor, null);
+        desk.play(orderedS, 200, traffic);
+        desk.failOver(0);
+        desk.play(200, 300, traffic);
+        assertThat(desk.liveRows()).containsExactly(desk.picture.rowOf(survivor));
+        assertThat(idNear(598, apartM)).isEqualTo(survivor);
+
+        undo(merged);
+        desk.play(300, 310, traffic);
+
+        assertThat(identityOf(idNear(618, apartM))).isEqualTo(Identity.keyOf(OTHER));
+        assertThat(desk.liveRows()).hasSize(named ? 2 : 1);
+        if (named) {
+            assertThat(identityOf(idNear(0, 0))).isEqualTo(Identity.keyOf(NAMED));
+        }
+        desk.assertAllApplied();
+    }
+
+    @Test
+    void aShipGetsItsOwnNameBackWhenTheSilentOneThatItWasMergedIntoReportsAgain() {
+        IntConsumer traffic = second -> {
+            desk.fix("ais", OTHER, 2 * second, 330, 2, 90);
+            if (second < 20 || second > 200) {
+                desk.fix("ais", NAMED, 0, 0, 0, 0);
+            }
+        };
+        desk.play(0, 120, traffic);
+        desk.correct(Action.MERGE, idNear(238, 330), idNear(0, 0), null);
+
+        desk.play(120, 210, traffic);
+
+        assertThat(identityOf(idNear(418, 330))).isEqualTo(Identity.keyOf(OTHER));
+        assertThat(identityOf(idNear(0, 0))).isEqualTo(Identity.keyOf(NAMED));
+    }
+
+    private void undo(long removed) {
+        TrackRows rows = desk.picture.rows();
+        List<Long> suppressed = IntStream.range(0, rows.size())
+                .filter(row -> rows.suppressedFor(row) == removed)
+                .mapToObj(rows::id)
+                .toList();
+        assertThat(suppressed).as("what can be undone").hasSize(1);
+        desk.correct(Action.UNDO, suppressed.getFirst(), 0, null);
     }
 
     private long idNear(double eastM, double northM) {

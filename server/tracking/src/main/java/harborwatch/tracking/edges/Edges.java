@@ -244,6 +244,7 @@ public final class Edges {
         // The new owner's first version is higher, so ghosts that were sent before the handoff are ignored.
         track.version++;
         if (twin != 0) {
+            tracks.heirs.note(track.id, twin, neighbour);
             tracks.remove(track);
         }
     }

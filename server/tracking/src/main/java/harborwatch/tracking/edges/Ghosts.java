@@ -5,10 +5,12 @@ import static harborwatch.tracking.Tuning.REVIEW_MS;
 import com.google.common.primitives.Ints;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.Correction.Target;
 import harborwatch.model.TrackRows;
 import harborwatch.tracking.Territory;
 import harborwatch.tracking.existence.Detections;
 import harborwatch.tracking.existence.Part;
+import harborwatch.tracking.existence.Removal;
 import harborwatch.tracking.existence.Vigilance;
 import harborwatch.tracking.filtering.StatedVelocity;
 import harborwatch.tracking.geometry.Measurement;
@@ -21,11 +23,13 @@ import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shows our tracks to the neighbours that they are near, and keeps the copies of theirs. Each copy says when the next is
@@ -35,7 +39,7 @@ public final class Ghosts {
     /** The ghost of a neighbour that is down takes no reports, but its track is still shown, so it bars a second. */
     static final long ORPHAN_LIFE_MS = 6_000;
 
-    private static final int FORMAT = 3;
+    private static final int FORMAT = 4;
     // Flags in a note.
     private static final int BELIED = 1;
     private static final int HAS_RECEIVERS = 2;
@@ -53,6 +57,7 @@ public final class Ghosts {
     private final Territory territory;
     private final Tracks tracks;
     private final Sensors sensors;
+    private final Changes changes;
     private final Borders borders;
     private final AwakeClock clock;
     private final RowCodec codec;
@@ -65,6 +70,9 @@ public final class Ghosts {
     /** What is being gathered for one neighbour. Each track has a row, and a note that only a tracker reads. */
     private static final class Message {
         final LongArrayList withdrawn = new LongArrayList();
+        /** For each suppressed track of the neighbour's whose survivor has moved on: its id, and that one's id and shard. */
+        final LongArrayList redirections = new LongArrayList();
+
         final TrackRows rows = new TrackRows();
         final ByteWriter notes = new ByteWriter();
         long radarsToldAwakeMs;
@@ -74,6 +82,7 @@ public final class Ghosts {
         this.territory = territory;
         this.tracks = tracks;
         this.sensors = sensors;
+        this.changes = changes;
         changes.onClosing(track -> send(track, Borders.NOBODY, 0));
         this.borders = borders;
         this.clock = clock;
@@ -124,6 +133,9 @@ public final class Ghosts {
                 tracks.remove(ghost);
             }
         }
+        for (int left = in.getCount(); left > 0; left--) {
+            redirect(tracks.withId(in.getLong()), in.getLong(), (int) in.getLong());
+        }
         TrackRows rows = TrackRows.read(in);
         fetchKnown(rows);
         for (int row = 0; row < rows.size(); row++) {
@@ -155,7 +167,7 @@ public final class Ghosts {
         announced.clear();
         var taken = new TreeMap<Integer, byte[]>();
         messages.forEach((neighbour, message) -> {
-            if (message.rows.size() + message.withdrawn.size() > 0) {
+            if (message.rows.size() + message.withdrawn.size() + message.redirections.size() > 0) {
                 taken.put(neighbour, seal(message));
             }
         });
@@ -229,9 +241,8 @@ public final class Ghosts {
     }
 
     private void learnFrom(Track ghost, boolean wasLive) {
-        Track survivor = ghost.removal == null ? null : tracks.withId(ghost.removal.survivorId);
-        if (survivor != null && !survivor.isGhost()) {
-            write(survivor, ghost.ghostOf, ghost.renewalAwakeMs - clock.awakeMs());
+        if (ghost.removal != null && ghost.removal.survivorId != 0) {
+            tellOfSurvivor(ghost, ghost.removal);
         }
         if (ghost.isLive() && !wasLive) {
             alertTracksNear(ghost);
@@ -244,6 +255,28 @@ public final class Ghosts {
                 tracks.radarCover.noteTransponder(ghost, tracks.detections.hasAny(ghost));
             }
             answerNamesake(ghost);
+        }
+    }
+
+    private void tellOfSurvivor(Track ghost, Removal removal) {
+        var asked = new Target(removal.survivorId, removal.survivorShard);
+        Target found = tracks.heirs.follow(asked, territory.self());
+        Track survivor = tracks.withId(found.id());
+        boolean isOurs = survivor != null && !survivor.isGhost();
+        if (survivor != null && isOurs) {
+            write(survivor, ghost.ghostOf, ghost.renewalAwakeMs - clock.awakeMs());
+        }
+        if ((isOurs || asked.shard() == territory.self()) && !found.equals(asked)) {
+            messageFor(ghost.ghostOf).redirections.addAll(LongList.of(ghost.id, found.id(), found.shard()));
+        }
+    }
+
+    private void redirect(@Nullable Track track, long survivorId, int shard) {
+        if (track != null && !track.isGhost() && track.removal != null && track.removal.survivorId != 0) {
+            track.removal.survivorId = survivorId;
+            track.removal.survivorShard = shard;
+            track.removal.checkedAwakeMs = clock.awakeMs();
+            changes.touch(track);
         }
     }
 
@@ -319,6 +352,8 @@ public final class Ghosts {
         var out = new ByteWriter(2 * message.notes.size() + 256).putByte(FORMAT);
         out.putVarint(message.withdrawn.size());
         message.withdrawn.forEach(out::putLong);
+        out.putVarint(message.redirections.size() / 3);
+        message.redirections.forEach(out::putLong);
         message.rows.write(out);
         out.putBytes(message.notes.view());
         if (clock.awakeMs() - message.radarsToldAwakeMs >= RADARS_MS) {
@@ -326,6 +361,7 @@ public final class Ghosts {
             out.putLastBlob(sensors.writeRadars());
         }
         message.withdrawn.clear();
+        message.redirections.clear();
         message.rows.clear();
         message.notes.clear();
         return out.toBytes();

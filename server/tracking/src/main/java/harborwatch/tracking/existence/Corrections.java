@@ -4,16 +4,17 @@ import harborwatch.model.Correction;
 import harborwatch.model.Identity;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
+import harborwatch.tracking.Tuning;
 import harborwatch.tracking.association.Births;
 import harborwatch.tracking.edges.Edges;
 import harborwatch.tracking.geometry.Measurement;
-import harborwatch.tracking.identity.Identities;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.sensor.ScanQueue;
 import harborwatch.tracking.state.AwakeClock;
 import harborwatch.tracking.state.Changes;
 import harborwatch.tracking.state.Track;
 import harborwatch.tracking.state.Tracks;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,7 @@ public final class Corrections {
     private final Births births;
     private final AwakeClock clock;
     private final Pair pair;
+    private final Relics relics;
 
     public Corrections(Tracks tracks, ScanQueue queue, Changes changes, Edges edges, Births births, AwakeClock clock) {
         this.tracks = tracks;
@@ -49,6 +51,7 @@ public final class Corrections {
         this.births = births;
         this.clock = clock;
         pair = new Pair(tracks);
+        relics = new Relics(tracks, changes, clock);
     }
 
     /** Call it at each review of one of our tracks. */
@@ -65,43 +68,83 @@ public final class Corrections {
         }
     }
 
-    private void watchSurvivor(Track track, Removal removal) {
-        Track survivor = tracks.withId(removal.survivorId);
-        boolean isElsewhere = removal.survivorShard != edges.self();
+    /** Call it in place of any other review. */
+    public void reviewRelic(Track relic) {
+        Removal removal = Objects.requireNonNull(relic.removal);
+        Track survivor = findSurvivor(relic, removal);
+        if (clock.nowMs() - relic.birthMs >= SUPPRESSED_MS || (survivor == null && isSurvivorGone(removal))) {
+            changes.finish(relic, Status.ENDED, 0);
+        } else if (survivor != null && !survivor.isGhost() && relics.isBelied(relic, survivor)) {
+            undo(relic, survivor);
+        } else {
+            tracks.alarms.wake(relic);
+            edges.ghosts.renew(relic, Tuning.REVIEW_MS);
+        }
+    }
+
+    /** Follows it through further merges, and from shard to shard. */
+    private @Nullable Track findSurvivor(Track track, Removal removal) {
+        var known = new Correction.Target(removal.survivorId, removal.survivorShard);
+        Correction.Target found = tracks.heirs.follow(known, edges.self());
+        Track survivor = found.id() == track.id ? null : tracks.withId(found.id());
+        if (!found.equals(known)) {
+            removal.survivorId = found.id();
+            removal.survivorShard = found.shard();
+            changes.touch(track);
+        }
         if (survivor != null
                 || removal.checkedAwakeMs == Long.MIN_VALUE
-                || (isElsewhere && !edges.canReach(removal.survivorShard))) {
+                || (found.shard() != edges.self() && !edges.canReach(found.shard()))) {
             removal.checkedAwakeMs = clock.awakeMs();
         }
+        return survivor;
+    }
+
+    /** Even one of ours may just have been handed over, before a takeover. */
+    private boolean isSurvivorGone(Removal removal) {
+        return clock.awakeMs() - removal.checkedAwakeMs > SURVIVOR_UNHEARD_MS;
+    }
+
+    private void watchSurvivor(Track track, Removal removal) {
+        Track survivor = findSurvivor(track, removal);
         if (survivor == null) {
-            if (!isElsewhere || clock.awakeMs() - removal.checkedAwakeMs > SURVIVOR_UNHEARD_MS) {
+            if (isSurvivorGone(removal)) {
                 restore(track, null);
             }
-            return;
-        }
-        removal.survivorShard = survivor.isGhost() ? survivor.ghostOf : edges.self();
-        if (isSilent(survivor) && track.timeMs > survivor.timeMs) {
-            track.removal = null;
-            if (survivor.isInDistress()) {
-                restore(track, survivor);
-            } else if (survivor.isGhost()) {
-                edges.sendToMerge(track, survivor);
-            } else {
-                carryOn(track, survivor);
-            }
-            return;
-        }
-        Measurement gap = pair.of(survivor, track).gap;
-        if (Double.isNaN(removal.eastM)) {
-            removal.eastM = gap.east;
-            removal.northM = gap.north;
-        }
-        if (Math.hypot(gap.east - removal.eastM, gap.north - removal.northM) > PARTED_M) {
+        } else if (isSilent(survivor) && track.timeMs > survivor.timeMs) {
+            outlive(track, removal, survivor);
+        } else if (partedM(track, removal, survivor) > PARTED_M) {
             restore(track, survivor);
         }
     }
 
+    private double partedM(Track track, Removal removal, Track survivor) {
+        Measurement gap = pair.of(survivor, track).gap;
+        return removal.partedM(gap.east, gap.north);
+    }
+
+    /** For a suppressed track that is still reported, while its survivor is not. */
+    private void outlive(Track track, Removal removal, Track survivor) {
+        Removal next = survivor.removal;
+        if (next != null && next.survivorId != 0) {
+            track.removal = new Removal(removal.removedId, next.survivorId, next.survivorShard, false);
+            changes.touch(track);
+        } else if (next != null || survivor.isInDistress()) {
+            restore(track, survivor);
+        } else if (survivor.isGhost()) {
+            if (edges.canReach(survivor.ghostOf)) {
+                sendAway(track, survivor.ghostOf);
+            }
+        } else {
+            track.removal = null;
+            carryOn(track, survivor, removal.removedId, track.birthMs);
+        }
+    }
+
     private boolean isSilent(Track track) {
+        if (track.isSuppressed()) {
+            return clock.nowMs() - track.timeMs > track.overdueMs() + SURVIVOR_UNHEARD_MS;
+        }
         return ((track.flags & TrackRows.FLAG_COASTING) != 0 || !track.isLive()) && !isVouchedFor(track);
     }
 
@@ -132,12 +175,13 @@ public final class Corrections {
             case UNDO ->
                 removal == null
                         ? Correction.Target.NONE
-                        : new Correction.Target(removal.survivorId, removal.survivorShard);
+                        : tracks.heirs.follow(
+                                new Correction.Target(removal.survivorId, removal.survivorShard), edges.self());
             case END, IDENTIFY -> Correction.Target.NONE;
         };
         Track survivor = ours(other);
         if (other.id() != 0 && survivor == null && mayGoTo(ownerOf(other), report)) {
-            edges.handOver(track, ownerOf(other));
+            sendAway(track, ownerOf(other));
             edges.forward(report, ownerOf(other));
             return;
         }
@@ -155,7 +199,7 @@ public final class Corrections {
             }
             case UNDO -> {
                 if (removal != null) {
-                    restore(track, survivor);
+                    undo(track, survivor);
                 }
             }
             case IDENTIFY -> {
@@ -164,6 +208,17 @@ public final class Corrections {
                 track.label = new Track.Label(identity, Identity.needsText(identity) ? text : null);
             }
         }
+    }
+
+    /** No ghost comes back from a distant shard, so the tracks that were merged into this one are told where it goes. */
+    private void sendAway(Track track, int shard) {
+        tracks.forEach(watcher -> {
+            if (watcher.removal != null && watcher.removal.survivorId == track.id && !watcher.isGhost()) {
+                watcher.removal.survivorShard = shard;
+                changes.touch(watcher);
+            }
+        });
+        edges.handOver(track, shard);
     }
 
     /** If the survivor has fallen silent, it carries on as the other, unless that would move an alarm. */
@@ -175,32 +230,40 @@ public final class Corrections {
                 && survivor.isOverdue(clock.awakeMs())
                 && !isVouchedFor(survivor)
                 && merged.timeMs > survivor.timeMs;
-        if (survivor.label == null && !survivor.hasIdentity()) {
-            survivor.label =
-                    merged.label == null && !carriesOn && merged.hasIdentity() ? labelOf(merged) : merged.label;
-        }
         if (carriesOn) {
-            carryOn(merged, survivor);
-        } else {
-            changes.touch(survivor);
-            suppress(merged, Status.MERGED, survivor.id);
+            carryOn(merged, survivor, merged.id, clock.nowMs());
+            return;
         }
+        if (survivor.label == null && !survivor.hasIdentity()) {
+            survivor.label = merged.label == null && merged.hasIdentity() ? merged.ownLabel() : merged.label;
+        }
+        changes.touch(survivor);
+        var _ = partedM(merged, suppress(merged, Status.MERGED, survivor.id), survivor);
     }
 
-    private void carryOn(Track merged, Track survivor) {
-        if (Identities.conflict(merged, survivor)) {
-            survivor.label = survivor.label == null ? labelOf(survivor) : survivor.label;
-            tracks.holders.unbind(survivor);
-        }
-        changes.mergeInto(merged, survivor, true);
+    private void carryOn(Track merged, Track survivor, long removedId, long mergedMs) {
+        relics.carryOn(merged, survivor, new Removal(removedId, survivor.id, edges.self(), true), mergedMs);
     }
 
-    private void suppress(Track track, Status last, long survivor) {
-        var removal = new Removal(track.id, survivor, edges.self());
+    private Removal suppress(Track track, Status last, long survivor) {
+        var removal = new Removal(track.id, survivor, edges.self(), false);
         changes.retire(track, last, survivor);
+        tracks.heirs.note(removal.removedId, track.id, Track.NONE);
         track.removal = removal;
         track.part = null;
+        // It must live through silences and outages as the track that it stands for would.
+        track.wasEverLive = true;
         edges.ghosts.announce(track);
+        return removal;
+    }
+
+    private void undo(Track track, @Nullable Track survivor) {
+        if (!track.isRelic()) {
+            restore(track, survivor);
+        } else if (survivor != null && !survivor.isSuppressed()) {
+            relics.undo(track, survivor);
+            restore(track, null);
+        }
     }
 
     /** Shows a suppressed track again, and takes back the name that the merge lent to the survivor. */
@@ -208,7 +271,7 @@ public final class Corrections {
         if (survivor != null
                 && !survivor.isGhost()
                 && track.hasIdentity()
-                && labelOf(track).equals(survivor.label)) {
+                && track.ownLabel().equals(survivor.label)) {
             survivor.label = null;
             changes.touch(survivor);
         }
@@ -218,10 +281,6 @@ public final class Corrections {
         track.score = (float) Math.max(track.score, Score.TO_SHOW);
         changes.touch(track);
         edges.ghosts.announce(track);
-    }
-
-    private static Track.Label labelOf(Track track) {
-        return new Track.Label(track.identity, track.identityText);
     }
 
     private @Nullable Track ours(Correction.Target target) {

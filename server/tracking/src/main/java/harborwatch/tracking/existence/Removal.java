@@ -2,22 +2,40 @@ package harborwatch.tracking.existence;
 
 /** Why a track is suppressed; see {@link Corrections}. */
 public final class Removal {
+    public static final int GAP_WRAP_M = 16_384;
+
     /** The id that the supervisor ended or merged, or zero if a release before 0.6.0 did so. */
     public final long removedId;
-    /** Zero unless it was merged. */
-    public final long survivorId;
+    /** True if the track follows nothing, and is only kept for an undo; see {@link Relics}. */
+    public final boolean isRelic;
+
+    /** The track that it was merged into, or that one's heir. Zero unless it was merged. */
+    public long survivorId;
     /** The shard that last had the survivor. */
     public int survivorShard;
 
-    /** When the survivor was last known of here, and the first gap between the two. */
-    long checkedAwakeMs = Long.MIN_VALUE;
+    /** When the survivor was last known of here. */
+    public long checkedAwakeMs = Long.MIN_VALUE;
 
-    double eastM = Double.NaN;
-    double northM;
+    /** The first gap between the two, which a row keeps only to a multiple of {@link #GAP_WRAP_M}. NaN if unknown. */
+    public double eastM = Double.NaN;
 
-    public Removal(long removedId, long survivorId, int survivorShard) {
+    public double northM;
+
+    public Removal(long removedId, long survivorId, int survivorShard, boolean isRelic) {
         this.removedId = removedId;
         this.survivorId = survivorId;
         this.survivorShard = survivorShard;
+        this.isRelic = isRelic;
+    }
+
+    /** How far a gap is from the first. The first call sets that. */
+    double partedM(double gapEastM, double gapNorthM) {
+        if (Double.isNaN(eastM)) {
+            eastM = gapEastM;
+            northM = gapNorthM;
+        }
+        return Math.hypot(
+                Math.IEEEremainder(gapEastM - eastM, GAP_WRAP_M), Math.IEEEremainder(gapNorthM - northM, GAP_WRAP_M));
     }
 }

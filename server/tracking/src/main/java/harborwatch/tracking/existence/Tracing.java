@@ -43,6 +43,7 @@ final class Tracing {
                 || unseenMs < UNSEEN_GAPS * track.usualGapMs
                 || track.hasIdentity()
                 || track.label != null
+                || track.isRelic()
                 || track.isInDistress()) {
             return false;
         }

@@ -174,7 +174,8 @@ public final class LateReports {
             Track survivor = tracks.holds(track) ? track : whole;
             survivor.lateEvidence = track.lateEvidence;
             note(survivor, 0, GAIN_AT_ONCE);
-        } else if (track.wasEverLive || (track.hasIdentity() ? tracks.holders.namesake(track) == null : proven)) {
+        } else if (!track.isSuppressed()
+                && (track.wasEverLive || (track.hasIdentity() ? tracks.holders.namesake(track) == null : proven))) {
             publish(track);
         }
     }

@@ -77,7 +77,7 @@ public final class TrackIndex {
     public void follow(Track track) {
         long nowMs = clock.nowMs();
         int number = Listings.number(track.slot, PRESENT);
-        if (isLost(track, nowMs)) {
+        if (isLost(track, nowMs) || track.isRelic()) {
             listings.remove(number);
             return;
         }
@@ -192,7 +192,7 @@ public final class TrackIndex {
     }
 
     private static boolean hasPast(Track track) {
-        return track.wasEverLive || (track.isBehind && track.trail != null);
+        return (track.wasEverLive || (track.isBehind && track.trail != null)) && !track.isRelic();
     }
 
     private boolean isTrailDue(Track track) {

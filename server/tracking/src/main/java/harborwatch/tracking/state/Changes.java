@@ -118,7 +118,7 @@ public final class Changes {
         noteAlarm(track);
     }
 
-    private void passAlarm(Track from, Track to) {
+    public void passAlarm(Track from, Track to) {
         if (from.isInDistress()) {
             Distress.pass(from, to);
             noteAlarm(to);
@@ -210,7 +210,8 @@ public final class Changes {
      * a track in distress needs one that is ours.
      */
     public void disown(Track holder, @Nullable Track heir) {
-        if (heir != null && !heir.isGhost() && holder.wasEverLive) {
+        long oldId = holder.id;
+        if (heir != null && !heir.isGhost() && holder.wasEverLive && !holder.isSuppressed()) {
             closeId(heir, Status.MERGED, holder.id);
             touch(holder);
             long id = holder.id;
@@ -232,6 +233,8 @@ public final class Changes {
         }
         if (heir != null && !heir.isGhost() && !heir.wasEverShown && holder.isSuppressed()) {
             heir.removal = holder.removal;
+            heir.wasEverLive = true;
+            tracks.heirs.note(oldId, heir.id, Track.NONE);
             heir.birthMs = holder.birthMs;
             holder.removal = null;
         }
@@ -280,6 +283,9 @@ public final class Changes {
         track.status = status;
         if (last == Status.MERGED) {
             rows.setMergedInto(row, survivor);
+            if (track.wasEverShown || track.isSuppressed()) {
+                tracks.heirs.note(track.id, survivor, Track.NONE);
+            }
         }
         onClosing.accept(track);
         tracks.unname(track);

@@ -30,12 +30,23 @@ import it.unimi.dsi.fastutil.HashCommon;
  * memo 0  the id that was removed if it is suppressed, and else the identity that its transponder sends
  *      1  the id that it was merged into if it is suppressed, and else the time of its last signal or cancellation
  *      2  bytes: position error, velocity error; the survivor's shard (16); birth time (32)
- *      3  as above, with format 2
+ *      3  as above, with format 2, or 4 for a relic
+ * </pre>
+ *
+ * A track that was merged away also keeps its first gap to the survivor, with format 3:
+ *
+ * <pre>
+ * memo 2  the two errors; 12 bits each: the survivor's shard, the second of birth, the gap east and north in 4 m
  * </pre>
  */
 public final class RowCodec {
     private static final int FORMAT = 1;
     private static final int CORRECTED_FORMAT = TrackRows.CORRECTED_MEMO;
+    private static final int MERGED_FORMAT = 3;
+    private static final int RELIC_FORMAT = 4;
+    private static final int FIELD_BITS = 12;
+    private static final int FIELD_MASK = (1 << FIELD_BITS) - 1;
+    private static final int GAP_UNIT_M = Removal.GAP_WRAP_M >> FIELD_BITS;
     /** A byte holds a standard deviation from 2.5 cm to 50 km. */
     private static final double STEPS_PER_E_FOLD = 17.5;
 
@@ -111,7 +122,7 @@ public final class RowCodec {
 
     private static void writeUpdate(Track track, TrackRows rows, int row) {
         boolean unconfirmed = track.isUnconfirmed && !track.status.isFinal();
-        track.wasEverShown |= track.wasEverLive || unconfirmed;
+        track.wasEverShown |= (track.wasEverLive && !track.isSuppressed()) || unconfirmed;
         int flags = track.flags
                 | (track.wasEverShown ? TrackRows.FLAG_WAS_SHOWN : 0)
                 | (track.label != null ? TrackRows.FLAG_IDENTITY_CORRECTED : 0)
@@ -155,17 +166,30 @@ public final class RowCodec {
         if (keepsMore) {
             rows.setMemo(row, 0, removal == null ? track.identity : removal.removedId);
             rows.setMemo(row, 1, removal == null ? track.distressMs : removal.survivorId);
-            long shard = removal == null ? 0 : (char) removal.survivorShard;
-            rows.setMemo(row, 2, logOctet(track.errM) | logOctet(track.errMps) << 8 | shard << 16);
+            long shard = removal == null ? 0 : inField(removal.survivorShard, 0);
+            rows.setMemo(row, 2, logOctet(track.errM) | logOctet(track.errMps) << 8 | shard);
         } else {
             writeCovariance(track, rows, row);
         }
-        rows.setMemo(row, 2, rows.memo(row, 2) | Math.max(track.birthMs, track.timeMs - OLDEST_MS) << 32);
+        int format = keepsMore ? CORRECTED_FORMAT : FORMAT;
+        if (removal != null && !Double.isNaN(removal.eastM)) {
+            format = MERGED_FORMAT;
+            rows.setMemo(
+                    row,
+                    2,
+                    rows.memo(row, 2)
+                            | inField(Math.floorDiv(track.birthMs, 1_000), 1)
+                            | inField(Math.round(removal.eastM / GAP_UNIT_M), 2)
+                            | inField(Math.round(removal.northM / GAP_UNIT_M), 3));
+        } else {
+            format = track.isRelic() ? RELIC_FORMAT : format;
+            rows.setMemo(row, 2, rows.memo(row, 2) | Math.max(track.birthMs, track.timeMs - OLDEST_MS) << 32);
+        }
         long identityAge = Math.clamp((track.timeMs - track.identityTimeMs) / IDENTITY_AGE_UNIT_MS, 0, 0xffff);
         rows.setMemo(
                 row,
                 3,
-                (keepsMore ? CORRECTED_FORMAT : FORMAT)
+                format
                         | octet(tracks.filters.stillness(track) * 16) << 4
                         | octet(tracks.filters.agility(track) * 255) << 8
                         | octet(track.score * SCORE_UNITS + 128) << 16
@@ -183,9 +207,9 @@ public final class RowCodec {
     /** Makes or overwrites the track that a row describes, and indexes it. */
     public Track read(TrackRows rows, int row, AwakeClock clock) {
         long format = rows.memo(row, 3) & 0xf;
-        if (format != FORMAT && format != CORRECTED_FORMAT) {
+        if (format < FORMAT || format > RELIC_FORMAT) {
             throw new FormatException("track %s has format version %d; this program reads up to version %d"
-                    .formatted(TrackRows.idText(rows.id(row)), format, CORRECTED_FORMAT));
+                    .formatted(TrackRows.idText(rows.id(row)), format, RELIC_FORMAT));
         }
         Track known = tracks.withId(rows.id(row));
         Track track = known == null ? tracks.add() : known;
@@ -210,7 +234,7 @@ public final class RowCodec {
         track.altM = rows.altM(row);
         track.heardAwakeMs = clock.awakeMs();
         track.leap = null;
-        readCorrections(track, rows, row, format == CORRECTED_FORMAT);
+        readCorrections(track, rows, row, format);
         track.distressMs = format == CORRECTED_FORMAT && !track.isSuppressed() ? rows.memo(row, 1) : 0;
         if (track.isInDistress() && track.distressMs == 0) {
             // Releases before 0.7.0 did not keep it.
@@ -218,15 +242,14 @@ public final class RowCodec {
         }
 
         long counts = rows.memo(row, 3);
-        long ageMs = Integer.toUnsignedLong((int) (track.timeMs - (rows.memo(row, 2) >> 32)));
-        track.namedMs = track.birthMs = track.timeMs - (ageMs > OLDEST_MS ? (int) ageMs : ageMs);
+        track.namedMs = track.birthMs = readBirth(rows.memo(row, 2), format, track.timeMs);
         track.score = (float) ((octet(counts, 2) - 128) / SCORE_UNITS);
         track.hits = octet(counts, 3) & 0xf;
         track.usualGapMs = (float) (SHORTEST_GAP_MS * Math.pow(2, (octet(counts, 3) >> 4) / 2.0));
         track.missesInARow = octet(counts, 4) & (DEMOTED - 1);
         // The track of a lone fix lies exactly on it.
         track.fixBefore = Report.fingerprint(track.latE7, track.lonE7);
-        track.wasEverLive = (octet(counts, 4) & EVER_LIVE) != 0;
+        track.wasEverLive = (octet(counts, 4) & EVER_LIVE) != 0 || track.isSuppressed();
         track.identityIntervalS = octet(counts, 5);
         track.identityTimeMs = track.timeMs - (counts >>> 48) * IDENTITY_AGE_UNIT_MS;
         tracks.filters.start(
@@ -246,21 +269,55 @@ public final class RowCodec {
     }
 
     /** Releases before 0.6.0 kept only the flags. An identity that is not packed comes again with the next fix. */
-    private void readCorrections(Track track, TrackRows rows, int row, boolean hasMemo) {
+    private void readCorrections(Track track, TrackRows rows, int row, long format) {
+        boolean hasMemo = format != FORMAT;
         boolean isSuppressed = (rows.flags(row) & TrackRows.FLAG_SUPPRESSED) != 0;
-        track.removal = !isSuppressed
-                ? null
-                : hasMemo
-                        ? new Removal(rows.memo(row, 0), rows.memo(row, 1), (char) (rows.memo(row, 2) >> 16))
-                        : new Removal(0, 0, 0);
+        if (track.isRelic() || format == RELIC_FORMAT) {
+            tracks.holders.unbind(track);
+        }
+        track.removal = !isSuppressed ? null : hasMemo ? readRemoval(rows, row, format) : new Removal(0, 0, 0, false);
         if ((rows.flags(row) & TrackRows.FLAG_IDENTITY_CORRECTED) == 0) {
             track.label = null;
-            tracks.holders.bind(track, rows.identity(row), rows.identityText(row));
+            if (track.isRelic()) {
+                track.identity = rows.identity(row);
+                track.identityText = rows.identityText(row);
+            } else {
+                tracks.holders.bind(track, rows.identity(row), rows.identityText(row));
+            }
         } else {
             track.label = new Track.Label(rows.identity(row), rows.identityText(row));
             long heard = hasMemo && !isSuppressed ? rows.memo(row, 0) : Identity.NONE;
             tracks.holders.bind(track, Identity.isPacked(heard) ? heard : Identity.NONE, null);
         }
+    }
+
+    private Removal readRemoval(TrackRows rows, int row, long format) {
+        long word = rows.memo(row, 2);
+        var removal = new Removal(rows.memo(row, 0), rows.memo(row, 1), field(word, 0), format == RELIC_FORMAT);
+        if (format == MERGED_FORMAT) {
+            removal.eastM = field(word, 2) * GAP_UNIT_M;
+            removal.northM = field(word, 3) * GAP_UNIT_M;
+        }
+        tracks.heirs.note(removal.removedId, removal.isRelic ? removal.survivorId : rows.id(row), Track.NONE);
+        return removal;
+    }
+
+    private static long readBirth(long word, long format, long timeMs) {
+        if (format == MERGED_FORMAT) {
+            long second = Math.floorDiv(timeMs, 1_000);
+            int unusedBits = Long.SIZE - FIELD_BITS;
+            return 1_000 * (second - ((second - field(word, 1)) << unusedBits >> unusedBits));
+        }
+        long ageMs = Integer.toUnsignedLong((int) (timeMs - (word >> 32)));
+        return timeMs - (ageMs > OLDEST_MS ? (int) ageMs : ageMs);
+    }
+
+    private static long inField(long value, int place) {
+        return (value & FIELD_MASK) << (Short.SIZE + FIELD_BITS * place);
+    }
+
+    private static int field(long word, int place) {
+        return (int) (word >>> (Short.SIZE + FIELD_BITS * place)) & FIELD_MASK;
     }
 
     private Gaussian readRoundBelief(TrackRows rows, int row) {

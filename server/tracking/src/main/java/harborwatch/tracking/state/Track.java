@@ -208,6 +208,16 @@ public final class Track extends Vitals {
         return removal != null;
     }
 
+    /** True for what is only kept so that a merge can be undone. */
+    public boolean isRelic() {
+        return removal != null && removal.isRelic;
+    }
+
+    /** The identity that its transponder sends. */
+    public Label ownLabel() {
+        return new Label(identity, identityText);
+    }
+
     /** True if this track is suppressed, and another has begun since. That one must not bring the object back. */
     public boolean bars(Track other) {
         return isSuppressed() && !other.isSuppressed() && other.birthMs >= birthMs && !other.isInDistress();

@@ -25,6 +25,7 @@ public final class Tracks {
     public final TrackIndex index;
     public final Holders holders = new Holders();
     public final Relays relays = new Relays();
+    public final Heirs heirs = new Heirs(this);
 
     public final AwakeClock clock;
     public final RadarCover radarCover;
