@@ -6,6 +6,7 @@ import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ final class Packet {
     final long sentAt;
     private final Receipt receipt;
     private final AtomicInteger unsettled;
+    private final BitSet mayHaveArrived = new BitSet(0);
     /** For each row, the attempts that may have saved it. */
     private short[] doubts = {};
 
@@ -62,6 +64,19 @@ final class Packet {
 
     void record(int row, @Nullable Verdict verdict, @Nullable String detail) {
         receipt.set(row, verdict, detail);
+    }
+
+    synchronized void noteArrival(int row) {
+        mayHaveArrived.set(row);
+    }
+
+    /** Settles a row that some attempt left unanswered. The refusal is true if each of those failed to connect. */
+    synchronized void giveUp(int row, Verdict refusal, String lastAnswer) {
+        if (mayHaveArrived.get(row)) {
+            record(row, null, "an unanswered attempt may have saved it; the last: " + lastAnswer);
+        } else {
+            record(row, refusal, lastAnswer);
+        }
     }
 
     /** Takes 1 for an attempt that went unanswered, and -1 if it turns out to have been refused. */

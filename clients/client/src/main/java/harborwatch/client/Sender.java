@@ -13,6 +13,7 @@ import harborwatch.model.Verdict;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpResponse;
 import java.time.Duration;
@@ -205,7 +206,11 @@ public final class Sender implements AutoCloseable {
                 })
                 .thenApply(reply -> onReply(shipment, node, reply))
                 .exceptionally(failure -> {
-                    List<Part> again = onFailure(shipment, node, String.valueOf(failure.getCause()));
+                    List<Part> again = onFailure(
+                            shipment,
+                            node,
+                            String.valueOf(failure.getCause()),
+                            !(failure.getCause() instanceof ConnectException));
                     var _ = exchange.thenAccept(late -> shipment.onLateReply(late.statusCode(), late.body()));
                     return again;
                 })
@@ -231,12 +236,12 @@ public final class Sender implements AutoCloseable {
         String explanation = RefusedException.explanation(reply.body());
         return reply.statusCode() == 429
                 ? shipment.onOverload(explanation, clock.millis())
-                : onFailure(shipment, node, explanation);
+                : onFailure(shipment, node, explanation, true);
     }
 
-    private List<Part> onFailure(Shipment shipment, URI node, String cause) {
+    private List<Part> onFailure(Shipment shipment, URI node, String cause, boolean mayHaveArrived) {
         nodes.onFailure(node);
-        return shipment.onUnknownOutcome(node + ": " + cause, clock.millis());
+        return shipment.onUnknownOutcome(node + ": " + cause, mayHaveArrived, clock.millis());
     }
 
     /** Rows in doubt are sent until they are saved or late, but ever more seldom while they are refused. */

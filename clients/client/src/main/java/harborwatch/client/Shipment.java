@@ -106,12 +106,15 @@ final class Shipment {
         return settle(filled(new Verdict[size], Verdict.OVERLOAD), filled(new String[size], detail), now);
     }
 
-    List<Part> onUnknownOutcome(String cause, long now) {
+    List<Part> onUnknownOutcome(String cause, boolean mayHaveArrived, long now) {
         var again = new ArrayList<Part>();
         for (Part part : parts) {
             part.rows().forEach(row -> part.packet().addDoubt(row, 1));
+            if (mayHaveArrived) {
+                part.rows().forEach(part.packet()::noteArrival);
+            }
             if (part.packet().isExpired(now)) {
-                part.rows().forEach(row -> part.packet().record(row, null, "the outcome is unknown: " + cause));
+                part.rows().forEach(row -> part.packet().giveUp(row, Verdict.LATE, cause));
                 part.packet().settled(part.rows().size());
             } else {
                 again.add(new Part(
@@ -144,7 +147,7 @@ final class Shipment {
                 if (mayYetBeSaved && !packet.isExpired(now)) {
                     open.add(row);
                 } else if (mayYetBeSaved || (inDoubt && packet.mayHaveBeenSaved(row, verdicts[line], now))) {
-                    packet.record(row, null, "an unanswered attempt may have saved it; the last: " + details[line]);
+                    packet.giveUp(row, verdicts[line], details[line]);
                 } else {
                     packet.record(row, verdicts[line], details[line]);
                 }

@@ -294,6 +294,16 @@ class SenderTest {
     }
 
     @Test
+    void aRowThatNeverReachedANodeIsLateAndNotInDoubt() {
+        var refusing = new Nodes(nodes.http(), List.of(first.url()), "t");
+        first.close();
+        try (var unheard =
+                new Sender(refusing, Format.BINARY, () -> Instant.ofEpochMilli(now.addAndGet(100)), () -> 0)) {
+            assertThat(unheard.send(packet(1)).join().verdict(0)).isEqualTo(Verdict.LATE);
+        }
+    }
+
+    @Test
     void rowsInAClosedAreaAreRefusedUnsentUntilThatLapses() {
         var thinning = new Thinning(Int2IntMaps.EMPTY_MAP, IntSet.of(Thinning.areaOf(Cells.leafAt(0, 10_000_000))));
         bothNodes(exchange -> {

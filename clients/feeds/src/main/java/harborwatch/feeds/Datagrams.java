@@ -1,6 +1,7 @@
 package harborwatch.feeds;
 
 import com.google.common.net.InetAddresses;
+import com.google.common.primitives.Bytes;
 import harborwatch.feeds.decode.Decoder;
 import harborwatch.feeds.decode.Decoding;
 import harborwatch.feeds.decode.Recent;
@@ -8,6 +9,7 @@ import harborwatch.feeds.decode.Skip;
 import harborwatch.model.FormatException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -21,7 +23,17 @@ public final class Datagrams {
     private static final int MAX_FLOWS = 4096;
     private static final Skip UNKNOWN_FORMAT = Skip.noPosition("a datagram in no known format");
 
-    private record Flow(Format format, String link) {}
+    private static final class Flow {
+        final Format format;
+        final String link;
+        /** The start of a message that the next datagram goes on with. */
+        byte[] rest = {};
+
+        Flow(Format format, String link) {
+            this.format = format;
+            this.link = link;
+        }
+    }
 
     private final Decoding out;
     private final @Nullable Format named;
@@ -51,7 +63,13 @@ public final class Datagrams {
             known = new Flow(format, linkOf(sender.get()));
             flows.put(flow, known);
         }
-        decode(known.format, known.link, bytes, from, to, place);
+        if (known.rest.length > 0 && Remainder.isAbandoned(known.format, known.rest, bytes, from, to)) {
+            decodeRest(known, place);
+        }
+        byte[] joined = Bytes.concat(known.rest, Arrays.copyOfRange(bytes, from, to));
+        int whole = Remainder.start(known.format, joined, 0, joined.length);
+        known.rest = Arrays.copyOfRange(joined, whole, joined.length);
+        decode(known.format, known.link, joined, 0, whole, place);
     }
 
     /** As {@link Decoding#link} gives it. */
@@ -71,7 +89,19 @@ public final class Datagrams {
         }
     }
 
+    private void decodeRest(Flow flow, Supplier<String> place) throws IOException {
+        decode(flow.format, flow.link, flow.rest, 0, flow.rest.length, place);
+        flow.rest = new byte[0];
+    }
+
     public void finish() {
+        try {
+            for (Flow flow : flows.values()) {
+                decodeRest(flow, () -> "the last datagram from " + flow.link);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
         decoders.values().forEach(Decoder::finish);
     }
 }

@@ -42,6 +42,7 @@ public enum Format {
             Pattern.compile("(\\b|@\\p{XDigit}{12})(8[89a-fA-F]|9[0-7])\\p{XDigit}{26}\\b");
     private static final Pattern COT_LINE = Pattern.compile("<event(\\s|$)");
     private static final Pattern JSON_LINE = Pattern.compile("^[^\\w\"{]{0,8}\\{\\s*+\"");
+    private static final Pattern OUR_FIELD = Pattern.compile("\"(sensor|seq|oldest)\"");
 
     public Decoder decoder(Decoding out) {
         return switch (this) {
@@ -93,7 +94,14 @@ public enum Format {
             telemetry += MavlinkDecoder.startsWithFrame(head, at, length) ? 1 : 0;
         }
         // One could be chance.
-        return telemetry > 1 ? MAVLINK : frames > 1 ? ASTERIX_FRAMED : blocks > 1 ? ASTERIX : null;
+        Format binary = telemetry > 1 ? MAVLINK : frames > 1 ? ASTERIX_FRAMED : blocks > 1 ? ASTERIX : null;
+        // Its decoder can say what JSON of another kind lacks.
+        return binary == null
+                        && JSON_LINE
+                                .matcher(new String(head, 0, length, ISO_8859_1))
+                                .find()
+                ? OBSERVATIONS
+                : binary;
     }
 
     private static @Nullable Format ofBinary(byte[] head, int from, int to) {
@@ -111,7 +119,8 @@ public enum Format {
 
     private static @Nullable Format ofLine(String line) {
         if (JSON_LINE.matcher(line).find()) {
-            return OBSERVATIONS;
+            // Other JSON, such as gpsd's greeting, tells nothing of what follows.
+            return OUR_FIELD.matcher(line).find() ? OBSERVATIONS : null;
         } else if (AIS_LINE.matcher(line).find() || NMEA_LINE.matcher(line).find()) {
             return AIS;
         } else if (COT_LINE.matcher(line).find()) {

@@ -104,6 +104,10 @@ final class SourceQualityTest {
         "30, f000, 2140 0a004000, beyond 256",
         "3e, 990400, 0100000001000000 01010180, extrapolated",
         "3e, 990400, 0100000001000000 0101010104, reflection",
+        "3e, 9901010200, 0100000001000000 04 10, simulated",
+        "3e, 9901010200, 0100000001000000 04 08, simulated",
+        "3e, 9901010200, 0100000001000000 04 04, simulated",
+        "0a, 991000, 2000000010000000 10, extrapolated",
     })
     void aTargetThatItsSourceDoubtsIsCountedAndGivesNothing(
             String category, String fspec, String items, String reason) {
@@ -147,6 +151,60 @@ final class SourceQualityTest {
     void asterixSignalsDistressInMoreThanItsSquawk(String category, String fspec, String items, Emergency emergency) {
         assertThat(Heard.in(block(category, fspec + "0001 546000" + items)).emergencies())
                 .containsExactly(emergency);
+    }
+
+    @Test
+    void aCorrectedModeSPlotKeepsItsLevelAndSquawkAndOneWithNoLevelDoubtsItsRange() {
+        Heard heard = Heard.in(
+                AT_SITE,
+                block("30", "fc 0001 546000 a0 0a004000 4fc0 44b0"),
+                block("30", "f8 0001 546100 a0 0a004000 0001"));
+
+        assertThat(heard.rows.altM[0]).isEqualTo(9_144);
+        assertThat(heard.emergencies()).containsExactly(Emergency.SQUAWK_7700, Emergency.NONE);
+        assertThat(heard.rows.errM[1]).isGreaterThan(1_000);
+        assertThat(heard.rows.errAxisDeg[1]).isEqualTo(90);
+    }
+
+    @Test
+    void aSystemTracksVelocityIsByTrueNorthWhereItIs() {
+        assertThat(Heard.in(AT_SITE, block("3e", "96 0001 546000 0927c0 000000 0000 0320")).rows.courseDeg[0])
+                .isZero();
+    }
+
+    @Test
+    void theMarkForAHeightOffTheScaleIsNoHeight() {
+        Heard heard = Heard.in(block("15", "cd0140 0001 00 546000 24fa5002d82e 7fff"));
+
+        assertThat(heard.rows.size()).isEqualTo(1);
+        assertThat(heard.rows.altM[0]).isNaN();
+    }
+
+    @Test
+    void anExtrapolatedTrackStillSignalsDistress() {
+        String track = "0001 546000 0100000001000000";
+        Heard heard = Heard.in(
+                block("3e", "9910" + track + "80 4ca001"), block("3e", "9954" + track + "0fc0 80 4ca001 01010180"));
+
+        assertThat(heard.emergencies()).containsExactly(Emergency.NONE, Emergency.SQUAWK_7700);
+    }
+
+    @Test
+    void aCountOfReceiversMarksMultilateration() {
+        Heard heard = Heard.in("MSG,3,1,1,4CA001,1,2024/03/15,12:00:00,,,,9000,400,90,52.0,4.0,,,5,424,,0\n");
+
+        assertThat(heard.rows.sensor[0]).isEqualTo("adsb-mlat");
+        assertThat(heard.rows.errM[0]).isEqualTo(424);
+        assertThat(heard.rows.speedMps[0]).isNaN();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"MMSI-992371001, a-u-S, 0", "MMSI-2371001, a-u-S, 0", "depot, a-f-G-I, 0", "MMSI-237100100, a-u-S, 1"})
+    void aFixedStationThatAGatewayRelaysIsNoCraft(String uid, String type, int observations) {
+        Heard heard = Heard.in("<event uid='%s' type='%s' time='2024-03-15T12:00:20Z'><point lat='1' lon='1'/></event>"
+                .formatted(uid, type));
+
+        assertThat(heard.rows.size()).isEqualTo(observations);
     }
 
     @Test

@@ -32,6 +32,8 @@ final class Aircraft {
 
     /** Of ADS-B, once the transponder has stated it. */
     int version;
+    /** Whether its angle on the ground is where its nose points, which is no course in a pushback. */
+    boolean givesHeading;
 
     private final int address;
     private final Repeats repeats = new Repeats();

@@ -35,12 +35,15 @@ public final class ModeSDecoder extends LineDecoder {
     private static final int LAST_OBSTACLE = 2 << 3 | 5;
     private static final int SQUAWK_OF_VERSION_1 = 23 << 3 | 7;
     private static final int OPERATIONAL_STATUS = 31;
+    private static final int ON_SURFACE = 1;
     private static final int PERMANENT_ALERT = 1;
     private static final int PAYLOAD_BITS = 88;
     private static final int[] CRC_TABLE = new int[256];
     private static final Skip OTHER_LINE = Skip.noPosition("not an extended squitter");
     private static final Skip OTHER_REBROADCAST =
             Skip.noPosition("a coarse TIS-B position, or a ground station's notice");
+    private static final Skip BLANK_POSITION =
+            Skip.noPosition("a frame of zeros, which some transponders send between good ones");
     private static final Skip BAD_PARITY = Skip.damaged("the frame's parity is wrong");
     private static final Skip UNTIMED = Skip.needsOption("a frame has no time before it; only a live feed can date it");
 
@@ -176,6 +179,9 @@ public final class ModeSDecoder extends LineDecoder {
                     Transponders.either(bySquawk, emergencyOfState(frame.unsigned(40, 3), sender.aircraft.version)));
         } else if (type == OPERATIONAL_STATUS) {
             sender.aircraft.version = frame.unsigned(72, 3);
+            if (frame.unsigned(37, 3) == ON_SURFACE && sender.aircraft.version > 0) {
+                sender.aircraft.givesHeading = frame.unsigned(84, 1) == 0;
+            }
         } else if (frame.unsigned(32, 8) == SQUAWK_OF_VERSION_1) {
             sender.aircraft.setSquawk(timeMs, Emergency.ofSquawk(SquitterFields.squawk(frame, 40)));
         } else if (type == 29 && frame.unsigned(37, 2) == 0 && frame.unsigned(42, 1) == 0) {
@@ -215,10 +221,16 @@ public final class ModeSDecoder extends LineDecoder {
     }
 
     private void onPosition(Sender sender, long timeMs, int type) {
+        if (type == 15 && frame.unsigned(40, 12) == 0 && frame.unsigned(59, 12) == 0 && frame.unsigned(71, 17) == 0) {
+            skip(BLANK_POSITION);
+            return;
+        }
         boolean onSurface = type <= 8;
         if (onSurface) {
             sender.aircraft.setVelocity(
-                    timeMs, SquitterFields.surfaceKnots(frame), SquitterFields.surfaceCourse(frame));
+                    timeMs,
+                    SquitterFields.surfaceKnots(frame),
+                    sender.aircraft.givesHeading ? Double.NaN : SquitterFields.surfaceCourse(frame));
         } else if (frame.unsigned(37, 2) == PERMANENT_ALERT) {
             sender.aircraft.raiseAlert(timeMs);
         }

@@ -75,8 +75,14 @@ public final class SbsDecoder extends LineDecoder {
         if (timeMs == NO_TIME) {
             skip(address < 0 ? BAD_ADDRESS : BAD_TIME);
         } else {
-            onTransmission(address, bytes, timeMs, isOwn && bytes[fields.start(ADDRESS)] != MODE_A_ONLY);
+            onTransmission(
+                    address, bytes, timeMs, isOwn && bytes[fields.start(ADDRESS)] != MODE_A_ONLY && !countsReceivers());
         }
+    }
+
+    /** Multilateration in a MSG line has its receivers and its error in the place of two flags. */
+    private boolean countsReceivers() {
+        return !fields.isEmpty(LAT) && fields.number(EMERGENCY - 1) > 1;
     }
 
     private void onTransmission(int address, byte[] bytes, long timeMs, boolean isOwn) {
@@ -96,7 +102,7 @@ public final class SbsDecoder extends LineDecoder {
         } else if (Double.isNaN(lat + lon) || fields.count() == LON + 1) {
             sender.reportState(out, sensor, timeMs, BAD_POSITION, place);
         } else {
-            double stated = fields.number(MULTILATERATION_ERROR);
+            double stated = fields.number(countsReceivers() ? EMERGENCY : MULTILATERATION_ERROR);
             float error =
                     stated > 0 ? (float) Math.max(stated, Transponders.ADSB_ERROR_M) : Aircraft.MULTILATERATION_ERROR_M;
             // A made-up address is nearly always a ground station's, for what its radars see (TIS-B).
@@ -115,7 +121,7 @@ public final class SbsDecoder extends LineDecoder {
         if (squawk > 0) {
             sender.setEmergency(timeMs, Transponders.emergencyOfDigits((int) squawk));
         }
-        if (Math.abs(fields.number(EMERGENCY)) == 1) {
+        if (Math.abs(fields.number(EMERGENCY)) == 1 && !countsReceivers()) {
             sender.raiseAlert(timeMs);
         }
     }

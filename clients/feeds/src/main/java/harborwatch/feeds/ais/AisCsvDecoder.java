@@ -29,7 +29,6 @@ public final class AisCsvDecoder extends LineDecoder {
     /** Some exports read the 12 bits of the course as signed, which takes this much off any course over 204.7. */
     private static final double SIGNED_COURSE_WRAP = 409.6;
 
-    private static final double MOVING_MPS = 1;
     private static final double UNKNOWN_KNOTS = 102.3;
     private static final double HIGHEST_SHIP_M = 100;
     private static final double UNKNOWN_ALTITUDE = 4095;
@@ -40,11 +39,13 @@ public final class AisCsvDecoder extends LineDecoder {
     private static final Skip CUT_SHORT = Skip.damaged("the file ends in the middle of a row");
     private static final Skip BAD_POSITION = Skip.damaged("the latitude or longitude is not a number");
     private static final Skip ROUNDED_MMSI = Skip.damaged("a spreadsheet has rounded the MMSI, as in 3.67E+08");
+    private static final Skip ROUNDED_TIME = Skip.damaged("a spreadsheet has rounded the time, as in 1.71041E+12");
     private static final Skip BAD_TIME = Skip.damaged("the time is not a date with a time of day");
     private static final Skip BAD_MMSI = Skip.damaged("the MMSI is not a whole number of up to nine digits");
 
     private final Fields fields = new Fields();
     private final Timestamps timestamps = new Timestamps(out, place);
+    private final CsvTimes times = new CsvTimes(out, timestamps);
     private final Sensor sensor = out.sensor("ais", "");
     private @Nullable CsvColumns columns;
     // The lines so far of a row whose quoted field goes on.
@@ -103,8 +104,17 @@ public final class AisCsvDecoder extends LineDecoder {
     }
 
     private void onFields(CsvColumns header, byte[] bytes, int from, int to) {
-        double lat = number(header, Column.LAT);
-        double lon = number(header, Column.LON);
+        double lat = header.latitude().withMinutes(fields, number(header, Column.LAT));
+        double lon = header.longitude().withMinutes(fields, number(header, Column.LON));
+        int north = header.latitude().headedSign(fields);
+        int east = header.longitude().headedSign(fields);
+        // A lone letter under another heading may be anything, but a pair is the hemispheres.
+        if (north == 0 && east == 0 && header.latitude().nearbySign(fields) != 0) {
+            east = header.longitude().nearbySign(fields);
+            north = east == 0 ? 0 : header.latitude().nearbySign(fields);
+        }
+        lat = north < 0 ? -Math.abs(lat) : lat;
+        lon = east < 0 ? -Math.abs(lon) : lon;
         if (Double.isNaN(lat + lon)) {
             onRowWithoutPosition(header, bytes, from, to);
         } else if (!fields.isEmpty(header.headings().size())) {
@@ -170,20 +180,21 @@ public final class AisCsvDecoder extends LineDecoder {
     private void onRow(CsvColumns header, byte[] bytes, double lat, double lon) {
         String stationType = fields.text(header.field(Column.STATION_TYPE));
         double mmsi = fields.isEmpty(header.field(Column.MMSI)) ? 0 : fields.number(header.field(Column.MMSI));
-        long timeMs = time(header, bytes);
+        long timeMs = times.of(header, fields, bytes);
         double messageType = fields.number(header.field(Column.MESSAGE_TYPE));
-        // Some ships are set up with a fixed station's number, and they give themselves away by moving.
-        boolean mayBeFixed = stationType.isEmpty() && !(AisValues.speedMps(number(header, Column.SPEED)) > MOVING_MPS);
-        if (stationType.equalsIgnoreCase("Base Station")
-                || messageType == 4
-                || (mayBeFixed && AisValues.isBaseStation((int) mmsi))) {
+        Skip fixed = stationType.isEmpty()
+                ? AisValues.ofFixedStation((int) mmsi, AisValues.speedMps(number(header, Column.SPEED)))
+                : null;
+        if (stationType.equalsIgnoreCase("Base Station") || messageType == 4) {
             skip(AisValues.BASE_STATION);
-        } else if (stationType.equalsIgnoreCase("AtoN")
-                || messageType == 21
-                || (mayBeFixed && AisValues.isAidToNavigation((int) mmsi))) {
+        } else if (stationType.equalsIgnoreCase("AtoN") || messageType == 21) {
             skip(AisValues.AID_TO_NAVIGATION);
+        } else if (fixed != null) {
+            skip(fixed);
         } else if (AisValues.isNotAvailable(lat, lon)) {
             skip(AisValues.NOT_AVAILABLE);
+        } else if (CsvTimes.isRounded(header, fields)) {
+            skip(ROUNDED_TIME);
         } else if (timeMs == NO_TIME) {
             skip(BAD_TIME);
         } else if (mmsi != Math.rint(mmsi) || mmsi < 0 || mmsi >= 1 << 30) {
@@ -312,18 +323,5 @@ public final class AisCsvDecoder extends LineDecoder {
 
     private static String shown(String heading) {
         return String.valueOf(Decoding.printable(heading, Name.MAX_LENGTH));
-    }
-
-    /** From the time column, from the date column, or from the two together. */
-    private long time(CsvColumns header, byte[] bytes) {
-        int field = header.field(Column.TIME);
-        long timeMs = timestamps.parse(bytes, fields.start(field), fields.end(field));
-        if (timeMs != NO_TIME || !header.has(Column.DATE)) {
-            return timeMs;
-        }
-        byte[] joined = (fields.text(header.field(Column.DATE)) + " " + fields.text(field))
-                .strip()
-                .getBytes(UTF_8);
-        return timestamps.parse(joined, 0, joined.length);
     }
 }

@@ -23,6 +23,8 @@ public final class AisDecoder extends LineDecoder {
     private static final Skip OTHER_SENTENCE = Skip.noPosition("an NMEA sentence that is not AIS");
     private static final Skip NOT_NMEA = Skip.damaged("not an NMEA sentence");
     private static final Skip BAD_CHECKSUM = Skip.damaged("the checksum is wrong or missing");
+    private static final Skip RUN_ON =
+            Skip.damaged("more sentences follow on the same line, with other text between them");
     private static final Skip MALFORMED = Skip.damaged("the sentence's fields are malformed");
     private static final Skip BAD_PAYLOAD = Skip.damaged("the payload is too long or has an illegal character");
 
@@ -56,6 +58,16 @@ public final class AisDecoder extends LineDecoder {
         }
     }
 
+    /** Datagrams that are saved to a file, or passed to a connection, often have nothing between them. */
+    @Override
+    protected boolean beginsMessage(byte[] bytes, int lineStart, int at) {
+        if ((bytes[at] != '!' && bytes[at] != '$' && bytes[at] != '\\') || at - lineStart < FIELDS_OFFSET) {
+            return false;
+        }
+        int star = at - (bytes[at - 1] == ' ' ? 4 : 3);
+        return bytes[star] == '*' && sentenceStart(bytes, lineStart, star) < star;
+    }
+
     @Override
     public void finish() {
         fragments.finish();
@@ -78,9 +90,7 @@ public final class AisDecoder extends LineDecoder {
             envelope.clear();
         } else if (Ascii.startsWith(bytes, start + TYPE_OFFSET, star, "VDM,")
                 || Ascii.startsWith(bytes, start + TYPE_OFFSET, star, "VDO,")) {
-            if (star + 3 < to) {
-                envelope.readSuffix(bytes, star + 3, to);
-            }
+            readSuffix(bytes, star, to);
             onAisSentence(bytes, start, star);
         } else if (Ascii.startsWith(bytes, start + TYPE_OFFSET, star, "DSC,")
                 || Ascii.startsWith(bytes, start + TYPE_OFFSET, star, "DSE,")) {
@@ -98,9 +108,7 @@ public final class AisDecoder extends LineDecoder {
     }
 
     private void onSelectiveCall(byte[] bytes, int start, int star, int to) {
-        if (star + 3 < to) {
-            envelope.readSuffix(bytes, star + 3, to);
-        }
+        readSuffix(bytes, star, to);
         var fields = new Fields();
         fields.split(bytes, start, star, ',');
         boolean expands = fields.text(0).endsWith("DSE");
@@ -116,6 +124,15 @@ public final class AisDecoder extends LineDecoder {
             messages.onCall(call, receivedMs());
         }
         envelope.clear();
+    }
+
+    private void readSuffix(byte[] bytes, int star, int to) {
+        if (star + 3 < to) {
+            if (Ascii.find(bytes, sentenceStart(bytes, star, to), to, '*') < to) {
+                skip(RUN_ON);
+            }
+            envelope.readSuffix(bytes, star + 3, to);
+        }
     }
 
     private long receivedMs() {

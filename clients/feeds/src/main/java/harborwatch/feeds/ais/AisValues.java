@@ -8,6 +8,7 @@ import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.NavStatus;
 import harborwatch.model.Observations;
+import org.jspecify.annotations.Nullable;
 
 /** What AIS values mean, whether they come as bits or as columns. */
 public final class AisValues {
@@ -26,6 +27,7 @@ public final class AisValues {
 
     static final int BEACON_ACTIVE = 14;
 
+    private static final double MOVING_MPS = 1;
     private static final double UNKNOWN_KNOTS = 102.25;
 
     private AisValues() {}
@@ -77,11 +79,18 @@ public final class AisValues {
         return hasCountry(mmsi - 111_000_000, 1_000) ? Kind.AIRCRAFT : Kind.VESSEL;
     }
 
-    static boolean isBaseStation(int mmsi) {
+    /** Some ships are set up with a fixed station's number, and they give themselves away by moving. */
+    public static @Nullable Skip ofFixedStation(int mmsi, double speedMps) {
+        return speedMps > MOVING_MPS
+                ? null
+                : isBaseStation(mmsi) ? BASE_STATION : isAidToNavigation(mmsi) ? AID_TO_NAVIGATION : null;
+    }
+
+    private static boolean isBaseStation(int mmsi) {
         return hasCountry(mmsi, 10_000);
     }
 
-    static boolean isAidToNavigation(int mmsi) {
+    private static boolean isAidToNavigation(int mmsi) {
         return hasCountry(mmsi - 990_000_000, 10_000);
     }
 

@@ -5,6 +5,7 @@ import static harborwatch.feeds.ais.CsvUnit.KNOTS;
 import static harborwatch.feeds.ais.CsvUnit.METRES;
 import static harborwatch.feeds.ais.CsvUnit.NONE;
 
+import com.google.common.base.Suppliers;
 import harborwatch.feeds.text.Fields;
 import harborwatch.model.FormatException;
 import java.time.DateTimeException;
@@ -15,6 +16,7 @@ import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -70,6 +72,8 @@ final class CsvColumns {
     private final double[] factorOf = new double[Column.values().length];
     private final List<String> headings;
     private final char separator;
+    private final Supplier<CsvAngle> latitude = Suppliers.memoize(() -> angle(Column.LAT));
+    private final Supplier<CsvAngle> longitude = Suppliers.memoize(() -> angle(Column.LON));
 
     private CsvColumns(Fields header, char separator) {
         this.headings =
@@ -151,6 +155,26 @@ final class CsvColumns {
         return null;
     }
 
+    CsvAngle latitude() {
+        return latitude.get();
+    }
+
+    CsvAngle longitude() {
+        return longitude.get();
+    }
+
+    private CsvAngle angle(Column column) {
+        return new CsvAngle(
+                column == Column.LAT,
+                field(column),
+                headings.stream().map(CsvColumns::plain).toList(),
+                this::isFree);
+    }
+
+    private boolean isFree(int field) {
+        return Arrays.stream(fieldOf).noneMatch(used -> used == field);
+    }
+
     char separator() {
         return separator;
     }
@@ -221,7 +245,7 @@ final class CsvColumns {
                     && EnumSet.of(Column.SPEED, Column.COURSE, Column.HEADING).contains(column)) {
                 var like = Pattern.compile(column.names.replace(' ', '|'));
                 IntStream.range(0, headings.size())
-                        .filter(field -> Arrays.stream(fieldOf).noneMatch(used -> used == field))
+                        .filter(this::isFree)
                         .mapToObj(headings::get)
                         .filter(heading -> like.matcher(plain(heading)).find())
                         .forEach(unread::add);

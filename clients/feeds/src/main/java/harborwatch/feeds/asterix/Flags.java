@@ -28,6 +28,9 @@ final class Flags {
     private static final int STATUS_PART = 10;
     private static final int EMITTER_PART = 20;
     private static final int MEASURED_SQUAWK_PART = 4;
+    private static final int REPORT_TYPE_PART = 5;
+
+    private static final int GARBLED = 0x4000;
 
     private Flags() {}
 
@@ -40,6 +43,16 @@ final class Flags {
             case CAT048 -> ofPlot(record);
             case CAT062 -> ofSystemTrack(record);
         };
+    }
+
+    /** In a Mode S plot, the mark for a garbled code says only that errors were corrected. */
+    static boolean isModeS(DataRecord record) {
+        return record.category() == Category.CAT048 && record.hasFlag(20, 0, 0x80);
+    }
+
+    /** True if the craft is real, and only this position of it is not to be used. */
+    static boolean doubtsOnlyPosition(Skip objection) {
+        return objection.equals(EXTRAPOLATED) || objection.equals(FAILED_CHECK) || objection.equals(BEYOND_RANGE);
     }
 
     static boolean doubtsAltitude(DataRecord plot) {
@@ -55,7 +68,12 @@ final class Flags {
                 yield worst(ofSquawk(record, 70), status >> 2 & 7, alert);
             }
             case CAT034 -> Emergency.NONE;
-            case CAT048 -> worst(ofSquawk(record, 70), 0, record.hasFlag(20, 1, 0x10));
+            case CAT048 -> {
+                Emergency bySquawk = record.has(70)
+                        ? ofSquawk(record.unsigned(70, 0, 2) & ~(isModeS(record) ? GARBLED : 0))
+                        : Emergency.NONE;
+                yield worst(bySquawk, 0, record.hasFlag(20, 1, 0x10));
+            }
             case CAT062 -> emergencyOfSystemTrack(record);
         };
     }
@@ -85,7 +103,7 @@ final class Flags {
         if (record.hasFlag(170, 2, 0x80)) { // GHO
             return FALSE_TARGET;
         }
-        return record.hasFlag(170, 0, 0x20) ? EXTRAPOLATED : null; // CST, for a target that was not seen
+        return record.hasFlag(170, 0, 0x30) ? EXTRAPOLATED : null; // CST
     }
 
     private static @Nullable Skip ofAdsbReport(DataRecord record) {
@@ -114,7 +132,9 @@ final class Flags {
     }
 
     private static @Nullable Skip ofSystemTrack(DataRecord record) {
-        if (record.hasFlag(80, 1, 0x80)) { // SIM
+        int typeAt = record.offsetOfPart(340, REPORT_TYPE_PART);
+        if (record.hasFlag(80, 1, 0x80)
+                || (typeAt >= 0 && (record.unsigned(340, typeAt, 1) & 0x1c) != 0)) { // SIM; SIM, RAB, TST
             return Skip.NOT_REAL;
         }
         if (record.hasFlag(80, 4, 0x04)) { // PFT

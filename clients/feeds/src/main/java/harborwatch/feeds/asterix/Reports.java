@@ -48,7 +48,14 @@ final class Reports {
         }
         Skip objection = Flags.objection(record);
         if (objection != null) {
-            out.skip(objection, place);
+            if (Flags.doubtsOnlyPosition(objection)) {
+                String family = record.category() == Category.CAT021
+                        ? "adsb"
+                        : record.category() == Category.CAT062 ? "tracks" : "radar";
+                targets.withoutPosition(record, source(family, sourceCode), timeMs, objection, place);
+            } else {
+                out.skip(objection, place);
+            }
             return;
         }
         switch (record.category()) {

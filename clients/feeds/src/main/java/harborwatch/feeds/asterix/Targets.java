@@ -6,6 +6,7 @@ import harborwatch.feeds.decode.Skip;
 import harborwatch.feeds.decode.Transponders;
 import harborwatch.feeds.decode.Units;
 import harborwatch.model.Condition;
+import harborwatch.model.Emergency;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import java.util.function.Supplier;
@@ -28,6 +29,11 @@ final class Targets {
     private static final float HIGHEST_SHIP_M = 100;
 
     private static final double DEGREES_26 = 180.0 / (1 << 25);
+    private static final int VEHICLES_ADDRESS = 2;
+    private static final int HEIGHT_OFF_SCALE = 0x7fff;
+    /** For the slant of an aircraft whose height is not known. */
+    private static final double CRUISING_HEIGHT_M = 10_000;
+
     private static final int ANONYMOUS_ADDRESS = 3;
     private static final float SYSTEM_TRACK_ERROR_M = 100;
 
@@ -45,7 +51,7 @@ final class Targets {
     void plot(DataRecord record, Source radar, long timeMs, Supplier<String> place) {
         SiteFrame frame = radar.frame();
         if ((!record.has(40) && !record.has(42)) || (record.has(20) && !record.hasFlag(20, 0, 0xe0))) {
-            out.skip(NO_POSITION, place);
+            withoutPosition(record, radar, timeMs, NO_POSITION, place);
         } else if (frame == null) {
             out.skip(radar.siteUnknown, place);
         } else {
@@ -72,10 +78,15 @@ final class Targets {
             return;
         }
         double axis = azimuth + frame.convergenceDeg(position.lon()) + 90;
-        batch.errM[row] = (float) Math.rint(Math.max(range * AZIMUTH_ERROR_RAD, SURFACE_ERROR_M));
-        batch.errMinorM[row] =
-                (float) Math.rint(Math.clamp(range * RANGE_ERROR_SHARE, SURFACE_ERROR_M, MAX_RANGE_ERROR_M));
-        batch.errAxisDeg[row] = Math.floorMod(Math.round(axis), 180);
+        double acrossM = Math.max(range * AZIMUTH_ERROR_RAD, SURFACE_ERROR_M);
+        double alongM = Math.clamp(range * RANGE_ERROR_SHARE, SURFACE_ERROR_M, MAX_RANGE_ERROR_M);
+        if (transponder && Float.isNaN(height)) {
+            double highest = Math.min(range, CRUISING_HEIGHT_M);
+            alongM = Math.max(alongM, (range - Math.sqrt(range * range - highest * highest)) / 2);
+        }
+        batch.errM[row] = (float) Math.rint(Math.max(acrossM, alongM));
+        batch.errMinorM[row] = (float) Math.rint(Math.min(acrossM, alongM));
+        batch.errAxisDeg[row] = Math.floorMod(Math.round(alongM > acrossM ? axis + 90 : axis), 180);
         batch.altM[row] = height;
         // A scan reports an object at most once, so a repeated reception cannot be part of it.
         if (!radar.isRepeat(timeMs, record.unsigned(polar ? 40 : 42, 0, 4))) {
@@ -124,7 +135,7 @@ final class Targets {
     /** CAT021. */
     void adsbReport(DataRecord record, Source station, long timeMs, Supplier<String> place) {
         if (!record.has(130) && !record.has(131)) {
-            out.skip(NO_POSITION, place);
+            withoutPosition(record, station, timeMs, NO_POSITION, place);
             return;
         }
         Position position =
@@ -141,8 +152,7 @@ final class Targets {
             batch.courseDeg[row] = (float) (record.unsigned(160, 2, 2) * DEGREES_16);
         }
         if (record.has(80)) {
-            int mark = record.octet(40, 0) >> 5 == ANONYMOUS_ADDRESS ? Transponders.NON_ICAO : 0;
-            identify(row, record.unsigned(80, 0, 3) | mark, record.has(170) ? record.callsign(170, 0) : "");
+            identify(row, address(record), record.has(170) ? record.callsign(170, 0) : "");
         }
         commit(record, row, place);
     }
@@ -156,7 +166,7 @@ final class Targets {
         } else if (record.has(100) && frame != null) {
             position = frame.unproject(record.signed(100, 0, 3) / 2.0, record.signed(100, 3, 3) / 2.0);
         } else {
-            out.skip(record.has(100) ? tracker.siteUnknown : NO_POSITION, place);
+            withoutPosition(record, tracker, timeMs, record.has(100) ? tracker.siteUnknown : NO_POSITION, place);
             return;
         }
         float altitude = systemAltitude(record);
@@ -173,13 +183,37 @@ final class Targets {
             double east = record.signed(185, 0, 2) / 4.0;
             double north = record.signed(185, 2, 2) / 4.0;
             batch.speedMps[row] = (float) Math.sqrt(east * east + north * north);
-            double turn = record.has(105) || frame == null ? 0 : frame.convergenceDeg(position.lon());
-            batch.courseDeg[row] = (float) ((Units.bearing(east, north) + turn + 360) % 360);
+            // Unlike the position's, this y axis points to true north at the target.
+            batch.courseDeg[row] = (float) Units.bearing(east, north);
         }
         if (address >= 0) {
             identify(row, record.unsigned(380, address, 3), systemCallsign(record));
         }
         commit(record, row, place);
+    }
+
+    /** For a record that gives no position to use. Its emergency still counts, if it says whose that is. */
+    void withoutPosition(DataRecord record, Source source, long timeMs, Skip why, Supplier<String> place) {
+        Emergency emergency = Flags.emergency(record);
+        if (emergency == Emergency.NONE || address(record) == 0) {
+            out.skip(why, place);
+        } else {
+            out.signals().report(source.sensor, Transponders.identity(address(record)), emergency, timeMs, place);
+        }
+    }
+
+    /** 0 if the record has none. */
+    private static int address(DataRecord record) {
+        return switch (record.category()) {
+            case CAT010, CAT048 -> record.has(220) ? record.unsigned(220, 0, 3) : 0;
+            case CAT021 -> {
+                int type = record.octet(40, 0) >> 5;
+                int mark = type == VEHICLES_ADDRESS || type == ANONYMOUS_ADDRESS ? Transponders.NON_ICAO : 0;
+                yield record.has(80) ? record.unsigned(80, 0, 3) | mark : 0;
+            }
+            case CAT034 -> 0;
+            case CAT062 -> record.offsetOfPart(380, 0) < 0 ? 0 : record.unsigned(380, record.offsetOfPart(380, 0), 3);
+        };
     }
 
     private void commit(DataRecord record, int row, Supplier<String> place) {
@@ -262,12 +296,16 @@ final class Targets {
         if (record.has(flightLevelItem)) {
             return (float) (record.signed(flightLevelItem, 0, 2) * QUARTER_FLIGHT_LEVEL_M);
         }
-        return record.has(geometricItem) ? (float) (record.signed(geometricItem, 0, 2) * HEIGHT_UNIT_M) : Float.NaN;
+        return record.has(geometricItem) && record.signed(geometricItem, 0, 2) != HEIGHT_OFF_SCALE
+                ? (float) (record.signed(geometricItem, 0, 2) * HEIGHT_UNIT_M)
+                : Float.NaN;
     }
 
     /** NaN if absent, not validated or garbled. */
     private static float flightLevel(DataRecord record) {
-        return record.has(90) && !record.hasFlag(90, 0, 0xc0) ? low14Bits(record, 90) : Float.NaN;
+        return record.has(90) && !record.hasFlag(90, 0, Flags.isModeS(record) ? 0x80 : 0xc0)
+                ? low14Bits(record, 90)
+                : Float.NaN;
     }
 
     /** Older editions call the field unsigned, but radars that see aircraft below sea level wrap it all the same. */

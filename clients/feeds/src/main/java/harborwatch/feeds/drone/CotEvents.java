@@ -2,6 +2,7 @@ package harborwatch.feeds.drone;
 
 import static harborwatch.feeds.decode.Decoding.NO_TIME;
 
+import harborwatch.feeds.ais.AisValues;
 import harborwatch.feeds.decode.Decoding;
 import harborwatch.feeds.decode.Decoding.Sensor;
 import harborwatch.feeds.decode.Recent;
@@ -14,11 +15,13 @@ import harborwatch.feeds.text.Timestamps;
 import harborwatch.model.Condition;
 import harborwatch.model.CotIds;
 import harborwatch.model.Emergency;
+import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import javax.xml.stream.XMLStreamException;
 
 /** Turns Cursor-on-Target events into observations, and joins alerts to their senders. */
@@ -33,6 +36,8 @@ final class CotEvents {
     private static final Skip BAD_XML = Skip.damaged("the event is not well-formed XML");
     private static final Skip INCOMPLETE = Skip.damaged("the event lacks a uid, a time or a point");
     private static final Skip NOT_AN_OBJECT = Skip.noPosition("a shape, message, task or removal");
+    private static final Pattern INSTALLATION = Pattern.compile("a-.-G-I");
+    private static final Skip FIXED = Skip.noPosition("an installation on the ground");
     private static final Skip OUR_OWN = Skip.noPosition("one of our own tracks, relayed back");
 
     private static final Skip NOT_CURRENT = Skip.noPosition("an event that is stale already, or starts in the future");
@@ -95,7 +100,12 @@ final class CotEvents {
         }
         Emergency emergency = Transponders.either(
                 event.emergency, event.alerts && !event.cancels ? Emergency.DISTRESS : Emergency.NONE);
-        if (isCurrent && (emergency == Emergency.NONE || Decoding.isPlace(event.lat, event.lon))) {
+        Skip fixed = INSTALLATION.matcher(event.type).lookingAt()
+                ? FIXED
+                : AisValues.ofFixedStation(Identity.mmsiOf(Identity.keyOf(identity)), event.speed);
+        if (fixed != null && emergency == Emergency.NONE) {
+            out.skip(fixed, place);
+        } else if (isCurrent && (emergency == Emergency.NONE || Decoding.isPlace(event.lat, event.lon))) {
             previous.put(event.uid, event);
             report(event, emergency != Emergency.NONE);
         } else if (emergency != Emergency.NONE && event.positionMs != NO_TIME) {

@@ -64,6 +64,21 @@ public final class MavlinkDecoder implements Decoder {
                 && checksum(message.id, bytes, from + 1, end) == ((bytes[end] & 0xff) | (bytes[end + 1] & 0xff) << 8);
     }
 
+    /** Where a last frame that is cut short begins, or {@code to}. */
+    public static int endOfWholeFrames(byte[] bytes, int from, int to) {
+        int at = from;
+        while (at < to) {
+            if (!isStartMark(bytes[at])) {
+                at++;
+            } else if (to - at < SHORTEST_FRAME || length(bytes, at) > to - at) {
+                return at;
+            } else {
+                at += message(bytes, at) == null || startsWithFrame(bytes, at, to) ? length(bytes, at) : 1;
+            }
+        }
+        return to;
+    }
+
     /** The X.25 checksum of a frame of a message that is read, given all of it but its start mark and checksum. */
     public static int checksum(int message, byte[] bytes, int from, int to) {
         int seed = Objects.requireNonNull(MavlinkMessage.of(message)).seed;

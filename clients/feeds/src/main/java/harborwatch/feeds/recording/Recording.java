@@ -10,6 +10,7 @@ import harborwatch.feeds.decode.SkipTally;
 import harborwatch.model.FormatException;
 import harborwatch.model.Name;
 import harborwatch.model.Observations;
+import java.io.EOFException;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -20,6 +21,7 @@ import java.time.ZoneOffset;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.zip.GZIPInputStream;
+import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * @param format null to tell it from the file
  */
 public record Recording(Path file, @Nullable Format format, DecodeOptions options) {
+    private static final Skip BROKEN_ARCHIVE =
+            Skip.damaged("the gzip file is cut short or damaged, so the rest is lost");
+
     /**
      * Decodes the whole file in its own order. {@code notes} is given lines for the user: what was assumed, and at
      * the end what was skipped.
@@ -41,7 +46,7 @@ public record Recording(Path file, @Nullable Format format, DecodeOptions option
         }
         var modified = LocalDate.ofInstant(Files.getLastModifiedTime(file).toInstant(), ZoneOffset.UTC);
         var sink = new CountingSink(observations, names, notes);
-        try (InputStream in = open()) {
+        try (InputStream in = open(sink)) {
             AnyFormat.decode(in, format, new Decoding(options, modified, sink), _ -> {});
         } catch (FormatException e) {
             throw new FormatException(file + ": " + e.getMessage());
@@ -55,9 +60,25 @@ public record Recording(Path file, @Nullable Format format, DecodeOptions option
     }
 
     /** Unlike a channel's stream, a file's also reads pipes such as /dev/stdin. */
-    private InputStream open() throws IOException {
+    private InputStream open(Sink sink) throws IOException {
         var in = new FileInputStream(file.toFile());
-        return file.toString().endsWith(".gz") ? new GZIPInputStream(in, 1 << 16) : in;
+        if (!file.toString().endsWith(".gz")) {
+            return in;
+        }
+        return new GZIPInputStream(in, 1 << 16) {
+            private boolean isBroken;
+
+            @Override
+            public int read(byte[] into, int offset, int length) throws IOException {
+                try {
+                    return isBroken ? -1 : super.read(into, offset, length);
+                } catch (EOFException | ZipException e) {
+                    isBroken = true;
+                    sink.onSkip(BROKEN_ARCHIVE, e::toString);
+                    return -1;
+                }
+            }
+        };
     }
 
     private static final class CountingSink implements Sink {

@@ -32,6 +32,11 @@ public abstract class LineDecoder implements Decoder {
     /** Decodes {@code bytes[from, to)}, which is not empty and has no spaces at its ends. */
     protected abstract void onLine(byte[] bytes, int from, int to);
 
+    /** True if a message begins at {@code at} with no line break before it. Only the bytes up to there have come. */
+    protected boolean beginsMessage(byte[] bytes, int lineStart, int at) {
+        return false;
+    }
+
     @Override
     public final void read(InputStream in) throws IOException {
         window.open(in);
@@ -50,7 +55,8 @@ public abstract class LineDecoder implements Decoder {
                 trimAndDecode(window.bytes(), window.start(), window.start() + lineLength);
             }
             afterReturn = isLineEnded() && window.at(lineLength) == '\r';
-            window.advance(Math.min(lineLength + 1, window.available()));
+            boolean hasBreak = isLineEnded() && isBreak(window.bytes()[window.start() + lineLength]);
+            window.advance(lineLength + (hasBreak ? 1 : 0));
         }
         lineLength = 0;
     }
@@ -75,7 +81,7 @@ public abstract class LineDecoder implements Decoder {
             byte[] bytes = window.bytes();
             int end = window.start() + window.available();
             int at = window.start() + lineLength;
-            while (at < end && bytes[at] != '\n' && bytes[at] != '\r') {
+            while (at < end && !isBreak(bytes[at]) && !beginsMessage(bytes, window.start(), at)) {
                 at++;
             }
             lineLength = at - window.start();
@@ -83,6 +89,10 @@ public abstract class LineDecoder implements Decoder {
                 return;
             }
         }
+    }
+
+    private static boolean isBreak(byte character) {
+        return character == '\n' || character == '\r';
     }
 
     private void discardLongLine() throws IOException {

@@ -29,6 +29,7 @@ public final class LoggedTime {
     private int usualFirst;
     private int usualLast;
     private long lastTimeOfDayMs = NO_TIME;
+    private long lastDatedMs = NO_TIME;
 
     public LoggedTime(Decoding context, Supplier<String> place) {
         this.context = context;
@@ -51,6 +52,7 @@ public final class LoggedTime {
             }
         }
         if (time != NO_TIME) {
+            lastDatedMs = time;
             return time;
         }
         usualWords = 0;
@@ -60,7 +62,12 @@ public final class LoggedTime {
     private long parse(byte[] bytes, int first, int last) {
         // A colon after a time is the logger's, as in "1710504000: ".
         int end = ends[last] - (bytes[ends[last] - 1] == ':' ? 1 : 0);
-        return end - starts[first] < MIN_LENGTH ? NO_TIME : timestamps.parse(bytes, starts[first], end);
+        // A word such as -12 is the signal's level, and not a zone.
+        boolean isLevel = bytes[starts[last]] == '-'
+                && end - starts[last] <= 3
+                && end > starts[last] + 1
+                && bytes[starts[last] + 1] != '0';
+        return end - starts[first] < MIN_LENGTH || isLevel ? NO_TIME : timestamps.parse(bytes, starts[first], end);
     }
 
     private long timeOfDay(String text) {
@@ -71,6 +78,13 @@ public final class LoggedTime {
         long sinceMidnightMs = Integer.parseInt(time.group(1)) * Units.HOUR
                 + Integer.parseInt(time.group(2)) * Units.MINUTE
                 + Math.round(Double.parseDouble(time.group(3)) * 1000);
+        if (lastDatedMs != NO_TIME) {
+            // The others have dates, so this line has lost its own.
+            return Units.nearest(
+                    lastDatedMs,
+                    timestamps.fromUsersZone(Units.nearest(lastDatedMs, sinceMidnightMs, Units.DAY)),
+                    Units.DAY);
+        }
         lastTimeOfDayMs = lastTimeOfDayMs == NO_TIME
                 ? context.firstMidnightMs("the log's times have no date") + sinceMidnightMs
                 : Units.nearest(lastTimeOfDayMs, sinceMidnightMs, Units.DAY);

@@ -13,6 +13,7 @@ import java.time.LocalDateTime;
 import java.time.Month;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.zone.ZoneOffsetTransition;
 import java.util.Locale;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,10 @@ public final class Timestamps {
     private static final long SPREADSHEET_EPOCH_DAY = LocalDate.of(1899, 12, 30).toEpochDay();
     private static final Month[] MONTHS = Month.values();
 
+    private final Decoding context;
     private final Supplier<String> place;
+    private boolean isYearFirst;
+    private long lastMs = NO_TIME;
     private @Nullable DateOrder order;
     private @Nullable ZoneId zone;
 
@@ -42,6 +46,7 @@ public final class Timestamps {
 
     public Timestamps(Decoding context, Supplier<String> place) {
         this.zone = context.options().zone();
+        this.context = context;
         this.place = place;
         this.order = context.options().dateOrder();
     }
@@ -51,9 +56,10 @@ public final class Timestamps {
         order = order == null ? usual : order;
     }
 
-    /** Sets the zone of times that name none; null is UTC. */
+    /** Begins a table. Sets the zone of times that name none; null is UTC. */
     public void setZone(@Nullable ZoneId stated) {
         zone = stated;
+        isYearFirst = false;
     }
 
     /**
@@ -72,7 +78,17 @@ public final class Timestamps {
             return time;
         }
         var local = LocalDateTime.ofEpochSecond(Math.floorDiv(time, 1000), 0, ZoneOffset.UTC);
-        return time - zone.getRules().getOffset(local).getTotalSeconds() * 1000L;
+        long utcMs = time - zone.getRules().getOffset(local).getTotalSeconds() * 1000L;
+        ZoneOffsetTransition change = zone.getRules().getTransition(local);
+        if (change != null && change.isOverlap()) {
+            context.assume(
+                    "the clocks go back in these local times, so the repeated hour is told apart by the order of the input");
+            long secondMs = time - change.getOffsetAfter().getTotalSeconds() * 1000L;
+            long nearMs = context.arrivalMs() == NO_TIME ? lastMs : context.arrivalMs();
+            utcMs = nearMs != NO_TIME && Math.abs(secondMs - nearMs) < Math.abs(utcMs - nearMs) ? secondMs : utcMs;
+        }
+        lastMs = utcMs;
+        return utcMs;
     }
 
     /** Like {@link #parse}, but a time with no zone is always taken as UTC. */
@@ -85,6 +101,7 @@ public final class Timestamps {
         }
         try {
             unpackCompactForms();
+            bringYearForward();
             return fromCalendar();
         } catch (DateTimeException e) {
             return NO_TIME;
@@ -181,6 +198,18 @@ public final class Timestamps {
         }
     }
 
+    /** For the form of C's ctime, Mar 14 09:15:10 2024. */
+    private void bringYearForward() {
+        if (namedMonth != 0 && numbers == 5 && marks[2] == ':' && widths[4] == 4 && marks[4] == ' ') {
+            long year = values[4];
+            System.arraycopy(values, 1, values, 2, 3);
+            System.arraycopy(widths, 1, widths, 2, 3);
+            System.arraycopy(marks, 1, marks, 2, 3);
+            values[1] = year;
+            widths[1] = 4;
+        }
+    }
+
     private void splitOff(int index, int divisor, int width) {
         if (numbers == MAX_NUMBERS) {
             throw new DateTimeException("too many numbers");
@@ -198,7 +227,8 @@ public final class Timestamps {
 
     private long fromCalendar() {
         int next = namedMonth == 0 ? 3 : 2;
-        if (numbers < next + 2) {
+        // A stamp with no year, such as Mar 14 09:15:10, would have its hour taken for one.
+        if (numbers < next + 2 || (marks[next] == ':' && marks[next - 1] == ' ' && widths[next - 1] <= 2)) {
             return NO_TIME;
         }
         long hour = values[next++];
@@ -235,7 +265,17 @@ public final class Timestamps {
             return widths[0] == 4 ? date(0, namedMonth, values[1]) : date(1, namedMonth, values[0]);
         }
         if (widths[0] == 4) {
-            return date(0, values[1], values[2]);
+            LocalDate date = date(0, values[1], values[2]);
+            isYearFirst = true;
+            return date;
+        }
+        boolean mayBeCut = widths[2] == 2 && marks[1] != '.';
+        if (widths[0] > 2 || (mayBeCut && (isYearFirst || (order == null && widths[0] == 1 && marks[1] == '-')))) {
+            throw new DateTimeException("the year has lost its first digits");
+        }
+        if (mayBeCut && marks[1] == '-' && context.options().dateOrder() == null) {
+            context.assume(
+                    "dates such as 14-03-24 are taken to end with the year; if they begin with it, write it whole");
         }
         return isDayFirst() ? date(2, values[1], values[0]) : date(2, values[0], values[1]);
     }

@@ -117,6 +117,48 @@ final class ModeSDecoderTest {
         assertThat(heard.rows.errM[4]).isGreaterThan(1_000);
     }
 
+    @Test
+    void framesOfZerosMakeNoPhantom() {
+        String zeros = IntStream.range(0, 8)
+                .mapToObj(step -> line(
+                        step,
+                        header().append(15, 5)
+                                .append(0, 15)
+                                .append(step % 2, 2)
+                                .append(3 << 12, 17)
+                                .append(0, 17)))
+                .collect(Collectors.joining());
+
+        assertThat(Heard.in(zeros).rows.size()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, NaN", "1, 90"})
+    void aHeadingOnTheGroundIsNoCourse(int isTrack, float courseDeg) {
+        String status = line(
+                4,
+                header().append(31, 5)
+                        .append(1, 3)
+                        .append(0, 32)
+                        .append(2, 3)
+                        .append(0, 9)
+                        .append(isTrack, 1)
+                        .append(0, 3));
+        String onGround = line(
+                5,
+                header().append(7, 5)
+                        .append(20, 7)
+                        .append(1, 1)
+                        .append(32, 7)
+                        .append(0, 2)
+                        .append(Math.round(54.2 / 90 * 60 * 131_072), 17)
+                        .append(Math.round(7.6 / 90 * CompactPosition.longitudeZones(54.2) * 131_072), 17));
+        Heard heard = Heard.in(flight(0, 4, 54.2) + status + onGround);
+
+        assertThat(heard.rows.speedMps[heard.rows.size() - 1]).isPositive();
+        assertThat(Float.valueOf(heard.rows.courseDeg[heard.rows.size() - 1])).isEqualTo(Float.valueOf(courseDeg));
+    }
+
     private static Emergency after(String message) {
         return Heard.in(flight(0, 4, 54.2) + message + flight(4, 1, 54.2))
                 .emergencies()

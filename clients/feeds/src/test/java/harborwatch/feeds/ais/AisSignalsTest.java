@@ -14,6 +14,7 @@ import harborwatch.feeds.decode.Decoding;
 import harborwatch.model.Condition;
 import harborwatch.model.Emergency;
 import harborwatch.model.Outline;
+import harborwatch.testing.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -286,6 +287,29 @@ final class AisSignalsTest {
                         .as("seed %d", seed)
                         .isEqualTo(offset);
             }
+        }
+    }
+
+    @Test
+    @KnownBug("bare-log-clock-runs-backwards")
+    void aLogWithoutTimesKeepsItsOrderThoughManyClocksAreOff() {
+        var random = new SplittableRandom(1);
+        int[] offS = random.ints(100, -30, 30).toArray();
+        var log = new StringBuilder();
+        for (int report = 0; report < 3_000; report++) {
+            int ship = random.nextInt(offS.length);
+            long timeMs = NOON + 200L * report;
+            double speed = ship % 2 * 5;
+            double lat = 39 + speed * (timeMs - NOON) / 111_200e3;
+            log.append(AisSentences.sentences(
+                    AisSentences.position(ship + 1, timeMs + 1000L * offS[ship], lat, ship + 1, speed, 0), 'A', 0));
+        }
+        Heard heard = Heard.in(log.toString());
+
+        Map<Long, Long> lastMs = new HashMap<>();
+        for (int row = 0; row < heard.rows.size(); row++) {
+            assertThat(heard.rows.time[row]).isGreaterThanOrEqualTo(lastMs.getOrDefault(heard.rows.identity[row], 0L));
+            lastMs.put(heard.rows.identity[row], heard.rows.time[row]);
         }
     }
 

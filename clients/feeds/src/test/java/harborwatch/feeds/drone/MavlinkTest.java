@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -138,6 +139,19 @@ final class MavlinkTest {
                         Emergency.NONE,
                         Emergency.DISTRESS,
                         Emergency.DISTRESS);
+    }
+
+    @Test
+    void aFrameMaySpanDatagrams() throws IOException {
+        byte[] stream = join(IntStream.range(0, 40)
+                .mapToObj(step -> position(1, 1, 39 + step * 0.01))
+                .toArray(byte[][]::new));
+        for (int at = 0; at < stream.length; at += 64) {
+            send(1, at, Arrays.copyOfRange(stream, at, Math.min(stream.length, at + 64)));
+        }
+
+        assertThat(heard.rows.size()).isEqualTo(40);
+        assertThat(heard.damage()).isEmpty();
     }
 
     @Test

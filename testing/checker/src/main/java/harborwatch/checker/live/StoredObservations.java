@@ -6,6 +6,7 @@ import harborwatch.checker.promise.ReadBack;
 import harborwatch.client.HarborClient;
 import harborwatch.client.ObservationPages;
 import harborwatch.client.RefusedException;
+import harborwatch.model.Correction;
 import harborwatch.model.ObservationReader;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackedObservations;
@@ -17,6 +18,7 @@ import java.util.function.Consumer;
 
 /** Reads observations back from a cluster, through each of its nodes in turn. */
 final class StoredObservations {
+    private static final String START_OF_CORRECTION = "{\"sensor\":\"" + Correction.SENSOR_PREFIX;
     private static final String TRACK = ",\"track\":\"";
     private static final int METHOD_NOT_ALLOWED = 405;
 
@@ -46,12 +48,16 @@ final class StoredObservations {
         return OptionalLong.of(oldest);
     }
 
-    private static TrackedObservations parse(byte[] lines, int length) {
+    /** A supervisor's corrections are stored beside the observations, and are none that a run sent. */
+    static TrackedObservations parse(byte[] lines, int length) {
         var page = new TrackedObservations();
         var reader = new ObservationReader();
         String text = new String(lines, 0, length, ISO_8859_1);
         for (int start = 0, end; start < length; start = end + 1) {
             end = text.indexOf('\n', start);
+            if (text.startsWith(START_OF_CORRECTION, start)) {
+                continue;
+            }
             reader.read(lines, start, end, page.rows());
             int track = text.indexOf(TRACK, start, end) + TRACK.length();
             page.tracks()
