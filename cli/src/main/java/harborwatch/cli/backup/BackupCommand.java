@@ -1,12 +1,13 @@
 package harborwatch.cli.backup;
 
+import harborwatch.api.history.BackupEndpoints.Listing;
 import harborwatch.api.http.Replies;
 import harborwatch.cli.UserError;
 import harborwatch.cli.access.ClientOptions;
-import harborwatch.cli.backup.BackupFolder.Manifest;
 import harborwatch.client.HarborClient;
 import harborwatch.client.Retries;
 import harborwatch.history.BackupItem;
+import harborwatch.history.gaps.Gaps;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.channels.FileChannel;
@@ -15,9 +16,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
-import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -26,6 +26,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
+import tools.jackson.databind.JsonNode;
 
 @Command(
         name = "backup",
@@ -33,7 +34,8 @@ import picocli.CommandLine.Spec;
         footer = {
             "",
             "Run again on the same folder, it checks what is there and adds what is new. It exits with 1 if",
-            "something there is damaged that the cluster no longer has. A token with the role backup is enough."
+            "something there is damaged that the cluster no longer has, or if something expired before it could",
+            "be copied. A token with the role backup is enough."
         })
 @SuppressWarnings("NullAway.Init") // picocli sets the spec.
 public final class BackupCommand implements Callable<Integer> {
@@ -75,7 +77,7 @@ public final class BackupCommand implements Callable<Integer> {
         if (Files.isRegularFile(path)) {
             throw new UserError(path + " is not a folder");
         }
-        var folder = new BackupFolder(path);
+        var folder = new BackupFolder(path, spec.commandLine().getOut()::println);
         if (Files.exists(path)
                 && !Files.exists(path.resolve("lock"))
                 && folder.manifest().isEmpty()) {
@@ -92,41 +94,32 @@ public final class BackupCommand implements Callable<Integer> {
 
     private int update(BackupFolder folder, HarborClient client) throws IOException, InterruptedException {
         PrintWriter out = spec.commandLine().getOut();
-        Manifest now = Replies.JSON.readValue(Retries.patiently(() -> client.get("/v1/backup")), Manifest.class);
-        Manifest before =
-                folder.manifest().orElse(new Manifest(0, now.cluster(), now.time(), now.completeFrom(), List.of()));
-        if (!before.cluster().equals(now.cluster())) {
+        JsonNode listed = Replies.JSON.readTree(Retries.patiently(() -> client.get("/v1/backup")));
+        if (!listed.has("expiries")) {
+            throw new UserError("the cluster runs an older release; back it up with that release's program");
+        }
+        Listing now = Replies.JSON.treeToValue(listed, Listing.class);
+        Optional<Manifest> before = folder.manifest();
+        if (before.isPresent() && !before.get().cluster().equals(now.cluster())) {
             throw new UserError(path + " is a backup of another cluster; give this one a folder of its own");
         }
-        if (now.completeFrom() > before.time()) {
+        BackupRun.Outcome outcome = new BackupRun(folder, before, now, (item, part) -> read(item, part, client)).run();
+        if (outcome.outlived() > 0) {
             out.printf(
-                    "Observations from %s to %s expired before they could be copied. Back up more often.%n",
-                    Instant.ofEpochMilli(before.time()), Instant.ofEpochMilli(now.completeFrom()));
+                    "The cluster has lost part of %,d items that this backup holds. The backup keeps both versions.%n",
+                    outcome.outlived());
         }
-        var items = new TreeMap<String, BackupItem>();
-        var unchecked = new TreeMap<String, BackupItem>();
-        before.items().forEach(item -> unchecked.put(item.id(), item));
-        for (BackupItem item :
-                now.items().stream().sorted(RestoreCommand.IN_ORDER).toList()) {
-            if (folder.isIntact(item) || copy(item, folder, client)) {
-                items.put(item.id(), item);
-                unchecked.remove(item.id());
-            }
-        }
-        int damaged = 0;
-        for (BackupItem item : unchecked.values()) {
-            items.put(item.id(), item);
-            if (!folder.isIntact(item)) {
-                out.println(item.id() + " is damaged, and the cluster no longer has it.");
-                damaged++;
-            }
-        }
-        folder.save(new Manifest(
-                BackupFolder.FORMAT, now.cluster(), now.time(), before.completeFrom(), List.copyOf(items.values())));
+        outcome.damaged().forEach(item -> out.println(item.id() + " is damaged, and the cluster no longer has it."));
+        Manifest.describe(outcome.missed())
+                .forEach(gap -> out.println(gap + " They expired before they could be copied."));
+        boolean isWhole = outcome.damaged().isEmpty() && outcome.missed().equals(Gaps.NONE);
         out.printf(
-                "Backed up as of %s: %,d items, for which %,.1f MB were copied.%n",
-                Instant.ofEpochMilli(now.time()), items.size(), bytesCopied / 1e6);
-        if (damaged > 0) {
+                "Backed up %sas of %s: %,d items, for which %,.1f MB were copied.%n",
+                isWhole ? "" : "the rest ",
+                Instant.ofEpochMilli(now.time()),
+                outcome.manifest().items().size(),
+                bytesCopied / 1e6);
+        if (!isWhole) {
             return 1;
         }
         try {
@@ -137,23 +130,14 @@ public final class BackupCommand implements Callable<Integer> {
         return 0;
     }
 
-    /** False if the item has expired since it was listed. */
-    private boolean copy(BackupItem item, BackupFolder folder, HarborClient client)
-            throws IOException, InterruptedException {
-        for (int part = 0; part < item.parts(); part++) {
-            Path file = folder.fileOf(item, part);
-            String request = "/v1/backup/%s?version=%s&as_of=%d&parts=%d&part=%d"
-                    .formatted(item.id(), item.version(), item.asOf(), item.parts(), part);
-            long startNanos = System.nanoTime();
-            byte[] content = Retries.patiently(() -> client.get(request));
-            if (content.length == 0) {
-                return false;
-            }
-            BackupFolder.write(file, content);
-            bytesCopied += content.length;
-            long dueNanos = (long) (content.length * 1e3 / megabytesPerSecond);
-            Thread.sleep(Math.max(0, dueNanos - (System.nanoTime() - startNanos)) / 1_000_000);
-        }
-        return true;
+    private byte[] read(BackupItem item, int part, HarborClient client) throws IOException, InterruptedException {
+        String request = "/v1/backup/%s?version=%s&as_of=%d&parts=%d&part=%d"
+                .formatted(item.id(), item.version(), item.asOf(), item.parts(), part);
+        long startNanos = System.nanoTime();
+        byte[] content = Retries.patiently(() -> client.get(request));
+        bytesCopied += content.length;
+        long dueNanos = (long) (content.length * 1e3 / megabytesPerSecond);
+        Thread.sleep(Math.max(0, dueNanos - (System.nanoTime() - startNanos)) / 1_000_000);
+        return content;
     }
 }

@@ -9,6 +9,7 @@ import harborwatch.cli.UserError;
 import harborwatch.history.BackupItem;
 import harborwatch.storage.disk.DurableFiles;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -16,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -24,8 +26,9 @@ import java.util.stream.Stream;
  * A backup on disk: a manifest, and a file for each part of the items that it names. Every file ends in a line with the
  * SHA-256 of its name and content. The manifest is replaced last, so an interrupted backup leaves the one before it whole.
  */
-record BackupFolder(Path path) {
-    static final int FORMAT = 1;
+record BackupFolder(Path path, Consumer<String> warnings) {
+    /** Format 1 has no gaps, and one version of each item. */
+    static final int FORMAT = 2;
 
     /** Nothing can be restored without the manifest, so it is kept twice. The copy is written first. */
     private static final String MANIFEST = "manifest";
@@ -33,43 +36,38 @@ record BackupFolder(Path path) {
     private static final String MANIFEST_COPY = "manifest.copy";
     private static final int CHECKSUM_BYTES = 66;
 
-    /**
-     * Also what a cluster lists.
-     *
-     * @param time all that had been acknowledged by then is in the items
-     * @param completeFrom no observation from this time on had expired
-     */
-    record Manifest(Integer format, String cluster, long time, long completeFrom, List<BackupItem> items) {}
-
     Path parts() {
         return path.resolve("parts");
     }
 
     /** Empty if no backup has been finished here. */
-    Optional<Manifest> manifest() throws IOException {
+    Optional<Manifest> manifest() {
         Path file = path.resolve(MANIFEST);
         Path copy = path.resolve(MANIFEST_COPY);
-        if (!Files.exists(file) && !Files.exists(copy)) {
+        if (Files.notExists(file) && Files.notExists(copy)) {
             return Optional.empty();
         }
-        Optional<byte[]> spare = read(copy);
-        byte[] json = read(file).or(() -> spare).orElseThrow(() -> new UserError(file + " and its copy are damaged"));
+        byte[] json =
+                read(file).or(() -> read(copy)).orElseThrow(() -> new UserError(file + " and its copy are damaged"));
         int format = Replies.JSON.readTree(json).path("format").asInt(0);
-        if (format != FORMAT) {
-            throw new UserError("the backup has format %d; this program reads format %d".formatted(format, FORMAT));
+        if (format < 1 || format > FORMAT) {
+            throw new UserError("the backup has format %d; this program reads up to %d".formatted(format, FORMAT));
         }
         return Optional.of(Replies.JSON.readValue(json, Manifest.class));
     }
 
-    /** Then deletes the parts that it does not name. */
+    /** Then deletes the other versions of its items. Files of any other item may be a last copy, and stay. */
     void save(Manifest manifest) throws IOException {
         byte[] json = Replies.JSON.writeValueAsBytes(manifest);
         write(path.resolve(MANIFEST_COPY), json);
         write(path.resolve(MANIFEST), json);
         Set<Path> needed = manifest.items().stream().flatMap(this::filesOf).collect(Collectors.toSet());
+        Set<String> ids = manifest.items().stream().map(BackupItem::id).collect(Collectors.toSet());
         try (Stream<Path> files = Files.list(parts())) {
             for (Path file : files.filter(file -> !needed.contains(file)).toList()) {
-                Files.delete(file);
+                if (ids.contains(file.getFileName().toString().split("\\.", -1)[0])) {
+                    Files.delete(file);
+                }
             }
         }
     }
@@ -88,17 +86,18 @@ record BackupFolder(Path path) {
         return IntStream.range(0, item.parts()).mapToObj(part -> fileOf(item, part));
     }
 
-    boolean isIntact(BackupItem item) throws IOException {
-        for (Path file : filesOf(item).toList()) {
-            if (read(file).isEmpty()) {
-                return false;
-            }
-        }
-        return true;
+    boolean isIntact(BackupItem item) {
+        return filesOf(item).allMatch(file -> read(file).isPresent());
     }
 
-    /** Empty if the file is missing or damaged. */
-    static Optional<byte[]> read(Path file) throws IOException {
+    /** Its parts, or nothing unless all are intact. */
+    Optional<List<byte[]>> read(BackupItem item) {
+        List<byte[]> parts = filesOf(item).flatMap(file -> read(file).stream()).toList();
+        return parts.size() == item.parts() ? Optional.of(parts) : Optional.empty();
+    }
+
+    /** Empty if the file is missing, damaged or unreadable. */
+    Optional<byte[]> read(Path file) {
         try {
             byte[] all = Files.readAllBytes(file);
             byte[] content = Arrays.copyOf(all, Math.max(0, all.length - CHECKSUM_BYTES));
@@ -106,6 +105,10 @@ record BackupFolder(Path path) {
                     .filter(_ -> Arrays.equals(
                             checksum(file, content), Arrays.copyOfRange(all, content.length, all.length)));
         } catch (NoSuchFileException e) {
+            return Optional.empty();
+        } catch (IOException e) {
+            warnings.accept("%s cannot be read: %s"
+                    .formatted(file, e instanceof AccessDeniedException ? "permission denied" : e.getMessage()));
             return Optional.empty();
         }
     }

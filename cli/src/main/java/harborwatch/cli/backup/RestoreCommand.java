@@ -3,18 +3,19 @@ package harborwatch.cli.backup;
 import harborwatch.api.http.Replies;
 import harborwatch.cli.UserError;
 import harborwatch.cli.access.ClientOptions;
-import harborwatch.cli.backup.BackupFolder.Manifest;
 import harborwatch.client.HarborClient;
 import harborwatch.client.Retries;
 import harborwatch.history.BackupItem;
+import harborwatch.history.gaps.Gaps;
+import harborwatch.model.ByteWriter;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -29,9 +30,6 @@ import picocli.CommandLine.Spec;
         footer = {"", "The cluster's own tokens go on working. If this is interrupted, run it again."})
 @SuppressWarnings("NullAway.Init") // picocli sets the spec.
 public final class RestoreCommand implements Callable<Integer> {
-    /** By time within a kind, which is the order in which items expire. */
-    static final Comparator<BackupItem> IN_ORDER = Comparator.comparing(BackupItem::id);
-
     @Spec
     private CommandSpec spec;
 
@@ -47,44 +45,68 @@ public final class RestoreCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         PrintWriter out = spec.commandLine().getOut();
-        var folder = new BackupFolder(path);
+        var folder = new BackupFolder(path, out::println);
         Manifest manifest = folder.manifest().orElseThrow(() -> new UserError(path + " holds no finished backup"));
         try (HarborClient client = cluster.connect()) {
-            var intact = new ArrayList<BackupItem>();
-            for (BackupItem item : manifest.items()) {
-                if (folder.isIntact(item)) {
-                    intact.add(item);
-                } else {
+            if (!skipsDamaged) {
+                requireIntact(manifest, folder, out);
+            }
+            byte[] name = Replies.JSON.writeValueAsBytes(Map.of("backup", manifest.cluster() + "/" + manifest.time()));
+            Retries.patiently(() -> client.post("/v1/restore", name));
+            Gaps gaps = manifest.gaps();
+            int whole = 0;
+            for (BackupItem item : inOrder(manifest.items())) {
+                if (load(item, manifest, folder, client)) {
+                    whole++;
+                } else if (skipsDamaged) {
                     out.println(item.id() + " is damaged or missing.");
+                    gaps = gaps.and(manifest.gapsWithout(item));
+                } else {
+                    throw new UserError(
+                            item.id() + " can no longer be read; run this again, with --skip-damaged to load the rest");
                 }
             }
-            out.flush();
-            if (intact.size() < manifest.items().size() && !skipsDamaged) {
-                throw new UserError("the backup is damaged, so nothing was restored; --skip-damaged loads the rest");
-            }
-            load(intact, manifest, folder, client);
-            out.printf("Restored %,d items, as of %s.%n", intact.size(), Instant.ofEpochMilli(manifest.time()));
+            byte[] lacking = ByteWriter.bytesOf(gaps::write);
+            Retries.patiently(() -> client.post("/v1/restore/gaps", lacking));
+            Retries.patiently(() -> client.delete("/v1/restore"));
+            Manifest.describe(gaps).forEach(out::println);
+            out.printf("Restored %,d items, as of %s.%n", whole, Instant.ofEpochMilli(manifest.time()));
         }
         return 0;
     }
 
-    /** The tables go last, so that sensors with the old tokens are let in only when all else is there. */
-    private static void load(List<BackupItem> items, Manifest manifest, BackupFolder folder, HarborClient client)
-            throws IOException, InterruptedException {
-        byte[] name = Replies.JSON.writeValueAsBytes(Map.of("backup", manifest.cluster() + "/" + manifest.time()));
-        Retries.patiently(() -> client.post("/v1/restore", name));
-        Comparator<BackupItem> tablesLast =
-                Comparator.comparing(item -> item.id().startsWith("table-"));
-        for (BackupItem item :
-                items.stream().sorted(tablesLast.thenComparing(IN_ORDER)).toList()) {
-            for (int part = 0; part < item.parts(); part++) {
-                Path file = folder.fileOf(item, part);
-                byte[] content = BackupFolder.read(file).orElseThrow(() -> new UserError(file + " has changed"));
-                String request =
-                        "/v1/restore/%s?part=%d&complete_from=%d".formatted(item.id(), part, manifest.completeFrom());
-                Retries.patiently(() -> client.post(request, content));
-            }
+    private static void requireIntact(Manifest manifest, BackupFolder folder, PrintWriter out) {
+        List<BackupItem> damaged =
+                manifest.items().stream().filter(item -> !folder.isIntact(item)).toList();
+        damaged.forEach(item -> out.println(item.id() + " is damaged or missing."));
+        out.flush();
+        if (!damaged.isEmpty()) {
+            throw new UserError("the backup is damaged, so nothing was restored; --skip-damaged loads the rest");
         }
-        Retries.patiently(() -> client.delete("/v1/restore"));
+    }
+
+    /**
+     * By time within a kind, which is the order in which items expire. The tables go last, so that sensors with the old
+     * tokens are let in only when all else is there.
+     */
+    private static List<BackupItem> inOrder(List<BackupItem> items) {
+        Comparator<BackupItem> tablesLast =
+                Comparator.comparing(item -> item.kind().equals(BackupItem.TABLE));
+        return items.stream().sorted(tablesLast.thenComparing(BackupItem::id)).toList();
+    }
+
+    /** Loads the parts that are intact. True if all are. */
+    private static boolean load(BackupItem item, Manifest manifest, BackupFolder folder, HarborClient client)
+            throws IOException, InterruptedException {
+        String request = "/v1/restore/%s?complete_from=%d".formatted(item.id(), manifest.completeFrom());
+        boolean isWhole = true;
+        for (Path file : folder.filesOf(item).toList()) {
+            Optional<byte[]> content = folder.read(file);
+            if (content.isPresent()) {
+                Retries.patiently(() -> client.post(request, content.get()));
+            }
+            isWhole &= content.isPresent();
+        }
+        return isWhole;
     }
 }

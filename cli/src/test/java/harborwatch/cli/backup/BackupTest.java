@@ -12,17 +12,23 @@ import harborwatch.client.Sender;
 import harborwatch.model.Observations;
 import harborwatch.node.config.ClusterFolder;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -123,6 +129,51 @@ final class BackupTest {
         }
     }
 
+    /** The script {@code released/write} makes the fixture. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anEarlierReleasesBackupLoadsAndTheClusterReportsWhatWasUnreadable(boolean isDamaged) throws Exception {
+        Path zip = work.resolve("released.zip");
+        try (InputStream released = Objects.requireNonNull(getClass().getResourceAsStream("/released/0.6.0.zip"))) {
+            Files.copy(released, zip);
+        }
+        JsonNode track;
+        try (FileSystem files = FileSystems.newFileSystem(zip);
+                Stream<Path> saved = Files.walk(files.getPath("backup"))) {
+            for (Path file : saved.toList()) {
+                Path copy = Files.copy(file, work.resolve(file.toString()));
+                if (isDamaged && file.toString().matches(".*/(observations|trails)-.*")) {
+                    Files.delete(copy);
+                    Files.createSymbolicLink(copy, copy);
+                }
+            }
+            track = JSON.readTree(Files.readAllBytes(files.getPath("track.json")));
+        }
+        long lastMs = track.required("time").asLong();
+
+        ClusterFolder fresh = create("new", "2");
+        try (var cluster = new LocalCluster(fresh, _ -> {})) {
+            cluster.startAll();
+            cluster.awaitReady();
+            String said = execute(
+                    0, "restore", "--skip-damaged", "--data", fresh.path().toString(), backup.toString());
+            try (HarborClient client = cluster.connect()) {
+                List<String> lines = lines(client, "/v1/observations?sensor=ais-03");
+                JsonNode playback = JSON.readTree(client.get("/v1/history?identity=mmsi:240000123"));
+                assertThat(lines).hasSize(isDamaged ? 1 : 117);
+                assertThat(playback.required("tracks")).hasSize(isDamaged ? 0 : 1);
+                for (JsonNode reply : List.of(playback, JSON.readTree(lines.getLast()))) {
+                    assertThat(reply.required("oldest").asLong() > lastMs).isEqualTo(isDamaged);
+                }
+                assertThat(said.contains("cannot be read") && said.contains("Some observations from"))
+                        .as(said)
+                        .isEqualTo(isDamaged);
+            }
+        } finally {
+            fresh.delete();
+        }
+    }
+
     private void damageIsFoundBeforeAnythingIsLoaded(ClusterFolder fresh) throws IOException {
         Path file;
         try (Stream<Path> files = Files.list(backup.resolve("parts"))) {
@@ -141,7 +192,7 @@ final class BackupTest {
                 work.resolve(name),
                 List.of(ClusterFolder.Host.LOCAL),
                 FreePorts.base(),
-                Map.of("shards_per_node", shards));
+                Map.of("shards_per_node", shards, "history_hours", "87600"));
     }
 
     /** Ships far apart, a round a second of event time. */

@@ -1,5 +1,6 @@
 package harborwatch.history;
 
+import harborwatch.history.gaps.Period;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -13,11 +14,13 @@ import java.util.stream.Stream;
  *
  * @param oldest the start of what the shard retains
  * @param droppedBefore it may have dropped updates from before this time
+ * @param holes the periods of which the backup that it was restored from lacked some trails
  * @param coveredTo the last time that the answer covers: less than was asked if it was cut short
  */
 record Answer(
         long oldest,
         long droppedBefore,
+        List<Period> holes,
         long logTime,
         long coveredTo,
         List<Chunk> chunks,
@@ -26,12 +29,9 @@ record Answer(
     private static final int VERSION = 1;
 
     ByteBuffer encode() {
-        var out = new ByteWriter()
-                .putByte(VERSION)
-                .putLong(oldest)
-                .putLong(droppedBefore)
-                .putLong(logTime)
-                .putLong(coveredTo);
+        var out = new ByteWriter().putByte(VERSION).putLong(oldest).putLong(droppedBefore);
+        Period.write(out, holes);
+        out.putLong(logTime).putLong(coveredTo);
         Chunk.write(out, chunks);
         out.putVarint(distress.size());
         distress.forEach(each -> each.write(out));
@@ -44,6 +44,7 @@ record Answer(
         var answer = new Answer(
                 in.getLong(),
                 in.getLong(),
+                Period.read(in),
                 in.getLong(),
                 in.getLong(),
                 Chunk.read(in, id -> true),

@@ -10,6 +10,7 @@ import harborwatch.stream.log.KeyValueStore;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
@@ -39,6 +41,9 @@ final class Archive {
 
     private final KeyValueStore store;
     private final NavigableMap<Long, Long> bytesByMinute = new ConcurrentSkipListMap<>();
+    /** The generations of each minute. They are here because a damaged store takes writes, but fails a scan. */
+    private final NavigableMap<Long, LongSet> generations = new TreeMap<>();
+
     private final AtomicLong bytes = new AtomicLong();
     private volatile long lastUnindexedMinute;
     private volatile long lastRestoredMinute;
@@ -56,6 +61,8 @@ final class Archive {
     void load() {
         indexedEra = NO_ERA;
         bytesByMinute.clear();
+        generations.clear();
+        firstKeptEra = 0;
         bytes.set(0);
         for (int era = firstEraFrom(0); era != Integer.MAX_VALUE; era = firstEraFrom(era + 1)) {
             scan(Keys.of(era, Table.SIZE), Keys.of(era, Table.BOUNDS), this::loadSize);
@@ -86,7 +93,7 @@ final class Archive {
         return new MinuteWriter(minute.number, minute.rows(), minute::chunks, generation, indexed, store::putAll);
     }
 
-    /** A generation of a minute that no other part of a backup has, given a hash of that part's name. */
+    /** A generation of a minute that no other part of a backup has, given a hash of that part. */
     static long restoredGeneration(long hash) {
         return RESTORED | (hash & (RESTORED - 1));
     }
@@ -99,10 +106,8 @@ final class Archive {
     /** A replay or a repeated restore can write a generation again. It counts once. */
     void onWritten(long minute, long generation, long size) {
         byte[] key = Keys.of(Keys.eraOfMinute(minute), Table.SIZE, minute, generation);
-        boolean[] isNew = {true};
-        scan(key, Arrays.copyOf(key, key.length + 1), (_, _) -> isNew[0] = false);
         store.put(key, new ByteWriter().putVarint(size).putByte(INDEXED).toBytes());
-        count(minute, generation, isNew[0] ? size : 0);
+        count(minute, generation, size);
     }
 
     /** A backup can bring minutes that are still open here. */
@@ -146,14 +151,20 @@ final class Archive {
             firstKeptEra = era;
             indexedEra = NO_ERA;
             store.put(Keys.of(era, Table.SIZE, DROPPED_MARK), new byte[0]);
+            generations.keySet().removeAll(dropped.keySet());
             dropped.clear();
             store.deleteRange(Keys.startOf(0), Keys.startOf(era));
         }
     }
 
-    /** Updates from before this time may have been dropped. */
-    long droppedBefore() {
-        return (long) firstKeptEra * Keys.MINUTES_PER_ERA * Minute.LENGTH_MS;
+    /** Updates from before this time may have been dropped. A horizon that a wrong clock left in the future says nothing. */
+    long droppedBefore(long logTime) {
+        long horizon = (long) firstKeptEra * Keys.MINUTES_PER_ERA * Minute.LENGTH_MS;
+        return horizon > logTime ? 0 : horizon;
+    }
+
+    boolean has(long minute) {
+        return bytesByMinute.containsKey(minute);
     }
 
     /** False for the minutes of releases before 0.5.0. */
@@ -297,6 +308,9 @@ final class Archive {
     }
 
     private void count(long minute, long generation, long size) {
+        if (!generations.computeIfAbsent(minute, _ -> new LongArraySet(1)).add(generation)) {
+            return;
+        }
         bytesByMinute.merge(minute, size, Long::sum);
         bytes.addAndGet(size);
         if (generation >= RESTORED && minute > lastRestoredMinute) {

@@ -1,7 +1,11 @@
 package harborwatch.history;
 
+import harborwatch.history.gaps.Period;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Something that a backup copies, in parts of a few megabytes: a segment of observations, a shard's minute of trails,
@@ -10,18 +14,51 @@ import harborwatch.model.ByteWriter;
  * @param id its kind and numbers, joined by hyphens. It is never used for anything else, and sorts by time within a kind.
  * @param version changes with its content
  * @param asOf the sequence that a replica must have reached to hold that version
+ * @param span the times of a segment's observations, which releases before 0.7.0 did not list
  */
-public record BackupItem(String id, String version, int parts, long asOf) {
+public record BackupItem(
+        String id,
+        String version,
+        int parts,
+        long asOf,
+        @Nullable Period span) {
+    public static final String OBSERVATIONS = "observations";
+    public static final String TRAILS = "trails";
+    public static final String TABLE = "table";
+
+    public BackupItem(String id, String version, int parts, long asOf) {
+        this(id, version, parts, asOf, null);
+    }
+
+    public String kind() {
+        return id.split("-", -1)[0];
+    }
+
+    /** Of a segment or a minute. */
+    public long start() {
+        return number(1);
+    }
+
+    public long shard() {
+        return number(2);
+    }
+
+    public long segment() {
+        return number(3);
+    }
+
     void write(ByteWriter out) {
         out.putString(id).putString(version).putVarint(parts).putVarint(asOf);
+        Period.write(out, Stream.ofNullable(span).toList());
     }
 
     static BackupItem read(ByteReader in) {
-        return new BackupItem(in.getString(), in.getString(), in.getVarintAsInt(), in.getVarint());
+        var item = new BackupItem(in.getString(), in.getString(), in.getVarintAsInt(), in.getVarint());
+        List<Period> span = Period.read(in);
+        return span.isEmpty() ? item : new BackupItem(item.id, item.version, item.parts, item.asOf, span.getFirst());
     }
 
-    /** An id has the kind, a time, the shard and then any other numbers. */
-    long number(int place) {
+    private long number(int place) {
         return Long.parseLong(id.split("-", -1)[place]);
     }
 }

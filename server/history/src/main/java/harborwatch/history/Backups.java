@@ -1,5 +1,6 @@
 package harborwatch.history;
 
+import harborwatch.history.gaps.Gaps;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.FormatException;
@@ -42,9 +43,19 @@ public final class Backups {
     /**
      * All that had been acknowledged when it was asked for, each observation with its track.
      *
-     * @param completeFrom no observation from this time on has expired
+     * @param expiries by shard
+     * @param trailsFrom no trail from this time on has expired
+     * @param gaps what the cluster lacks for other reasons
      */
-    public record Listing(long completeFrom, List<BackupItem> items) {}
+    public record Listing(List<BackupItem> items, List<Expiry> expiries, long trailsFrom, Gaps gaps) {
+        /** No observation from this time on has expired. */
+        public long completeFrom() {
+            return expiries.stream().mapToLong(Expiry::before).max().orElse(0);
+        }
+    }
+
+    /** A shard's segments with numbers {@code below} one have expired. Their observations were {@code before} a time. */
+    public record Expiry(long below, long before) {}
 
     public Backups(History history, Peers peers, Directory directory, Workers workers) {
         this.history = history;
@@ -67,44 +78,49 @@ public final class Backups {
                 shards.tellWorkers(DELIVERED);
                 shards = shards.renewed();
             }
-            long completeFrom = 0;
             var items = new ArrayList<BackupItem>();
+            var expiries = new ArrayList<Expiry>();
+            long trailsFrom = 0;
+            Gaps gaps = Gaps.NONE;
             for (ByteBuffer answer : shards.askEach(new Question.BackupItems())) {
                 var in = new ByteReader(answer);
-                completeFrom = Math.max(completeFrom, in.getVarint());
-                while (in.remaining() > 0) {
+                for (int left = in.getCount(); left > 0; left--) {
                     items.add(BackupItem.read(in));
                 }
+                expiries.add(new Expiry(in.getVarint(), in.getVarint()));
+                trailsFrom = Math.max(trailsFrom, in.getVarint());
+                gaps = gaps.and(Gaps.read(in));
             }
-            return new Listing(completeFrom, items);
+            return new Listing(items, expiries, trailsFrom, gaps);
         });
     }
 
     /** Empty if it has expired since it was listed. */
     public CompletableFuture<byte[]> read(BackupItem item, int part) {
         check(item);
-        if (item.number(2) >= directory.shardCount()) {
-            throw new FormatException("there is no shard " + item.number(2));
+        if (item.shard() >= directory.shardCount()) {
+            throw new FormatException("there is no shard " + item.shard());
         }
-        var request = new Shards.Request((int) item.number(2), item.asOf(), new Question.BackupPart(item, part));
+        var request = new Shards.Request((int) item.shard(), item.asOf(), new Question.BackupPart(item, part));
         return Shards.ask(peers, directory, request)
                 .thenApply(bytes ->
                         new ByteWriter(bytes.remaining()).putBytes(bytes).toBytes());
     }
 
-    /** Makes every shard give out track ids that the backup's cluster cannot have used. */
-    public CompletableFuture<Void> beginRestore() {
+    /** Says what the restored cluster lacks. It also makes every shard give out track ids that the backup cannot have. */
+    public CompletableFuture<Void> restoreGaps(Gaps gaps) {
+        byte[] part = RestoredPart.prepare(gaps);
         return CompletableFuture.allOf(IntStream.range(0, directory.shardCount())
-                .mapToObj(shard -> commit(shard, RestoredPart.NOTHING))
+                .mapToObj(shard -> commit(shard, part))
                 .toArray(CompletableFuture<?>[]::new));
     }
 
     /** Any shard can hold any part, since reads ask them all. It decodes the part, so do not call it on an event loop. */
-    public CompletableFuture<Void> restore(String id, int part, byte[] content, long completeFrom) {
+    public CompletableFuture<Void> restore(String id, byte[] content, long completeFrom) {
         var item = new BackupItem(id, "", 0, 0);
         check(item);
         int shard = Math.floorMod(HashCommon.murmurHash3(id.hashCode()), directory.shardCount());
-        return commit(shard, RestoredPart.prepare(item, part, content, completeFrom));
+        return commit(shard, RestoredPart.prepare(item, content, completeFrom));
     }
 
     private CompletableFuture<Void> commit(int shard, byte[] part) {

@@ -1,5 +1,6 @@
 package harborwatch.history;
 
+import harborwatch.history.gaps.Period;
 import harborwatch.history.observations.ObservationPage;
 import harborwatch.history.observations.ObservationQuery;
 import harborwatch.model.Bbox;
@@ -26,6 +27,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,7 +86,7 @@ public final class History implements AutoCloseable {
 
     /** {@code background} runs, in order, what would hold up the replica's thread. */
     public ShardHistory open(int shard, KeyValueStore store, Executor background) {
-        var history = new ShardHistory(shard, store, this::oldestEraToKeep, this::observationsFitFrom, background);
+        var history = new ShardHistory(shard, store, this::oldestEraToKeep, this::observationsLeaveAtAge, background);
         hosted.put(shard, history);
         return history;
     }
@@ -160,7 +162,7 @@ public final class History implements AutoCloseable {
             var paths = new Paths(from, coveredTo, stepMs);
             answers.forEach(answer -> answer.chunks().forEach(paths::add));
             return new Playback(
-                    answers.stream().mapToLong(Answer::oldest).min().orElseThrow(),
+                    gapsOf(answers),
                     answers.stream().mapToLong(Answer::logTime).max().orElseThrow(),
                     coveredTo,
                     paths.joined().stream()
@@ -173,6 +175,15 @@ public final class History implements AutoCloseable {
     @Override
     public void close() {
         List.of(searches, trackReaders, areaReaders).forEach(ExecutorService::shutdownNow);
+    }
+
+    /** Nodes drop their trails at different times. */
+    private static List<Period> gapsOf(List<Answer> answers) {
+        long start = Math.max(
+                answers.stream().mapToLong(Answer::oldest).min().orElseThrow(),
+                answers.stream().mapToLong(Answer::droppedBefore).max().orElseThrow());
+        return Period.union(Stream.concat(
+                Stream.of(Period.before(start)), answers.stream().flatMap(answer -> answer.holes().stream())));
     }
 
     /** A track with no point in the span was there if it had one before, and was still shown afterwards. */
@@ -234,18 +245,24 @@ public final class History implements AutoCloseable {
                 - Math.min(observationBytes(), (long) (Retention.OBSERVATIONS_LEAST_SHARE * retention.maxBytes()));
     }
 
-    /** The segments of observations from this time on fit into what the trails leave. */
-    private long observationsFitFrom() {
-        var bytesByTime = new TreeMap<Long, Long>();
-        hosted.values().forEach(history -> history.observations.addSizesTo(bytesByTime));
+    /** Most go with their era. This also finds those that a fast clock dated. */
+    private long observationsLeaveAtAge() {
+        return Math.min(
+                retention.maxAge().toMillis() + Keys.MINUTES_PER_ERA * Minute.LENGTH_MS, observationsFitBelowAge());
+    }
+
+    /** The segments that are younger than this fit into what the trails leave. */
+    private long observationsFitBelowAge() {
+        var bytesByAge = new TreeMap<Long, Long>();
+        hosted.values().forEach(history -> history.observations.addSizesTo(bytesByAge));
         long room = retention.maxBytes() - Math.min(trailBytes(), roomForTrails());
-        for (Map.Entry<Long, Long> segments : bytesByTime.reversed().entrySet()) {
+        for (Map.Entry<Long, Long> segments : bytesByAge.entrySet()) {
             room -= segments.getValue();
             if (room < 0) {
-                return segments.getKey() + 1;
+                return segments.getKey();
             }
         }
-        return 0;
+        return Long.MAX_VALUE;
     }
 
     private long trailBytes() {

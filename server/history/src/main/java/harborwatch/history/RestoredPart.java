@@ -1,14 +1,12 @@
 package harborwatch.history;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.hash.Hashing;
+import harborwatch.history.gaps.Gaps;
 import harborwatch.history.observations.SegmentCopy;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.FormatException;
 import harborwatch.model.TrackRows;
-import harborwatch.stream.commit.Commit;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -19,23 +17,32 @@ import java.util.List;
  * that replicas cannot fail on it. Applying it twice changes nothing.
  */
 final class RestoredPart {
-    /** Only tells the worker that it continues another cluster. */
-    static final byte[] NOTHING = {'N'};
+    /** Only tells the worker that it continues another cluster, as every part does. */
+    private static final byte[] NOTHING = {'N'};
 
     private static final int OBSERVATIONS = 'O';
     private static final int TRAILS = 'T';
 
+    private static final int GAPS = 'G';
+
     private RestoredPart() {}
+
+    /** They replace those of any earlier part. */
+    static byte[] prepare(Gaps gaps) {
+        var out = new ByteWriter().putByte(GAPS);
+        gaps.write(out);
+        return out.toBytes();
+    }
 
     /**
      * @param completeFrom the time from which the backup has all observations
      * @throws FormatException if it is not such a part
      */
-    static byte[] prepare(BackupItem item, int part, byte[] content, long completeFrom) {
-        var in = new ByteReader(content).expectVersion("a part of a backup", ShardBackup.VERSION);
+    static byte[] prepare(BackupItem item, byte[] content, long completeFrom) {
+        var in = ItemVersions.open(content);
         var out = new ByteWriter(content.length);
         try {
-            if (item.id().startsWith(ShardBackup.OBSERVATIONS)) {
+            if (item.kind().equals(BackupItem.OBSERVATIONS)) {
                 SegmentCopy copy = SegmentCopy.read(in);
                 boolean afterDelivery = in.remaining() > 0;
                 SegmentCopy kept = (afterDelivery ? copy.withTracksOnly() : copy).checked();
@@ -44,11 +51,9 @@ final class RestoredPart {
                 }
                 kept.write(out.putByte(OBSERVATIONS).putVarint(completeFrom));
             } else {
-                long hash = Hashing.farmHashFingerprint64()
-                        .hashString(item.id() + "/" + part, UTF_8)
-                        .asLong();
-                writeTrails(
-                        out, Minute.of(item.number(1)), Archive.restoredGeneration(hash), Chunk.read(in, _ -> true));
+                // A backup can hold several versions of a minute.
+                long hash = Hashing.farmHashFingerprint64().hashBytes(content).asLong();
+                writeTrails(out, Minute.of(item.start()), Archive.restoredGeneration(hash), Chunk.read(in, _ -> true));
             }
         } catch (IndexOutOfBoundsException | IllegalArgumentException | IllegalStateException e) {
             throw new FormatException(item.id() + " is damaged: " + e.getMessage());
@@ -56,19 +61,21 @@ final class RestoredPart {
         return out.toBytes();
     }
 
-    static void apply(ByteBuffer prepared, Commit commit, ShardHistory history) {
+    static void apply(ByteBuffer prepared, Timeline timeline, ShardHistory history) {
         var in = new ByteReader(prepared);
-        int kind = in.getByte();
-        if (kind == OBSERVATIONS) {
-            history.observations.addRestored(in.getVarint(), SegmentCopy.read(in), commit);
-        } else if (kind == TRAILS) {
-            long minute = in.getVarint();
-            long generation = in.getVarint();
-            long bytes = in.getVarint();
-            while (in.remaining() > 0) {
-                history.archive.put(in.getBlob(), in.getBlob());
+        switch (in.getByte()) {
+            case OBSERVATIONS -> history.observations.addRestored(in.getVarint(), SegmentCopy.read(in), timeline);
+            case GAPS -> history.setRestoredGaps(Gaps.read(in));
+            case TRAILS -> {
+                long minute = in.getVarint();
+                long generation = in.getVarint();
+                long bytes = in.getVarint();
+                while (in.remaining() > 0) {
+                    history.archive.put(in.getBlob(), in.getBlob());
+                }
+                history.archive.onWritten(minute, generation, bytes);
             }
-            history.archive.onWritten(minute, generation, bytes);
+            default -> {}
         }
     }
 

@@ -1,5 +1,6 @@
 package harborwatch.history;
 
+import harborwatch.history.gaps.Period;
 import harborwatch.history.observations.SegmentCopy;
 import harborwatch.model.Bbox;
 import harborwatch.model.ByteWriter;
@@ -13,8 +14,6 @@ import java.util.function.LongPredicate;
 /** Lists and reads what one replica holds, for a backup. It blocks on the disk. */
 final class ShardBackup {
     static final int VERSION = 1;
-    static final String OBSERVATIONS = "observations";
-    static final String TRAILS = "trails";
 
     /**
      * Follows a segment if its backup waited for forwarded observations to arrive, as those of 0.5.0 did not. A copy with no
@@ -33,15 +32,17 @@ final class ShardBackup {
         this.view = view;
     }
 
-    /** The time from which no observation has expired, then the items. */
+    /** The items, then what is gone. In this order, nothing that expires meanwhile is in neither. */
     ByteBuffer list() {
-        var out = new ByteWriter().putVarint(history.observations.completeFrom());
+        var items = new ArrayList<BackupItem>();
         List<SegmentCopy.Listed> segments = SegmentCopy.list(history.observations);
         long sequence = history.sequence();
         int shard = history.shard;
         for (SegmentCopy.Listed segment : segments) {
-            String id = "%s-%013d-%d-%d".formatted(OBSERVATIONS, segment.startedAt(), shard, segment.number());
-            new BackupItem(id, segment.extent(), 1, sequence).write(out);
+            String id =
+                    "%s-%013d-%d-%d".formatted(BackupItem.OBSERVATIONS, segment.startedAt(), shard, segment.number());
+            var span = new Period(segment.span().earliest(), segment.span().latest());
+            items.add(new BackupItem(id, segment.extent(), 1, sequence, span));
         }
         var bytesByMinute = new TreeMap<>(history.archive.sizesUpTo(view.lastArchivedMinute()));
         var open = new ArrayList<Long>();
@@ -52,20 +53,25 @@ final class ShardBackup {
             }
         }
         bytesByMinute.forEach((minute, bytes) -> {
-            String id = "%s-%013d-%d".formatted(TRAILS, minute * Minute.LENGTH_MS, shard);
+            String id = "%s-%013d-%d".formatted(BackupItem.TRAILS, minute * Minute.LENGTH_MS, shard);
             String version = open.contains(minute) ? "open" + sequence : "final" + bytes;
             if (bytes > 0) {
-                new BackupItem(id, version, (int) Math.ceilDiv(bytes, BYTES_PER_PART), sequence).write(out);
+                items.add(new BackupItem(id, version, (int) Math.ceilDiv(bytes, BYTES_PER_PART), sequence));
             }
         });
+        var out = new ByteWriter().putVarint(items.size());
+        items.forEach(item -> item.write(out));
+        out.putVarint(history.observations.expiredBelow()).putVarint(history.observations.completeFrom());
+        out.putVarint(history.archive.droppedBefore(view.logTime()));
+        history.gaps().write(out);
         return out.view();
     }
 
     /** Empty if the item has expired. */
     ByteBuffer read(BackupItem item, int part) {
         var out = new ByteWriter(1 << 20).putByte(VERSION);
-        if (item.id().startsWith(OBSERVATIONS)) {
-            SegmentCopy segment = SegmentCopy.of(history.observations, item.number(3), item.version());
+        if (item.kind().equals(BackupItem.OBSERVATIONS)) {
+            SegmentCopy segment = SegmentCopy.of(history.observations, item.segment(), item.version());
             if (segment == null) {
                 return ByteBuffer.allocate(0);
             }
@@ -73,9 +79,9 @@ final class ShardBackup {
             out.putByte(AFTER_DELIVERY);
         } else {
             // A track stays in its part also if the minute becomes final between two reads.
-            List<Chunk> chunks = chunks(
-                    Minute.of(item.number(1)), id -> Math.floorMod(HashCommon.murmurHash3(id), item.parts()) == part);
-            if (item.number(1) < history.archive.droppedBefore() && chunks.isEmpty()) {
+            long number = Minute.of(item.start());
+            List<Chunk> chunks = chunks(number, id -> Math.floorMod(HashCommon.murmurHash3(id), item.parts()) == part);
+            if (!history.archive.has(number) && view.minutes().stream().noneMatch(open -> open.number == number)) {
                 return ByteBuffer.allocate(0);
             }
             Chunk.write(out, chunks);

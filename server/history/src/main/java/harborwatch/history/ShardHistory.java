@@ -1,6 +1,9 @@
 package harborwatch.history;
 
+import harborwatch.history.gaps.Gaps;
+import harborwatch.history.observations.Holdings;
 import harborwatch.history.observations.ObservationStore;
+import harborwatch.history.observations.OldCheckpoint;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.stream.commit.Commit;
@@ -23,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * as the watermark passes them. Readers on other threads hold {@link #lock} for one track at a time.
  */
 public final class ShardHistory implements CommitListener {
-    private static final int VERSION = 4;
+    private static final int VERSION = 5;
     /** Writing a minute is spread over this much log time. */
     private static final long WRITING_MS = 10_000;
 
@@ -33,9 +36,10 @@ public final class ShardHistory implements CommitListener {
 
     final int shard;
     private final ToIntFunction<Timeline> oldestEraToKeep;
-    private final LongSupplier observationsFitFrom;
+    private final LongSupplier observationsLeaveAtAge;
     private final Executor background;
     private volatile Recording recording;
+    private volatile Gaps holes = Gaps.NONE;
     private Timeline timeline = new Timeline(0);
     private volatile long lastMinuteLeft;
     private volatile long newestSequence;
@@ -46,7 +50,7 @@ public final class ShardHistory implements CommitListener {
 
     /** A worker's, with no standbys and no other thread. {@link History#open} makes one that also answers questions. */
     public ShardHistory(int shard, KeyValueStore store, ToIntFunction<Timeline> oldestEraToKeep) {
-        this(shard, store, oldestEraToKeep, () -> 0, Runnable::run);
+        this(shard, store, oldestEraToKeep, () -> Long.MAX_VALUE, Runnable::run);
         recording.lead(_ -> {});
     }
 
@@ -54,11 +58,11 @@ public final class ShardHistory implements CommitListener {
             int shard,
             KeyValueStore store,
             ToIntFunction<Timeline> oldestEraToKeep,
-            LongSupplier observationsFitFrom,
+            LongSupplier observationsLeaveAtAge,
             Executor background) {
         this.background = background;
-        this.observationsFitFrom = observationsFitFrom;
-        observations = new ObservationStore(store.series());
+        this.observationsLeaveAtAge = observationsLeaveAtAge;
+        observations = new ObservationStore(store);
         this.shard = shard;
         this.oldestEraToKeep = oldestEraToKeep;
         archive = new Archive(store);
@@ -80,17 +84,18 @@ public final class ShardHistory implements CommitListener {
             writeAllMinutes();
         }
         newestSequence = commit.position().sequence();
+        timeline.advanceTo(commit.logTime());
+        observations.advanceTo(timeline);
         if (commit.isOld()) {
             observations.noteUnkept(commit.logTime());
         } else if (commit.observations().hasRemaining()) {
             SegmentPart part = SegmentPart.read(commit.observations());
             observations.add(part, commit);
             if (part.restored().hasRemaining()) {
-                RestoredPart.apply(part.restored(), commit, this);
+                RestoredPart.apply(part.restored(), timeline, this);
             }
         }
         observations.carryOnWriting();
-        timeline.advanceTo(commit.logTime());
         lastMinuteLeft = timeline.lastMinuteLeft();
         recording.add(commit);
         writeFinalMinutes(commit.logTime());
@@ -98,7 +103,8 @@ public final class ShardHistory implements CommitListener {
             lastMinute = Minute.of(commit.logTime());
             int era = oldestEraToKeep.applyAsInt(timeline);
             archive.dropErasBefore(era);
-            observations.expire((long) era * Keys.MINUTES_PER_ERA * Minute.LENGTH_MS, observationsFitFrom.getAsLong());
+            observations.expire(
+                    (long) era * Keys.MINUTES_PER_ERA * Minute.LENGTH_MS, observationsLeaveAtAge.getAsLong(), timeline);
         }
     }
 
@@ -137,6 +143,15 @@ public final class ShardHistory implements CommitListener {
             }
             visitor.accept(chunk);
         }
+    }
+
+    /** What is missing here without having expired. */
+    Gaps gaps() {
+        return holes.and(Gaps.inObservations(observations.unkept()));
+    }
+
+    void setRestoredGaps(Gaps gaps) {
+        holes = gaps;
     }
 
     /** Of the newest commit whose observations are here, or may be in a moment. */
@@ -214,12 +229,14 @@ public final class ShardHistory implements CommitListener {
             Consumer<ByteWriter> ofReplica = replica.capture();
             Consumer<ByteWriter> ofHistory = recording.capture().andThen(observations.capture());
             byte[] ofTimeline = ByteWriter.bytesOf(timeline::write);
+            Gaps gaps = holes;
             return out -> {
                 int section = out.putByte(VERSION).beginSection();
                 ofReplica.accept(out);
                 out.endSection(section);
                 ofHistory.accept(out);
                 out.putBytes(ofTimeline, ofTimeline.length);
+                gaps.write(out);
             };
         }
 
@@ -230,12 +247,23 @@ public final class ShardHistory implements CommitListener {
             byte[] ofReplica = new byte[version < 4 ? in.getCount() : in.getInt()];
             in.getBytes(ofReplica, ofReplica.length);
             OpenMinutes restored = OpenMinutes.read(shard, in, version);
-            observations.restore(in, version, restored.logTime());
+            Holdings held;
+            if (version < 5) {
+                var old = new OldCheckpoint(in, version, restored.logTime());
+                timeline = Timeline.read(in, restored.logTime());
+                held = observations.migrate(old, timeline);
+                holes = new Gaps(old.holes(), List.of());
+            } else {
+                held = Holdings.read(in);
+                timeline = Timeline.read(in, restored.logTime());
+                holes = Gaps.read(in);
+            }
             archive.load();
             archiveLoaded = true;
+            // After the archive, since this can mark the store as damaged, which ends all reading.
+            observations.restore(held, timeline);
             writer = null;
             lastMinute = Minute.of(restored.logTime());
-            timeline = Timeline.read(in, restored.logTime());
             lastMinuteLeft = timeline.lastMinuteLeft();
             recording = new Recording(restored, lock, background);
             replica.restore(ofReplica);

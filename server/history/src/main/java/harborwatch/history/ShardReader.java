@@ -53,7 +53,8 @@ final class ShardReader {
             case Question.BackupItems _ -> new ShardBackup(history, view).list();
             case Question.BackupPart(BackupItem item, int part) -> new ShardBackup(history, view).read(item, part);
             case Question.Observations(ObservationQuery query) ->
-                ObservationScan.answer(history.observations, query, view.logTime())
+                ObservationScan.answer(
+                                history.observations, query, history.gaps().observations(), view.logTime())
                         .encode();
         };
     }
@@ -249,8 +250,14 @@ final class ShardReader {
 
     private Answer answer(long coveredTo, Paths paths) {
         long oldest = Math.min(history.archive.oldestMinute(), view.lastArchivedMinute() + 1) * Minute.LENGTH_MS;
-        // A horizon that a wrong clock left in the future says nothing about the present's updates.
-        long droppedBefore = history.archive.droppedBefore() > view.logTime() ? 0 : history.archive.droppedBefore();
-        return new Answer(oldest, droppedBefore, view.logTime(), coveredTo, paths.joined(), merged, distress);
+        return new Answer(
+                oldest,
+                history.archive.droppedBefore(view.logTime()),
+                history.gaps().trails(),
+                view.logTime(),
+                coveredTo,
+                paths.joined(),
+                merged,
+                distress);
     }
 }

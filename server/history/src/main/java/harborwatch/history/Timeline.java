@@ -1,5 +1,6 @@
 package harborwatch.history;
 
+import harborwatch.history.observations.ShardClock;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import java.time.Duration;
@@ -10,7 +11,7 @@ import java.util.List;
  * How a shard's log time has jumped. A wrong clock looks just like an outage, so neither ages any history: only the
  * time for which the shard has run does. It follows from the commits alone.
  */
-public final class Timeline {
+public final class Timeline implements ShardClock {
     private static final long LONGEST_STEP_RUN_MS = 60_000;
     private static final int MAX_STRETCHES = 64;
 
@@ -28,12 +29,32 @@ public final class Timeline {
         this.logTime = logTime;
     }
 
-    long logTime() {
+    @Override
+    public long logTime() {
         return logTime;
     }
 
+    @Override
+    public long runningMs() {
+        return runningMs;
+    }
+
+    @Override
+    public long lowestSince(long thenMs) {
+        long lowest = Long.MAX_VALUE;
+        long startMs = thenMs;
+        for (Stretch stretch : earlier) {
+            if (stretch.endMs() >= thenMs) {
+                lowest = Math.min(lowest, startMs + stretch.offsetMs());
+                startMs = stretch.endMs();
+            }
+        }
+        return Math.min(lowest, dateOf(startMs));
+    }
+
     /** Tells apart the writings of a minute that comes round again. */
-    long stepsBack() {
+    @Override
+    public long stepsBack() {
         return stepsBack;
     }
 

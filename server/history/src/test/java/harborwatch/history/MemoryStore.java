@@ -10,6 +10,13 @@ import java.util.function.BiPredicate;
 final class MemoryStore implements KeyValueStore {
     final NavigableMap<byte[], byte[]> entries = new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
 
+    volatile boolean isDamaged;
+
+    @Override
+    public void markDamaged(String why) {
+        isDamaged = true;
+    }
+
     @Override
     public void put(byte[] key, byte[] value) {
         entries.put(key, value);

@@ -4,6 +4,7 @@ import static harborwatch.model.TrackedObservations.NO_TRACK;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import harborwatch.history.gaps.Period;
 import harborwatch.history.observations.Cursor;
 import harborwatch.history.observations.ObservationPage;
 import harborwatch.history.observations.ObservationQuery;
@@ -188,7 +189,7 @@ class ObservationsTest {
             for (int round = 0; round < 2; round++) {
                 for (BackupItem item : listing.items()) {
                     node.backups
-                            .restore(item.id(), 0, old.backups.read(item, 0).join(), 0)
+                            .restore(item.id(), old.backups.read(item, 0).join(), 0)
                             .join();
                 }
                 sizes.add(node.history.bytes());
@@ -223,7 +224,7 @@ class ObservationsTest {
             node.commit(now);
             for (BackupItem item : listing.items()) {
                 node.backups
-                        .restore(item.id(), 0, old.backups.read(item, 0).join(), 0)
+                        .restore(item.id(), old.backups.read(item, 0).join(), 0)
                         .join();
             }
             assertThat(read(query(0, now, 50_000)))
@@ -244,6 +245,7 @@ class ObservationsTest {
         node.shards.getFirst().restartFrom(node.shards.getFirst().machine.checkpoint());
 
         assertThat(node.history.observations(query(0, now, 1)).join().oldest()).isEqualTo(START + 5_001);
+        assertThat(node.backups.list().join().gaps().observations()).containsExactly(Period.before(START + 5_001));
         assertThat(read(query(0, now, 50_000))).isEqualTo(lines(_ -> true));
     }
 
@@ -253,7 +255,7 @@ class ObservationsTest {
         traffic(5);
         for (BackupItem item : node.backups.list().join().items()) {
             byte[] part = node.backups.read(item, 0).join();
-            assertThatThrownBy(() -> node.backups.restore(item.id(), 0, Arrays.copyOf(part, part.length / 2), 0))
+            assertThatThrownBy(() -> node.backups.restore(item.id(), Arrays.copyOf(part, part.length / 2), 0))
                     .isInstanceOf(FormatException.class);
         }
         assertThat(node.shards.getFirst().log).hasSize(5);

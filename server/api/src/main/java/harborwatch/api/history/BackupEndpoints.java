@@ -11,6 +11,8 @@ import harborwatch.control.registry.Registry;
 import harborwatch.control.state.Change;
 import harborwatch.history.BackupItem;
 import harborwatch.history.Backups;
+import harborwatch.history.gaps.Gaps;
+import harborwatch.history.gaps.Period;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import io.vertx.core.Future;
@@ -35,8 +37,11 @@ public final class BackupEndpoints implements Endpoints {
     /** The tables of the registry that are worth keeping. */
     private static final List<String> TABLES = List.of("names", "sensors", "muted-sensors", TOKENS);
 
-    private static final String TABLE_PREFIX = "table-";
-    private static final int ENTRIES_PER_PART = 5_000;
+    private static final String TABLE_PREFIX = BackupItem.TABLE + "-";
+    /** In place of an item's id. */
+    private static final String GAPS = "gaps";
+
+    public static final int ENTRIES_PER_PART = 5_000;
     private static final int MAX_PARTS = 1 << 20;
     private static final int MAX_PART_BYTES = 30 << 20;
     private static final int READS_AT_ONCE = 4;
@@ -55,7 +60,19 @@ public final class BackupEndpoints implements Endpoints {
     private final InstantSource clock;
     private final Semaphore reads = new Semaphore(READS_AT_ONCE);
 
-    private record Listing(String cluster, long time, long completeFrom, List<BackupItem> items) {}
+    /**
+     * A {@link Backups.Listing} with the tables.
+     *
+     * @param time all that had been acknowledged by then is in the items
+     */
+    public record Listing(
+            String cluster,
+            long time,
+            long completeFrom,
+            List<BackupItem> items,
+            List<Backups.Expiry> expiries,
+            long trailsFrom,
+            Gaps gaps) {}
 
     public BackupEndpoints(String cluster, Backups backups, Registry registry, Tokens tokens, InstantSource clock) {
         this.cluster = cluster;
@@ -88,7 +105,14 @@ public final class BackupEndpoints implements Endpoints {
                         items.add(new BackupItem(
                                 TABLE_PREFIX + name, "at" + now, 1 + table.size() / ENTRIES_PER_PART, 0));
                     }
-                    return Replies.JSON.writeValueAsBytes(new Listing(cluster, now, stored.completeFrom(), items));
+                    return Replies.JSON.writeValueAsBytes(new Listing(
+                            cluster,
+                            now,
+                            stored.completeFrom(),
+                            items,
+                            stored.expiries(),
+                            stored.trailsFrom(),
+                            stored.gaps()));
                 }));
     }
 
@@ -122,8 +146,7 @@ public final class BackupEndpoints implements Endpoints {
                             .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
             Replies.bytes(request, "application/octet-stream", out.toBytes());
         } else {
-            CompletableFuture<byte[]> content = backups.read(item, part);
-            Replies.bounded(request, reads, "application/octet-stream", () -> content);
+            Replies.bounded(request, reads, "application/octet-stream", () -> backups.read(item, part));
         }
     }
 
@@ -138,9 +161,11 @@ public final class BackupEndpoints implements Endpoints {
                 throw new ApiException(409, "this cluster already holds observations; restore into a new, empty one");
             }
             LOG.info("restore-begun by={}", Routes.caller(request).id());
+            // Until the restore says what it has left out, no time that it may bring is whole.
+            Period all = Period.before(clock.millis());
             answerWhen(
                     request,
-                    backups.beginRestore()
+                    backups.restoreGaps(new Gaps(List.of(all), List.of(all)))
                             .thenCompose(_ -> registry.update(RESTORE, Map.of(BACKUP, backup), Set.of())));
         });
     }
@@ -151,19 +176,23 @@ public final class BackupEndpoints implements Endpoints {
             throw new ApiException(503, "no restore has been begun");
         }
         String id = request.pathParam("item");
-        int part = (int) Params.number(request, "part", 0, MAX_PARTS, 0);
         long completeFrom = Params.time(request, "complete_from").orElse(0);
         byte[] content = Params.body(request);
         answerWhen(
                 request,
                 request.vertx()
-                        .executeBlocking(
-                                () -> id.startsWith(TABLE_PREFIX)
-                                        ? loadTable(tableOf(id), Change.readTable(new ByteReader(content)))
-                                        : backups.restore(id, part, content, completeFrom),
-                                false)
+                        .executeBlocking(() -> load(id, content, completeFrom), false)
                         .compose(Future::fromCompletionStage)
                         .toCompletionStage());
+    }
+
+    private CompletableFuture<Void> load(String id, byte[] content, long completeFrom) {
+        if (id.equals(GAPS)) {
+            return backups.restoreGaps(Gaps.read(new ByteReader(content)));
+        }
+        return id.startsWith(TABLE_PREFIX)
+                ? loadTable(tableOf(id), Change.readTable(new ByteReader(content)))
+                : backups.restore(id, content, completeFrom);
     }
 
     private void finish(RoutingContext request) {

@@ -52,6 +52,9 @@ final class HistoryJson {
     byte[] playback(Playback playback, long from, long to, long stepMs) {
         var out = new JsonBytes();
         out.put(literal("{\"oldest\":")).putNumber(playback.oldest());
+        if (playback.gaps().size() > 1) {
+            out.put(literal(",\"gaps\":")).put(Replies.JSON.writeValueAsBytes(playback.gaps()));
+        }
         out.put(literal(",\"newest\":")).putNumber(playback.newest());
         out.put(literal(",\"from\":")).putNumber(from);
         out.put(literal(",\"to\":")).putNumber(playback.coveredTo());

@@ -7,6 +7,7 @@ import harborwatch.api.http.Params;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.history.History;
+import harborwatch.history.gaps.Period;
 import harborwatch.history.observations.Cursor;
 import harborwatch.history.observations.ObservationPage;
 import harborwatch.history.observations.ObservationQuery;
@@ -17,6 +18,7 @@ import harborwatch.model.TrackRows;
 import io.vertx.ext.web.RoutingContext;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.ByteArrayOutputStream;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +33,10 @@ public final class ObservationEndpoints implements Endpoints {
     private final History history;
     private final Semaphore reads = new Semaphore(READS_AT_ONCE);
 
-    private record LastLine(long oldest, @Nullable String next) {}
+    private record LastLine(
+            long oldest,
+            @Nullable List<Period> gaps,
+            @Nullable String next) {}
 
     public ObservationEndpoints(History history) {
         this.history = history;
@@ -88,8 +93,10 @@ public final class ObservationEndpoints implements Endpoints {
         var out = new ByteArrayOutputStream(200 * page.found().size() + 64);
         ObservationJson.write(page.found(), out);
         boolean cut = page.through().compareTo(query.through()) < 0;
-        out.writeBytes(Replies.JSON.writeValueAsBytes(
-                new LastLine(page.oldest(), cut ? page.through().text() : null)));
+        out.writeBytes(Replies.JSON.writeValueAsBytes(new LastLine(
+                page.oldest(),
+                page.gaps().size() > 1 ? page.gaps() : null,
+                cut ? page.through().text() : null)));
         out.write('\n');
         return out.toByteArray();
     }

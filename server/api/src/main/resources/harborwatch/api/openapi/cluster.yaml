@@ -16,6 +16,9 @@ paths:
                   time: {type: integer, format: int64}
                   complete_from: {type: integer, format: int64}
                   items: {type: array, items: {type: object, required: [id, version, parts, as_of]}}
+                  expiries: {type: array, description: How far each shard's observations have expired., items: {type: object}}
+                  trails_from: {type: integer, format: int64}
+                  gaps: {type: object, description: The periods that the cluster lacks for other reasons.}
         default: {$ref: '#/components/responses/Error'}
     post:
       operationId: noteBackup
@@ -101,8 +104,7 @@ paths:
       operationId: restoreItem
       summary: Loads one part of an item. It is safe to repeat.
       parameters:
-        - {name: item, in: path, required: true, schema: {type: string}}
-        - {name: part, in: query, schema: {type: integer, default: 0}}
+        - {name: item, in: path, required: true, description: 'Or `gaps`, for the periods that the backup lacks.', schema: {type: string}}
         - {name: complete_from, in: query, schema: {type: integer, format: int64}}
       requestBody:
         required: true

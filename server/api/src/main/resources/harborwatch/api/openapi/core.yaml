@@ -32,7 +32,10 @@ paths:
                       - {type: object, properties: {track: {type: string}}}
                   - type: object
                     required: [oldest]
-                    properties: {oldest: {type: integer, format: int64}, next: {type: string}}
+                    properties:
+                      oldest: {type: integer, format: int64, description: Nothing is missing from this time on.}
+                      gaps: {$ref: '#/components/schemas/Gaps'}
+                      next: {type: string}
         default: {$ref: '#/components/responses/Error'}
     post:
       operationId: saveObservations
@@ -122,7 +125,8 @@ paths:
                 type: object
                 required: [oldest, newest, from, to, step_ms, tracks]
                 properties:
-                  oldest: {type: integer, format: int64, description: The start of the retained history.}
+                  oldest: {type: integer, format: int64, description: Nothing is missing from this time on.}
+                  gaps: {$ref: '#/components/schemas/Gaps'}
                   newest: {type: integer, format: int64}
                   from: {type: integer, format: int64}
                   to: {type: integer, format: int64}
@@ -302,6 +306,15 @@ components:
         application/json:
           schema: {$ref: '#/components/schemas/Token'}
   schemas:
+    Gaps:
+      description: >-
+        The periods before `oldest` that may lack something, if there are several, as after a restore. The first is all
+        before what is kept, and the times between them are whole.
+      type: array
+      items:
+        type: object
+        required: [from, to]
+        properties: {from: {type: integer, format: int64}, to: {type: integer, format: int64}}
     Time:
       description: Milliseconds, or RFC 3339.
       oneOf: [{type: integer, format: int64, minimum: 0}, {type: string, format: date-time}]

@@ -2,6 +2,7 @@ package harborwatch.history.observations;
 
 import static harborwatch.model.TrackedObservations.NO_TRACK;
 
+import harborwatch.history.gaps.Period;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Observations;
@@ -13,6 +14,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * An answer to an {@link ObservationQuery}, from one shard or from all.
@@ -20,17 +22,16 @@ import java.util.stream.IntStream;
  * @param found in order, and each once
  * @param through how far the answer is complete: less than was asked if it was cut short
  * @param completeFrom no observation from this time on has expired
- * @param keptFrom no observation from this time on was saved by a release that kept none
+ * @param holes the periods that lack observations for another reason: a backup lacked them, or a release kept none
  * @param earliest the time of the earliest that is kept, or the present if none is
  */
 public record ObservationPage(
-        TrackedObservations found, Cursor through, long completeFrom, long keptFrom, long earliest) {
+        TrackedObservations found, Cursor through, long completeFrom, List<Period> holes, long earliest) {
     /** Nothing is given from a time that some shard no longer has whole. */
     public static ObservationPage join(List<ObservationPage> pages, int limit) {
         long completeFrom =
                 pages.stream().mapToLong(ObservationPage::completeFrom).max().orElseThrow();
-        long keptFrom =
-                pages.stream().mapToLong(ObservationPage::keptFrom).max().orElseThrow();
+        List<Period> holes = Period.union(pages.stream().flatMap(page -> page.holes.stream()));
         long earliest =
                 pages.stream().mapToLong(ObservationPage::earliest).min().orElseThrow();
         var all = new TrackedObservations();
@@ -43,12 +44,17 @@ public record ObservationPage(
         }
         Cursor through =
                 Collections.min(pages.stream().map(ObservationPage::through).toList());
-        return new ObservationPage(all, through, completeFrom, keptFrom, earliest).first(limit);
+        return new ObservationPage(all, through, completeFrom, holes, earliest).first(limit);
     }
 
-    /** The time from which observations are kept. */
+    /** The time from which all observations are kept. */
     public long oldest() {
-        return Math.max(Math.max(completeFrom, keptFrom), earliest);
+        return Period.after(gaps());
+    }
+
+    /** The periods that may lack some. The first is all before the earliest that is kept. */
+    public List<Period> gaps() {
+        return Period.union(Stream.concat(Stream.of(Period.before(Math.max(completeFrom, earliest))), holes.stream()));
     }
 
     /** True if an observation is still on its way to the shard that will apply it. */
@@ -93,7 +99,7 @@ public record ObservationPage(
                 kept.add(found, row);
             }
         }
-        return new ObservationPage(kept, end, completeFrom, keptFrom, earliest);
+        return new ObservationPage(kept, end, completeFrom, holes, earliest);
     }
 
     /** This empty page, with those of a longer one that come next after a cursor. */
@@ -104,7 +110,7 @@ public record ObservationPage(
         int to = longer.countThrough(end);
         found.rows().addAll(longer.found.rows(), from, to);
         found.tracks().addElements(0, longer.found.tracks().elements(), from, to - from);
-        return new ObservationPage(found, end, Math.max(completeFrom, longer.completeFrom), keptFrom, earliest);
+        return new ObservationPage(found, end, Math.max(completeFrom, longer.completeFrom), holes, earliest);
     }
 
     private int countThrough(Cursor cursor) {
@@ -147,13 +153,14 @@ public record ObservationPage(
         var out = new ByteWriter();
         found.write(out);
         through.write(out);
-        return out.putLong(completeFrom).putLong(keptFrom).putLong(earliest).view();
+        Period.write(out.putLong(completeFrom), holes);
+        return out.putLong(earliest).view();
     }
 
     public static ObservationPage decode(ByteBuffer bytes) {
         var in = new ByteReader(bytes);
         return new ObservationPage(
-                TrackedObservations.read(in), Cursor.read(in), in.getLong(), in.getLong(), in.getLong());
+                TrackedObservations.read(in), Cursor.read(in), in.getLong(), Period.read(in), in.getLong());
     }
 
     /** A sensor that wrongly uses one number in two places has both saved, so the place counts too. */

@@ -1,5 +1,6 @@
 package harborwatch.history.observations;
 
+import harborwatch.history.gaps.Period;
 import harborwatch.model.Identity;
 import harborwatch.model.Observations;
 import harborwatch.model.PlotBlock;
@@ -36,19 +37,19 @@ public final class ObservationScan {
         }
     }
 
-    private ObservationScan(ObservationStore.View view, ObservationQuery query, long logTime) {
+    private ObservationScan(ObservationStore.View view, ObservationQuery query, List<Period> holes, long logTime) {
         this.view = view;
         this.query = query;
         List<Segment> all = view.segments();
         long earliest =
                 all.stream().mapToLong(segment -> segment.span().earliest()).reduce(logTime, Math::min);
-        page = new ObservationPage(
-                new TrackedObservations(), query.through(), all.getFirst().completeFrom(), view.keptFrom(), earliest);
+        page = new ObservationPage(new TrackedObservations(), query.through(), view.completeFrom(), holes, earliest);
     }
 
-    public static ObservationPage answer(ObservationStore store, ObservationQuery query, long logTime) {
+    public static ObservationPage answer(
+            ObservationStore store, ObservationQuery query, List<Period> holes, long logTime) {
         ObservationStore.View view = store.view();
-        var scan = new ObservationScan(view, query, logTime);
+        var scan = new ObservationScan(view, query, holes, logTime);
         if (query.isIndexed()
                 || query.after().equals(Cursor.before(query.after().time()))) {
             return scan.run(view.segments());
@@ -58,8 +59,9 @@ public final class ObservationScan {
             ObservationQuery further = query.with(query.tracks(), PAGES_AHEAD * query.limit());
             ahead = new ReadAhead(
                     query.after(),
-                    LongOpenHashSet.toSet(view.stored().stream().mapToLong(Segment::number)),
-                    new ObservationScan(view, further, logTime).run(view.stored()));
+                    LongOpenHashSet.toSet(view.held().stored().stream().mapToLong(Segment::number)),
+                    new ObservationScan(view, further, holes, logTime)
+                            .run(view.held().stored()));
             store.readAhead.put(query.fromTheStart(), ahead);
         }
         LongSet known = ahead.segments;
@@ -81,7 +83,7 @@ public final class ObservationScan {
                 break;
             }
             if (bytesRead >= MAX_BYTES && start.time() > from + LEAST_SPAN_MS) {
-                page = new ObservationPage(page.found(), start, page.completeFrom(), page.keptFrom(), page.earliest());
+                page = new ObservationPage(page.found(), start, page.completeFrom(), page.holes(), page.earliest());
                 break;
             }
             long lanes = lanesWith(query.tracks(), segment)
@@ -134,7 +136,7 @@ public final class ObservationScan {
         ByteBuffer bytes = view.lane(segment, lane);
         if (bytes == null) {
             long completeFrom = Math.max(page.completeFrom(), segment.span().latest() + 1);
-            page = new ObservationPage(page.found(), page.through(), completeFrom, page.keptFrom(), page.earliest());
+            page = new ObservationPage(page.found(), page.through(), completeFrom, page.holes(), page.earliest());
             return ByteBuffer.allocate(0);
         }
         bytesRead += bytes.remaining();

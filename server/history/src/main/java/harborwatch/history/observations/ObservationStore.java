@@ -2,7 +2,7 @@ package harborwatch.history.observations;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import harborwatch.model.ByteReader;
+import harborwatch.history.gaps.Period;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Verdict;
 import harborwatch.stream.commit.Commit;
@@ -17,17 +17,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's observations, which it copies from the records without decoding them. The open segment is in memory and
- * in the checkpoint. A finished one is in the store, where its header comes before its lanes. The replica's thread
- * changes this, and any thread reads.
+ * in the checkpoint. A finished one is in the store, and the checkpoint lists it. The replica's thread changes this, and
+ * any thread reads.
  */
 public final class ObservationStore {
-    private static final int VERSION = 1;
-    private static final int HEADER = -1;
     /** A finished segment is stored a little at each commit, so that the replica's thread is never held long. */
     private static final int BYTES_PER_COMMIT = 256 << 10;
 
@@ -37,20 +36,26 @@ public final class ObservationStore {
     /** The lanes' ends leave the processor's cache between two commits. */
     private static final int PARTS_AT_ONCE = 16;
 
-    private static final Segment NONE = new Segment(0, 0, 0, Span.EMPTY, 0);
-
     final Cache<ObservationQuery, ObservationScan.ReadAhead> readAhead = CacheBuilder.newBuilder()
             .maximumSize(2)
             .expireAfterAccess(20, TimeUnit.SECONDS)
             .build();
 
-    private final KeyValueStore store;
+    private final SegmentShelf shelf;
     // Oldest first. The list is replaced and the lanes only grow, so a reader needs no copy of either.
     private List<Segment> stored = List.of();
     private long storedBytes;
     private long keptFrom;
-    private Segment open = NONE;
+    private Segment open = Segment.NONE;
     private ByteWriter[] openLanes = Lanes.empty();
+
+    private Expired expired = Expired.NOTHING;
+    private long completeFrom;
+    /** Log time less running time, which changes only when the clocks jump. */
+    private long offsetMs;
+
+    private volatile long runningMs;
+    private long lastWrittenAt;
 
     private final List<SegmentPart> waiting = new ArrayList<>();
     private @Nullable Unwritten unwritten;
@@ -60,74 +65,71 @@ public final class ObservationStore {
     record Unwritten(long number, ByteBuffer[] lanes) {}
 
     /** What is kept at one moment. */
-    record View(
-            KeyValueStore store,
-            List<Segment> stored,
-            Segment open,
-            ByteBuffer[] openLanes,
-            @Nullable Unwritten unwritten,
-            long keptFrom) {
+    record View(SegmentShelf shelf, Holdings held, @Nullable Unwritten unwritten, long completeFrom) {
         List<Segment> segments() {
-            return Stream.concat(stored.stream(), Stream.of(open)).toList();
+            return Stream.concat(held.stored().stream(), Stream.of(held.open())).toList();
         }
 
         /** Null if the segment has expired meanwhile. */
         @Nullable
         ByteBuffer lane(Segment segment, int lane) {
-            if (segment.number() == open.number()) {
-                return openLanes[lane];
+            if (segment.number() == held.open().number()) {
+                return held.openLanes()[lane];
             }
             if (unwritten != null && segment.number() == unwritten.number()) {
                 return unwritten.lanes()[lane];
             }
-            @Nullable ByteBuffer[] found = {null};
-            store.scan(key(segment.number(), lane), key(segment.number(), lane + 1), (_, value) -> {
-                found[0] = ByteBuffer.wrap(value);
-                return false;
-            });
-            return found[0];
+            return shelf.lane(segment.number(), lane);
         }
     }
 
-    /** {@code store} is {@link KeyValueStore#series}. */
     public ObservationStore(KeyValueStore store) {
-        this.store = store;
+        shelf = new SegmentShelf(store);
+    }
+
+    /** At every commit, before its observations are added. */
+    public void advanceTo(ShardClock clock) {
+        runningMs = clock.runningMs();
+        if (offsetMs != clock.logTime() - clock.runningMs()) {
+            setExpired(expired, clock);
+        }
     }
 
     public void add(SegmentPart part, Commit commit) {
         if (part.begins()) {
-            appendWaiting();
-            if (!open.span().isEmpty()) {
-                store(open, view().openLanes());
+            Holdings now = view().held();
+            if (!now.open().span().isEmpty()) {
+                store(now.open(), now.openLanes());
             }
             begin(commit);
         }
         synchronized (this) {
             waiting.add(part);
+            lastWrittenAt = runningMs;
             if (part.begins() || waiting.size() == PARTS_AT_ONCE) {
                 appendWaiting();
             }
         }
     }
 
-    /** Just after the commit's own part, which has begun a segment. Does nothing if the copy is here already. */
-    public void addRestored(long completeFrom, SegmentCopy copy, Commit commit) {
-        var segment = new Segment(
-                open.number() - 1,
-                copy.startedAt(),
-                Math.max(completeFrom, open.completeFrom()),
-                copy.span(),
-                copy.bytes());
-        if (stored.stream()
-                .noneMatch(each -> each.span().equals(segment.span())
-                        && each.bytes() == segment.bytes()
-                        && each.startedAt() == segment.startedAt())) {
-            store(segment, copy.lanes());
-            synchronized (this) {
-                append(segment);
-                open = new Segment(
-                        open.number(), open.startedAt(), timeAfter(segment, commit), open.span(), open.bytes());
-            }
+    /**
+     * Just after the commit's own part, which has begun a segment. Does nothing if the copy is here already.
+     *
+     * @param backupFrom the observations before this time had expired when the backup was begun
+     */
+    public void addRestored(long backupFrom, SegmentCopy copy, ShardClock clock) {
+        long digest = copy.digest();
+        if (stored.stream().anyMatch(each -> each.digest() == digest)) {
+            return;
+        }
+        long writtenAt = Math.max(
+                runningAt(copy.span().latest(), clock),
+                stored.isEmpty() ? Long.MIN_VALUE : stored.getLast().writtenAt());
+        var segment = new Segment(open.number() - 1, copy.startedAt(), writtenAt, copy.span(), copy.bytes(), digest);
+        store(segment, copy.lanes());
+        synchronized (this) {
+            append(segment);
+            setExpired(expired.and(new Expired.End(backupFrom, runningAt(backupFrom, clock))), clock);
         }
     }
 
@@ -143,7 +145,17 @@ public final class ObservationStore {
 
     /** No observation from this time on has expired. */
     public synchronized long completeFrom() {
-        return (stored.isEmpty() ? open : stored.getFirst()).completeFrom();
+        return completeFrom;
+    }
+
+    /** The segments with lower numbers have expired. */
+    public synchronized long expiredBelow() {
+        return expired.below();
+    }
+
+    /** The time in which the shard ran a release that kept no observations. */
+    public synchronized Period unkept() {
+        return Period.before(keptFrom);
     }
 
     public synchronized long bytes() {
@@ -173,101 +185,97 @@ public final class ObservationStore {
         return from < now ? (double) bytes / (now - from) : 0;
     }
 
-    /** Adds the size of each segment, under a time that never falls from one to the next. */
-    public void addSizesTo(Map<Long, Long> bytesByTime) {
-        long time = Long.MAX_VALUE - 1;
-        for (Segment segment : view().segments().reversed()) {
-            time = segment.span().isEmpty()
-                    ? time
-                    : Math.min(time, segment.span().latest());
-            bytesByTime.merge(time, segment.bytes(), Long::sum);
-        }
+    /** Adds the size of each segment under its age: the time for which the shard has run since it was written. */
+    public void addSizesTo(Map<Long, Long> bytesByAge) {
+        Holdings held = view().held();
+        long now = runningMs;
+        held.stored().forEach(segment -> bytesByAge.merge(now - segment.writtenAt(), segment.bytes(), Long::sum));
+        bytesByAge.merge(0L, held.open().bytes(), Long::sum);
     }
 
     /**
-     * Drops the oldest segments. One that was dated ahead by a wrong clock holds the later ones back from expiring by
-     * age, but not from making room.
+     * Drops segments in the order in which they were written.
      *
-     * @param forRoomBefore a time as in {@link #addSizesTo}
+     * @param before those go whose observations are all earlier than this
+     * @param ageMs and so do those that are at least this old, as in {@link #addSizesTo}
      */
-    public void expire(long byAgeBefore, long forRoomBefore) {
+    public void expire(long before, long ageMs, ShardClock clock) {
         readAhead.cleanUp();
-        List<Segment> all = stored();
-        int dropped = 0;
-        for (int i = 0; i < all.size(); i++) {
-            long latest = all.get(i).span().latest();
-            dropped = latest < forRoomBefore || (latest < byAgeBefore && i == dropped) ? i + 1 : dropped;
-        }
-        if (dropped > 0) {
-            setStored(all.subList(dropped, all.size()));
-            store.deleteRange(key(0, HEADER), key(all.get(dropped - 1).number() + 1, HEADER));
+        if (forget(segment -> segment.span().latest() < before || runningMs - segment.writtenAt() >= ageMs, clock)) {
+            shelf.expireBelow(expired.below());
         }
     }
 
     /** Writes the open segment as it is now, on any thread. */
     public Consumer<ByteWriter> capture() {
         writeLanes(Integer.MAX_VALUE);
-        View now = view();
-        return out -> {
-            now.open.write(out.putVarint((now.stored.isEmpty() ? now.open : now.stored.getFirst()).number()));
-            for (ByteBuffer lane : now.openLanes) {
-                out.putVarint(lane.remaining()).putBytes(lane);
-            }
-            out.putVarint(now.keptFrom);
-        };
+        return view().held()::write;
     }
 
-    /**
-     * A replay writes any later segments again.
-     *
-     * @param version the checkpoint's: the first has no observations, and the second does not say since when it has
-     */
-    public synchronized void restore(ByteReader in, int version, long logTime) {
+    /** A replay writes any later segments again. A store that has lost one of these is marked as damaged. */
+    public synchronized void restore(Holdings held, ShardClock clock) {
         unwritten = null;
         waiting.clear();
-        boolean present = in.remaining() > 0;
-        long first = present ? in.getVarint() : 0;
-        open = present ? Segment.read(in) : NONE;
+        readAhead.invalidateAll();
+        runningMs = clock.runningMs();
+        open = held.open();
         openLanes = Lanes.empty();
-        for (int lane = 0; present && lane < Lanes.COUNT; lane++) {
-            openLanes[lane].putBytes(in.take(in.getCount()));
+        for (int lane = 0; lane < Lanes.COUNT; lane++) {
+            openLanes[lane].putBytes(held.openLanes()[lane]);
         }
-        keptFrom = version > 2 ? in.getVarint() : 0;
-        if (!present) {
-            noteUnkept(logTime);
+        keptFrom = held.keptFrom();
+        setStored(held.stored());
+        setExpired(held.expired(), clock);
+        long expiredBelow = shelf.expiredBelow();
+        forget(segment -> segment.number() < expiredBelow, clock);
+        if (expiredBelow < expired.below()) {
+            shelf.expireBelow(expired.below());
         }
-        setStored(readHeaders(first, open.number()));
+        shelf.verify(stored);
+    }
+
+    public Holdings migrate(OldCheckpoint old, ShardClock clock) {
+        return old.migrate(shelf, clock);
     }
 
     synchronized View view() {
         appendWaiting();
-        return new View(
-                store,
-                stored,
-                open,
-                Arrays.stream(openLanes).map(ByteWriter::view).toArray(ByteBuffer[]::new),
-                unwritten,
-                keptFrom);
+        ByteBuffer[] lanes = Arrays.stream(openLanes).map(ByteWriter::view).toArray(ByteBuffer[]::new);
+        return new View(shelf, new Holdings(stored, open, lanes, expired, keptFrom), unwritten, completeFrom);
+    }
+
+    /** True if there were any. */
+    private synchronized boolean forget(Predicate<Segment> isOver, ShardClock clock) {
+        List<Segment> over = stored.stream().takeWhile(isOver).toList();
+        Expired gone = expired;
+        for (Segment segment : over) {
+            gone = gone.and(segment);
+        }
+        setStored(stored.subList(over.size(), stored.size()));
+        setExpired(gone, clock);
+        return !over.isEmpty();
+    }
+
+    private synchronized void setExpired(Expired gone, ShardClock clock) {
+        expired = gone;
+        completeFrom = gone.completeFrom(clock);
+        offsetMs = clock.logTime() - clock.runningMs();
+    }
+
+    private static long runningAt(long time, ShardClock clock) {
+        return clock.runningMs() - Math.max(0, clock.logTime() - time);
     }
 
     private synchronized void appendWaiting() {
         for (SegmentPart part : waiting) {
-            long bytes = open.bytes() + part.appendTo(openLanes);
-            open = new Segment(
-                    open.number(),
-                    open.startedAt(),
-                    open.completeFrom(),
-                    open.span().union(part.span()),
-                    bytes);
+            open = open.grown(part.span(), part.appendTo(openLanes)).writtenAt(lastWrittenAt);
         }
         waiting.clear();
     }
 
     private void store(Segment segment, ByteBuffer[] lanes) {
         writeLanes(Integer.MAX_VALUE);
-        var header = new ByteWriter().putByte(VERSION);
-        segment.write(header);
-        store.put(key(segment.number(), HEADER), header.toBytes());
+        shelf.putHeader(segment);
         nextLane = 0;
         synchronized (this) {
             unwritten = new Unwritten(segment.number(), lanes);
@@ -283,7 +291,7 @@ public final class ObservationStore {
             ByteBuffer lane = segment.lanes()[nextLane];
             byte[] bytes = new byte[lane.remaining()];
             lane.get(lane.position(), bytes);
-            store.put(key(segment.number(), nextLane), bytes);
+            shelf.putLane(segment.number(), nextLane, bytes);
             written += Math.max(bytes.length, LEAST_BYTES_A_WRITE);
         }
         synchronized (this) {
@@ -295,37 +303,8 @@ public final class ObservationStore {
         if (!open.span().isEmpty()) {
             append(open);
         }
-        open = new Segment(
-                2 * commit.position().sequence() + 1, commit.logTime(), timeAfter(open, commit), Span.EMPTY, 0);
+        open = new Segment(2 * commit.position().sequence() + 1, commit.logTime(), runningMs, Span.EMPTY, 0, 0);
         Arrays.setAll(openLanes, lane -> new ByteWriter(openLanes[lane].size() * 9 / 8));
-    }
-
-    /** After every observation so far, except that times which a wrong clock let in must not hide all that follows. */
-    private static long timeAfter(Segment last, Commit commit) {
-        long after = Math.max(last.completeFrom(), last.span().latest() + 1);
-        return Math.min(after, commit.logTime() + Verdict.FUTURE_AFTER_MS + 1);
-    }
-
-    private List<Segment> readHeaders(long first, long end) {
-        var headers = new ArrayList<Segment>();
-        for (long[] next = {first}; next[0] < end; ) {
-            byte[] from = key(next[0], HEADER);
-            next[0] = end;
-            store.scan(from, key(end, HEADER), (key, value) -> {
-                next[0] = ByteBuffer.wrap(key).getLong() + 1;
-                // Expiry can leave the end of a segment behind.
-                if (Arrays.equals(key, key(next[0] - 1, HEADER))) {
-                    headers.add(
-                            Segment.read(new ByteReader(value).expectVersion("a segment of observations", VERSION)));
-                }
-                return false;
-            });
-        }
-        return headers;
-    }
-
-    private synchronized List<Segment> stored() {
-        return stored;
     }
 
     private void append(Segment segment) {
@@ -335,12 +314,5 @@ public final class ObservationStore {
     private synchronized void setStored(List<Segment> segments) {
         stored = List.copyOf(segments);
         storedBytes = stored.stream().mapToLong(Segment::bytes).sum();
-    }
-
-    private static byte[] key(long segment, int lane) {
-        return ByteBuffer.allocate(Long.BYTES + 1)
-                .putLong(segment)
-                .put((byte) (lane + 1))
-                .array();
     }
 }

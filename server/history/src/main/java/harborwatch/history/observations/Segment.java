@@ -9,15 +9,32 @@ import harborwatch.stream.segment.Span;
  *
  * @param number twice the sequence of the record that began it, plus one unless it came from a backup
  * @param startedAt that record's log time, in the cluster that first saved it
- * @param completeFrom no earlier segment of the shard has an observation from this time on; 0 if there never was one
+ * @param writtenAt the shard's running time at its last observation, which never falls from one segment to the next
+ * @param digest of its content if it came from a backup, and else 0
  */
-record Segment(long number, long startedAt, long completeFrom, Span span, long bytes) {
+record Segment(long number, long startedAt, long writtenAt, Span span, long bytes, long digest) {
+    static final Segment NONE = new Segment(0, 0, 0, Span.EMPTY, 0, 0);
+
+    Segment grown(Span more, long moreBytes) {
+        return new Segment(number, startedAt, writtenAt, span.union(more), bytes + moreBytes, digest);
+    }
+
+    Segment writtenAt(long runningMs) {
+        return new Segment(number, startedAt, runningMs, span, bytes, digest);
+    }
+
     void write(ByteWriter out) {
-        span.write(out.putVarint(number).putVarint(startedAt).putVarint(completeFrom));
-        out.putVarint(bytes);
+        span.write(out.putVarint(number).putVarint(startedAt).putSignedVarint(writtenAt));
+        out.putVarint(bytes).putSignedVarint(digest);
     }
 
     static Segment read(ByteReader in) {
-        return new Segment(in.getVarint(), in.getVarint(), in.getVarint(), Span.read(in), in.getVarint());
+        return new Segment(
+                in.getVarint(),
+                in.getVarint(),
+                in.getSignedVarint(),
+                Span.read(in),
+                in.getVarint(),
+                in.getSignedVarint());
     }
 }

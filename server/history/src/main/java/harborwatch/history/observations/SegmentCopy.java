@@ -1,5 +1,7 @@
 package harborwatch.history.observations;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Observations;
@@ -13,25 +15,35 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A segment of observations in a backup. */
 public record SegmentCopy(long startedAt, Span span, ByteBuffer[] lanes) {
-    private static final String WHOLE = "whole";
+    /** Followed by its size, which differs if its shard has lost records. Base 64 has no such sign. */
+    private static final String WHOLE = "whole.";
 
     /** The extent says how much of it there was: for the open segment, the lengths of its lanes. */
-    public record Listed(long number, long startedAt, String extent) {}
+    public record Listed(long number, long startedAt, String extent, Span span) {}
 
     public static List<Listed> list(ObservationStore store) {
         ObservationStore.View view = store.view();
         var lengths = new ByteWriter();
-        Arrays.stream(view.openLanes()).forEach(lane -> lengths.putVarint(lane.remaining()));
+        Arrays.stream(view.held().openLanes()).forEach(lane -> lengths.putVarint(lane.remaining()));
         String open = Base64.getUrlEncoder().withoutPadding().encodeToString(lengths.toBytes());
         return view.segments().stream()
                 .filter(segment -> !segment.span().isEmpty())
-                .map(segment ->
-                        new Listed(segment.number(), segment.startedAt(), segment.equals(view.open()) ? open : WHOLE))
+                .map(segment -> new Listed(
+                        segment.number(),
+                        segment.startedAt(),
+                        segment.equals(view.held().open()) ? open : WHOLE + segment.bytes(),
+                        segment.span()))
                 .toList();
+    }
+
+    /** False for a segment that could still grow. Releases before 0.7.0 gave no size. */
+    public static boolean isWhole(String extent) {
+        return extent.startsWith(WHOLE) || extent.equals("whole");
     }
 
     /** As it was when it was listed, however it has grown since. Null if it has expired. */
@@ -41,12 +53,14 @@ public record SegmentCopy(long startedAt, Span span, ByteBuffer[] lanes) {
                 .filter(each -> each.number() == number)
                 .findFirst()
                 .orElse(null);
-        if (segment == null) {
+        if (segment == null && number < view.held().expired().below()) {
             return null;
         }
-        ByteReader lengths = extent.equals(WHOLE)
-                ? null
-                : new ByteReader(Base64.getUrlDecoder().decode(extent));
+        if (segment == null || (extent.startsWith(WHOLE) && !extent.equals(WHOLE + segment.bytes()))) {
+            throw new IllegalStateException("segment " + number + " is not as it was listed");
+        }
+        ByteReader lengths =
+                isWhole(extent) ? null : new ByteReader(Base64.getUrlDecoder().decode(extent));
         ByteBuffer[] lanes = new ByteBuffer[Lanes.COUNT];
         for (int lane = 0; lane < Lanes.COUNT; lane++) {
             ByteBuffer bytes = view.lane(segment, lane);
@@ -99,6 +113,23 @@ public record SegmentCopy(long startedAt, Span span, ByteBuffer[] lanes) {
         var copy = new SegmentCopy(in.getVarint(), Span.read(in), new ByteBuffer[Lanes.COUNT]);
         Arrays.setAll(copy.lanes, _ -> in.take(in.getCount()));
         return copy;
+    }
+
+    /** Lanes only grow, so an earlier copy of a segment is the start of a later one. */
+    public boolean beginsWith(SegmentCopy earlier) {
+        return IntStream.range(0, Lanes.COUNT).allMatch(lane -> {
+            int differsAt = lanes[lane].mismatch(earlier.lanes[lane]);
+            return differsAt < 0 || differsAt == earlier.lanes[lane].remaining();
+        });
+    }
+
+    /** Never 0. */
+    long digest() {
+        Hasher hasher = Hashing.murmur3_128().newHasher();
+        for (ByteBuffer lane : lanes) {
+            hasher.putInt(lane.remaining()).putBytes(lane.duplicate());
+        }
+        return hasher.hash().asLong() | 1;
     }
 
     long bytes() {

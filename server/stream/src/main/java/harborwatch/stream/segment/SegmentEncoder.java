@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 public final class SegmentEncoder {
     // Longer segments compress better, but the open one is in every checkpoint, and a read starts at a segment's start.
     private static final int FULL_BYTES = 4 << 20;
-    private static final long LONGEST_MS = 300_000;
+    public static final long LONGEST_MS = 300_000;
     /** Numbers in a lane are held plus one, so that this is what tables start with. */
     private static final int NEW = 0;
 

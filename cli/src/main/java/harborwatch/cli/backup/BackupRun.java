@@ -1,0 +1,170 @@
+package harborwatch.cli.backup;
+
+import harborwatch.api.history.BackupEndpoints.Listing;
+import harborwatch.history.BackupItem;
+import harborwatch.history.Backups;
+import harborwatch.history.ItemVersions;
+import harborwatch.history.gaps.Gaps;
+import harborwatch.history.gaps.Period;
+import harborwatch.history.observations.SegmentCopy;
+import harborwatch.model.Verdict;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Adds what a cluster lists to a folder. It drops nothing that the folder held, and notes what it could not get. */
+final class BackupRun {
+    interface Source {
+        /** Empty if the item has expired since it was listed. */
+        byte[] read(BackupItem item, int part) throws IOException, InterruptedException;
+    }
+
+    /**
+     * @param missed the gaps that are new
+     * @param damaged the items that the cluster could not replace
+     * @param outlived how many items hold something that the cluster has since lost
+     */
+    record Outcome(Manifest manifest, Gaps missed, List<BackupItem> damaged, int outlived) {}
+
+    private final BackupFolder folder;
+    private final Listing now;
+    private final Source source;
+    private final Manifest before;
+    /** The versions of each item. */
+    private final Map<String, List<BackupItem>> held = new TreeMap<>();
+
+    private int outlived;
+
+    BackupRun(BackupFolder folder, Optional<Manifest> earlier, Listing now, Source source) {
+        this.folder = folder;
+        this.now = now;
+        this.source = source;
+        Gaps expired = Gaps.inTrails(Period.before(now.trailsFrom()));
+        before = earlier.orElse(new Manifest(0, now.cluster(), now.time(), now.completeFrom(), List.of(), expired));
+        before.items().forEach(item -> versionsOf(item).add(item));
+    }
+
+    Outcome run() throws IOException, InterruptedException {
+        Gaps missed = expiredSinceTheLastRun();
+        var listed = new Manifest(0, now.cluster(), now.time(), now.completeFrom(), now.items(), now.gaps());
+        var checked = new HashSet<Path>();
+        for (BackupItem item : soonestToExpireFirst(now.items())) {
+            if (folder.isIntact(item) || copy(item)) {
+                add(item);
+                checked.add(folder.fileOf(item, 0));
+            } else {
+                missed = missed.and(listed.gapsWithout(item));
+            }
+        }
+        List<BackupItem> items = held.values().stream().flatMap(List::stream).toList();
+        List<BackupItem> damaged = items.stream()
+                .filter(item -> !checked.contains(folder.fileOf(item, 0)) && !folder.isIntact(item))
+                .toList();
+        Gaps gaps = before.gaps().and(now.gaps()).and(missed);
+        long completeFrom = before.completeFrom();
+        if (completeFrom > now.time() + Verdict.FUTURE_AFTER_MS) {
+            // The clocks have gone back. A restore must not hide all that follows.
+            completeFrom = now.completeFrom();
+            gaps = gaps.and(Gaps.inObservations(Period.before(now.time())));
+        }
+        var manifest = new Manifest(BackupFolder.FORMAT, now.cluster(), now.time(), completeFrom, items, gaps);
+        folder.save(manifest);
+        return new Outcome(manifest, missed, damaged, outlived);
+    }
+
+    /** Segments are numbered, so no clock decides whether one was missed. */
+    private Gaps expiredSinceTheLastRun() {
+        var firstNeeded = new HashMap<Long, Long>();
+        for (BackupItem item : before.items()) {
+            if (item.kind().equals(BackupItem.OBSERVATIONS)) {
+                firstNeeded.merge(
+                        item.shard(), item.segment() + (SegmentCopy.isWhole(item.version()) ? 1 : 0), Math::max);
+            }
+        }
+        var observations = new ArrayList<Period>();
+        for (int shard = 0; shard < now.expiries().size(); shard++) {
+            Backups.Expiry expiry = now.expiries().get(shard);
+            if (expiry.below() > firstNeeded.getOrDefault((long) shard, 0L)) {
+                long from = Math.min(before.time(), expiry.before()) - Manifest.LATEST_MS;
+                observations.add(new Period(Math.max(from, before.completeFrom()), expiry.before() - 1));
+            }
+        }
+        long firstOpen = (before.time() - Manifest.LATEST_MS) / Manifest.MINUTE_MS * Manifest.MINUTE_MS;
+        return new Gaps(
+                notIn(before.gaps().observations(), observations),
+                notIn(before.gaps().trails(), List.of(new Period(firstOpen, now.trailsFrom() - 1))));
+    }
+
+    private static List<Period> notIn(List<Period> known, List<Period> found) {
+        return found.stream()
+                .filter(gap -> known.stream().noneMatch(each -> each.encloses(gap)))
+                .toList();
+    }
+
+    /** Observations and trails each expire from their oldest on, so both are copied side by side. */
+    private static List<BackupItem> soonestToExpireFirst(List<BackupItem> items) {
+        var share = new HashMap<BackupItem, Double>();
+        items.stream()
+                .sorted(Comparator.comparing(BackupItem::id))
+                .collect(Collectors.groupingBy(BackupItem::kind))
+                .forEach((kind, ofKind) -> {
+                    for (int i = 0; i < ofKind.size(); i++) {
+                        share.put(ofKind.get(i), kind.equals(BackupItem.TABLE) ? 0 : (double) i / ofKind.size());
+                    }
+                });
+        return items.stream().sorted(Comparator.comparing(share::get)).toList();
+    }
+
+    /** False if the item has expired since it was listed. */
+    private boolean copy(BackupItem item) throws IOException, InterruptedException {
+        for (int part = 0; part < item.parts(); part++) {
+            byte[] content = source.read(item, part);
+            if (content.length == 0) {
+                return false;
+            }
+            BackupFolder.write(folder.fileOf(item, part), content);
+        }
+        return true;
+    }
+
+    /** It takes the place of the versions that it holds all of. */
+    private void add(BackupItem item) throws IOException {
+        List<BackupItem> versions = versionsOf(item);
+        boolean wasHeld = versions.removeIf(each -> folder.fileOf(each, 0).equals(folder.fileOf(item, 0)));
+        if (!wasHeld && !versions.isEmpty()) {
+            List<byte[]> parts =
+                    folder.read(item).orElseThrow(() -> new IOException(item.id() + " cannot be read back"));
+            if (item.kind().equals(BackupItem.TABLE)) {
+                // A token, a mute or a sensor that is gone may have been taken away on purpose.
+                Optional<BackupItem> former = item.id().equals(FormerNames.ID)
+                        ? FormerNames.write(folder, versions, item, parts)
+                        : Optional.empty();
+                versions.clear();
+                former.ifPresent(versions::add);
+            } else {
+                versions.removeIf(earlier -> folder.read(earlier)
+                        .map(its -> ItemVersions.holdsAll(item, parts, its))
+                        .orElseGet(() -> reachesAsFar(item, earlier)));
+                outlived += versions.isEmpty() ? 0 : 1;
+            }
+        }
+        versions.add(item);
+    }
+
+    /** All that can be told of a version that is damaged. */
+    private static boolean reachesAsFar(BackupItem item, BackupItem earlier) {
+        return item.span() == null || earlier.span() == null || item.span().encloses(earlier.span());
+    }
+
+    private List<BackupItem> versionsOf(BackupItem item) {
+        return held.computeIfAbsent(item.id(), _ -> new ArrayList<>());
+    }
+}

@@ -1,0 +1,162 @@
+package harborwatch.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.api.history.BackupEndpoints.Listing;
+import harborwatch.control.state.Change;
+import harborwatch.history.BackupItem;
+import harborwatch.history.Backups.Expiry;
+import harborwatch.history.gaps.Gaps;
+import harborwatch.history.gaps.Period;
+import harborwatch.history.observations.SegmentCopy;
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.stream.segment.Lanes;
+import harborwatch.stream.segment.Span;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs of a backup against a cluster of one shard, whose segment N is minute N. */
+final class BackupRunTest {
+    private static final long START = 1_799_100_000_000L;
+
+    private final BackupFolder folder;
+    private final List<String> warnings = new ArrayList<>();
+    private final Map<BackupItem, byte[]> contents = new HashMap<>();
+    private long now = minute(3);
+    private Expiry expiry = new Expiry(0, 0);
+    private long trailsFrom;
+
+    BackupRunTest(@TempDir Path path) throws IOException {
+        folder = new BackupFolder(path, warnings::add);
+        Files.createDirectories(folder.parts());
+    }
+
+    @Test
+    void aVersionGoesOnlyForOneThatHoldsAllOfIt() throws Exception {
+        run(segment(1, "a"));
+        BackupItem longest = segment(1, "abc");
+        assertThat(run(longest).manifest().items()).containsExactly(longest);
+
+        BackupItem rewound = segment(1, "ab");
+        assertThat(run(rewound).outlived()).isOne();
+        BackupRun.Outcome again = run(rewound);
+        assertThat(again.outlived()).isZero();
+        assertThat(again.manifest().items()).containsExactly(longest, rewound).allMatch(folder::isIntact);
+
+        BackupItem mended = segment(1, "abcd");
+        assertThat(run(mended).manifest().items()).containsExactly(mended);
+        try (Stream<Path> files = Files.list(folder.parts())) {
+            assertThat(files).containsExactly(folder.fileOf(mended, 0));
+        }
+    }
+
+    @Test
+    void namesThatTheClusterHasLostStayAndRevokedTokensDoNot() throws Exception {
+        run(table("names", Map.of("n1", "ARGO", "n2", "OLD")), table("tokens", Map.of("revoked", "")));
+        run(table("names", Map.of("n2", "NEW")), table("tokens", Map.of()));
+        Manifest manifest = run(table("names", Map.of("n3", "ION")), table("tokens", Map.of()))
+                .manifest();
+
+        assertThat(manifest.items().stream()
+                        .flatMap(item -> folder.read(item).orElseThrow().stream())
+                        .flatMap(part -> Change.readTable(new ByteReader(part)).values().stream()))
+                .containsExactlyInAnyOrder("ARGO", "NEW", "ION");
+    }
+
+    @Test
+    void whatExpiresWhileItRunsIsAGapForGood() throws Exception {
+        BackupItem gone = segment(2, "b");
+        contents.remove(gone);
+        var trails = new BackupItem("trails-%d-0".formatted(minute(1)), "final9", 1, 0);
+        var expected = new Gaps(List.of(minutes(2, 3)), List.of(minutes(1, 2)));
+
+        assertThat(run(segment(1, "a"), gone, trails).missed()).isEqualTo(expected);
+        assertThat(run(segment(3, "c")).missed()).isEqualTo(Gaps.NONE);
+        assertThat(folder.manifest().orElseThrow().gaps()).isEqualTo(expected);
+    }
+
+    @Test
+    void whatExpiredBetweenTwoRunsIsAGapButNotWhatTheFirstHadCopied() throws Exception {
+        run(segment(1, "a"), segment(2, "b"));
+        expiry = new Expiry(3, minute(3));
+        now = minute(4);
+        assertThat(run(segment(3, "c")).missed()).isEqualTo(Gaps.NONE);
+
+        expiry = new Expiry(30, minute(30));
+        trailsFrom = minute(15);
+        now = minute(31);
+        assertThat(run().missed())
+                .isEqualTo(new Gaps(List.of(new Period(minute(4) - 35_000, minute(30) - 1)), List.of(minutes(3, 15))));
+        assertThat(run().missed()).isEqualTo(Gaps.NONE);
+    }
+
+    @Test
+    void aFileThatCannotBeReadIsNamedAndCopiedAgain() throws Exception {
+        BackupItem item = segment(1, "a");
+        run(item);
+        List<Path> unreadable = List.of(folder.fileOf(item, 0), folder.path().resolve("manifest"));
+        for (Path file : unreadable) {
+            Files.delete(file);
+            Files.createSymbolicLink(file, file);
+        }
+
+        assertThat(run(item).damaged()).isEmpty();
+        assertThat(folder.isIntact(item)).isTrue();
+        unreadable.forEach(file -> assertThat(warnings).anyMatch(line -> line.startsWith(file + " cannot be read")));
+    }
+
+    @Test
+    void partsOutliveALostManifest() throws Exception {
+        BackupItem expired = segment(1, "a");
+        run(expired);
+        Files.delete(folder.path().resolve("manifest"));
+        Files.delete(folder.path().resolve("manifest.copy"));
+        run(segment(2, "b"));
+
+        assertThat(folder.isIntact(expired)).isTrue();
+    }
+
+    private BackupRun.Outcome run(BackupItem... items) throws IOException, InterruptedException {
+        var listing = new Listing(
+                "coast", ++now - 1, expiry.before(), List.of(items), List.of(expiry), trailsFrom, Gaps.NONE);
+        return new BackupRun(folder, folder.manifest(), listing, (item, _) -> contents.getOrDefault(item, new byte[0]))
+                .run();
+    }
+
+    private BackupItem segment(int number, String firstLane) {
+        Period span = minutes(number, number + 1);
+        var item = new BackupItem(
+                "observations-%d-0-%d".formatted(span.from(), number), "whole." + firstLane.length(), 1, 0, span);
+        ByteBuffer[] lanes = new ByteBuffer[Lanes.COUNT];
+        Arrays.setAll(lanes, lane -> StandardCharsets.UTF_8.encode(lane == 0 ? firstLane : ""));
+        var copy = new SegmentCopy(span.from(), new Span(span.from(), span.to()), lanes);
+        contents.put(item, ByteWriter.bytesOf(out -> copy.write(out.putByte(1))));
+        return item;
+    }
+
+    private BackupItem table(String name, Map<String, String> entries) {
+        var item = new BackupItem("table-" + name, "at" + now, 1, 0);
+        contents.put(item, ByteWriter.bytesOf(out -> Change.writeTable(out, entries)));
+        return item;
+    }
+
+    private static Period minutes(int first, int end) {
+        return new Period(minute(first), minute(end) - 1);
+    }
+
+    private static long minute(int number) {
+        return START + number * 60_000L;
+    }
+}

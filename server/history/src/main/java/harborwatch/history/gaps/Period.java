@@ -1,0 +1,51 @@
+package harborwatch.history.gaps;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** From one time to another, both included. */
+public record Period(long from, long to) {
+    public static Period before(long time) {
+        return new Period(0, time - 1);
+    }
+
+    /** In order of time, without empty ones, and with those that touch made one. */
+    public static List<Period> union(Stream<Period> periods) {
+        var joined = new ArrayList<Period>();
+        periods.filter(period -> period.from <= period.to)
+                .sorted(Comparator.comparingLong(Period::from))
+                .forEachOrdered(next -> {
+                    if (joined.isEmpty() || joined.getLast().to + 1 < next.from) {
+                        joined.add(next);
+                    } else {
+                        Period last = joined.removeLast();
+                        joined.add(new Period(last.from, Math.max(last.to, next.to)));
+                    }
+                });
+        return List.copyOf(joined);
+    }
+
+    /** The time after the last of some periods that are in order, or 0. */
+    public static long after(List<Period> periods) {
+        return periods.isEmpty() ? 0 : periods.getLast().to + 1;
+    }
+
+    public boolean encloses(Period other) {
+        return from <= other.from && other.to <= to;
+    }
+
+    public static void write(ByteWriter out, List<Period> periods) {
+        out.putVarint(periods.size());
+        periods.forEach(period -> out.putLong(period.from).putLong(period.to));
+    }
+
+    public static List<Period> read(ByteReader in) {
+        return Stream.generate(() -> new Period(in.getLong(), in.getLong()))
+                .limit(in.getCount())
+                .toList();
+    }
+}
