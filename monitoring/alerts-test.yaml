@@ -14,6 +14,7 @@ tests:
       - {series: 'harborwatch_shard_worker{shard="0"}', values: 2x30 0x40}
       - {series: 'harborwatch_shard_epoch{shard="0"}', values: 1x30 2+1x40}
       - {series: 'harborwatch_shard_tracks{shard="0"}', values: 1000x71}
+      - {series: 'harborwatch_shard_tracks{shard="1"}', values: 1000x30 460000x40}
       - {series: 'harborwatch_shard_replicas_missing{shard="0"}', values: 0x30 1x40}
       - {series: 'harborwatch_ingest_requests_total{status="503",instance="a"}', values: 0x30 1+1x40}
       - {series: 'harborwatch_observations_total{verdict="saved"}', values: 0+1000x71}
@@ -26,7 +27,7 @@ tests:
       - {series: 'harborwatch_save_seconds_bucket{le="+Inf"}', values: 0+100x71}
       - {series: 'harborwatch_version_regressions_total', values: 0x60 1x10}
       - {series: 'harborwatch_epoch_regressions_total', values: 0x60 1x10}
-      - {series: 'harborwatch_slow_merges_total', values: 0x30 5+5x40}
+      - {series: 'harborwatch_slow_merges_total', values: 0x30 500+500x40}
       - {series: 'harborwatch_sensor_fault{sensor="radar",fault="silent"}', values: _x31 1x40}
       - {series: 'harborwatch_sensor_fault{sensor="radar",fault="delayed"}', values: _x31 1x40}
       - {series: 'harborwatch_sensor_fault{sensor="radar",fault="bias_changed"}', values: _x31 1x40}
@@ -49,6 +50,7 @@ tests:
           - {labels: '{alertname="ObservationsShed"}', value: 1}
           - {labels: '{alertname="PictureThinned"}', value: 1}
           - {labels: '{alertname="WaterClosed"}', value: 1}
+          - {labels: '{alertname="WorkerFull"}', value: 1}
           - {labels: '{alertname="ObservationsMistimed"}', value: 1}
           - {labels: '{alertname="ClocksDisagree"}', value: 1}
           - {labels: '{alertname="DuplicatesLinger"}', value: 1}

@@ -79,6 +79,13 @@ groups:
         annotations:
           summary: Shard {{ $labels.shard }} is overloaded and refuses whole areas, whose ships may not be shown.
           action: The map marks the areas. Mute a runaway sensor, or add nodes.
+      - alert: WorkerFull
+        expr: max by (shard) (harborwatch_shard_tracks) >= 450000
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: Shard {{ $labels.shard }} is near its 500,000 tracks, beyond which new objects are not shown.
+          action: Mute a sensor that invents objects, move some of the shard's cells, or add nodes.
       - alert: ObservationsMistimed
         expr: >-
           sum(rate(harborwatch_observations_total{verdict=~"late|future"}[5m]))

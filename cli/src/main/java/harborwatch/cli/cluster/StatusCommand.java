@@ -3,6 +3,7 @@ package harborwatch.cli.cluster;
 import harborwatch.api.cluster.CellLoads;
 import harborwatch.api.cluster.ClusterStatus;
 import harborwatch.api.history.StorageEndpoint.Storage;
+import harborwatch.tracking.Tracking;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.Arrays;
@@ -21,6 +22,9 @@ import picocli.CommandLine.Command;
         description = "Shows the nodes, the shards with their lag, the hottest cells, and how long history lasts.",
         footer = {"", "Example: harbor-watch status --data coast"})
 final class StatusCommand extends AdminCommand {
+    /** A shard counts only its live tracks, and its hidden ones take room too. */
+    private static final int NEARLY_FULL = Tracking.MOST_TRACKS / 10 * 9;
+
     private static final int HOTTEST_CELLS = 5;
 
     @Override
@@ -37,6 +41,11 @@ final class StatusCommand extends AdminCommand {
             out.printf("this is node %d's view; a node that it cannot hear may still be running%n%n", status.node());
         }
         print(out, "SHARD WORKER EPOCH TRACKS OBS/S LAG_MS REPLICAS", status.shards(), StatusCommand::row);
+        status.shards().stream()
+                .filter(shard -> shard.tracks() >= NEARLY_FULL)
+                .forEach(shard -> out.printf(
+                        "shard %d is full, or nearly: beyond %,d tracks, new objects are not shown%n%n",
+                        shard.id(), Tracking.MOST_TRACKS));
         List<CellLoads.Cell> hottest =
                 admin.cells().stream().limit(HOTTEST_CELLS).toList();
         print(out, "HOT_CELL LEVEL SHARD OBS/S NEAR", hottest, StatusCommand::row);

@@ -10,6 +10,9 @@ import java.util.List;
  * from the caller and never goes back. No observation that passed validation may make a call throw.
  */
 public interface Tracking {
+    /** Beyond this many of its own, a tracker starts a track only for distress. */
+    int MOST_TRACKS = 500_000;
+
     /**
      * Carries on from the newest row of each track that an earlier tracker owned, and from its newest sensor models, which
      * may be empty. Called first, if at all.

@@ -359,6 +359,26 @@ class CorrectionsTest {
         assertThat(identityOf(idNear(0, 0))).isEqualTo(Identity.keyOf(NAMED));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"END", "MERGE"})
+    void theTenMinutesCountFromTheOrderAndNotFromTheLastReport(Action action) {
+        IntConsumer traffic = second -> {
+            desk.fix("ais", OTHER, 0, 600, 0, 0);
+            if (second < 20 || second > 310) {
+                desk.fix("ais", NAMED, 0, 0, 0, 0);
+            }
+        };
+        desk.play(0, 300, traffic);
+        desk.correct(action, idNear(0, 0), idNear(0, 600), null);
+        desk.play(300, 305, traffic);
+        desk.failOver(0);
+
+        desk.play(305, 895, traffic);
+        assertThat(desk.everLive).hasSize(2);
+        desk.play(895, 910, traffic);
+        assertThat(desk.liveRows()).hasSize(2);
+    }
+
     private void undo(long removed) {
         TrackRows rows = desk.picture.rows();
         List<Long> suppressed = IntStream.range(0, rows.size())

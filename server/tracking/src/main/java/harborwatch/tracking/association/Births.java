@@ -4,6 +4,7 @@ import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.model.Kind;
 import harborwatch.model.Status;
+import harborwatch.tracking.Tracking;
 import harborwatch.tracking.existence.Lifecycle;
 import harborwatch.tracking.existence.Pace;
 import harborwatch.tracking.existence.Score;
@@ -24,7 +25,6 @@ import harborwatch.tracking.state.Tracks;
 
 /** Starts a track with a report that fits none. */
 public final class Births {
-    private static final int MOST_TRACKS = 500_000;
     private static final double MOST_STILLNESS = 0.42;
     private static final double LEAST_STILLNESS = 0.005;
     private static final double STILL_SCALE = 2.5;
@@ -83,7 +83,7 @@ public final class Births {
         }
         lateReports.noteAtHead(track, report, 0);
         tracks.index.follow(track);
-        if (tracks.owned() > MOST_TRACKS && !report.signals()) {
+        if (tracks.owned() > Tracking.MOST_TRACKS && !report.signals()) {
             changes.finish(track, Status.ENDED, 0);
             return track;
         }

@@ -60,7 +60,7 @@ public final class Corrections {
         if (removal == null) {
             return;
         }
-        if (track.spanMs() >= SUPPRESSED_MS) {
+        if (hasRunOut(track)) {
             track.removal = null;
             changes.touch(track);
         } else if (removal.survivorId != 0 && !track.isOverdue(clock.awakeMs())) {
@@ -72,7 +72,7 @@ public final class Corrections {
     public void reviewRelic(Track relic) {
         Removal removal = Objects.requireNonNull(relic.removal);
         Track survivor = findSurvivor(relic, removal);
-        if (clock.nowMs() - relic.birthMs >= SUPPRESSED_MS || (survivor == null && isSurvivorGone(removal))) {
+        if (hasRunOut(relic) || (survivor == null && isSurvivorGone(removal))) {
             changes.finish(relic, Status.ENDED, 0);
         } else if (survivor != null && !survivor.isGhost() && relics.isBelied(relic, survivor)) {
             undo(relic, survivor);
@@ -80,6 +80,11 @@ public final class Corrections {
             tracks.alarms.wake(relic);
             edges.ghosts.renew(relic, Tuning.REVIEW_MS);
         }
+    }
+
+    /** A suppressed track is born at the time of the order, however old its last report was. */
+    private boolean hasRunOut(Track track) {
+        return clock.nowMs() - track.birthMs >= SUPPRESSED_MS;
     }
 
     /** Follows it through further merges, and from shard to shard. */
@@ -250,6 +255,7 @@ public final class Corrections {
         changes.retire(track, last, survivor);
         tracks.heirs.note(removal.removedId, track.id, Track.NONE);
         track.removal = removal;
+        track.birthMs = clock.nowMs();
         track.part = null;
         // It must live through silences and outages as the track that it stands for would.
         track.wasEverLive = true;

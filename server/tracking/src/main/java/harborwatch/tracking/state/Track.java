@@ -220,7 +220,10 @@ public final class Track extends Vitals {
 
     /** True if this track is suppressed, and another has begun since. That one must not bring the object back. */
     public boolean bars(Track other) {
-        return isSuppressed() && !other.isSuppressed() && other.birthMs >= birthMs && !other.isInDistress();
+        return isSuppressed()
+                && !other.isSuppressed()
+                && other.birthMs >= Math.min(birthMs, timeMs)
+                && !other.isInDistress();
     }
 
     public boolean isCandidate() {
