@@ -7,11 +7,11 @@ import harborwatch.control.ControllerClient;
 import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.StateCopy;
 import harborwatch.control.topology.Placement;
-import harborwatch.control.topology.Standing;
 import harborwatch.control.topology.Topology;
 import harborwatch.node.config.NodeConfig;
 import harborwatch.node.gossip.Contact;
 import harborwatch.node.gossip.Gossip;
+import harborwatch.node.gossip.Heartbeat.Condition;
 import harborwatch.node.hosting.HostedShards;
 import harborwatch.node.hosting.Hosting;
 import harborwatch.node.hosting.NodeMachines;
@@ -30,6 +30,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
@@ -57,6 +58,7 @@ public final class Node implements Closeable {
     private final StateKeeper stateKeeper;
     private final Gossip gossip;
     private final Contact contact;
+    private final Provenance provenance;
     private final Membership membership;
     private final WarmUp warmUp;
     private final DataPath data;
@@ -68,6 +70,7 @@ public final class Node implements Closeable {
     private final Runnable reconcileSoon;
     private final CompletableFuture<Void> mayServe = new CompletableFuture<>();
     private final CompletableFuture<Void> removed = new CompletableFuture<>();
+    private volatile boolean displaced;
     private volatile boolean stopping;
 
     /** {@code onFatal} is told of a broken invariant, after which the process must not go on. */
@@ -88,7 +91,7 @@ public final class Node implements Closeable {
         var stateFile = new StateFile(config.data(), "node " + config.id() + " of cluster " + config.clusterId());
         ClusterState saved = stateFile.open().orElse(ClusterState.initial(Founding.untilDecided(config)));
         // Before anything listens, or a removed node would be heard at each start.
-        saved.topology().nodesThatAre(Standing.REMOVED).forEach(links::shutOut);
+        Membership.guard(links, saved);
         stateKeeper = new StateKeeper(stateFile, saved, Timers::monotonicMs);
         copy = new StateCopy(saved, peers, ForkJoinPool.commonPool());
         gossip = new Gossip(peers, links::nodes, copy, System::currentTimeMillis, Timers::monotonicMs);
@@ -103,7 +106,11 @@ public final class Node implements Closeable {
                 ms -> CompletableFuture.delayedExecutor(ms, TimeUnit.MILLISECONDS));
         warmUp = new WarmUp(gossip::health, Timers::monotonicMs, Compilation.ofThisJvm());
         var controller = new ControllerClient(peers, copy, this::controllerLeader, contact::mayAskForChanges);
-        membership = new Membership(config, links, copy, gossip, ownRequests);
+        logs = startLogs(onFatal);
+        Set<Integer> groupsOnDisk = logs.groupsOnDisk();
+        provenance = new Provenance(config, saved.version() > 0 || !groupsOnDisk.isEmpty(), Timers.monotonicMs());
+        links.setOrigin(provenance.origin());
+        membership = new Membership(config, links, copy, gossip, ownRequests, provenance, groupsOnDisk);
 
         var shards = new HostedShards(Executors.newFixedThreadPool(
                 DISK_READ_THREADS,
@@ -112,7 +119,6 @@ public final class Node implements Closeable {
         var names = new NameDirectory(controller, clock);
         data = DataPath.create(config, peers, gossip, shards, names);
         var workers = new RemoteWorkers(peers, gossip.directory(), shards);
-        logs = startLogs(onFatal);
         var metrics = new PrometheusRegistry();
         links.register(metrics);
         var machines = new NodeMachines(
@@ -158,12 +164,24 @@ public final class Node implements Closeable {
             var _ = mayServe.completeOnTimeout(null, SERVE_UNINFORMED_AFTER_MS, TimeUnit.MILLISECONDS);
         }
         mayServe.join();
+        failIfDisplaced();
         http.open();
         log.info("serving node={} url={} version={}", config.id(), config.self().url(), Release.VERSION);
         var probe = new CommitProbe(this::commitOnEachShardHere, Timers::monotonicMs);
         Thread.ofPlatform().name("warm-up").daemon().start(() -> warmUp.run(rehearsal, probe));
         removed.join();
+        failIfDisplaced();
         log.warn("removed node={}", config.id());
+    }
+
+    private void failIfDisplaced() throws IOException {
+        if (displaced) {
+            throw new IOException(
+                    ("the cluster already has a node %1$d, with another key, so this file came from an old copy of the cluster's"
+                                    + " folder. There, rename it to node-%1$d.yaml.removed and run add again. Start the new file with an"
+                                    + " empty data folder")
+                            .formatted(config.id()));
+        }
     }
 
     /** Sends clients to other nodes, hands over the logs that this one leads, and stops. */
@@ -244,19 +262,27 @@ public final class Node implements Closeable {
     private void beat() {
         try (var _ = links.burst()) {
             peers.review(links.nodes(), gossip.neighbours());
-            gossip.describe(hosting.condition(stopping || !warmUp.isDone()));
+            boolean standingBy = stopping || !warmUp.isDone();
+            String blank = provenance.waiting();
+            gossip.describe(blank.isEmpty() ? hosting.condition(standingBy) : Condition.STARTING.waitingFor(blank));
             gossip.beat();
         }
         contact.review();
     }
 
     private void reconcile() {
-        membership.step();
+        ClusterState state = copy.get();
+        membership.step(state);
+        if (membership.isDisplaced(state) && !membership.isRemoved()) {
+            displaced = true;
+            mayServe.complete(null);
+            removed.complete(null);
+            return;
+        }
         boolean informed = membership.isInformed();
         if (informed) {
             mayServe.complete(null);
         }
-        ClusterState state = copy.get();
         stateKeeper.saveIfDue(state);
         boolean mayHost = membership.mayHost(state);
         if (mayHost) {
@@ -276,6 +302,7 @@ public final class Node implements Closeable {
         // These wait for heartbeats and for logs, which announce nothing.
         if (!informed
                 || !mayHost
+                || membership.isJoining(state)
                 || !state.topology().groups().values().stream().allMatch(Placement::settled)) {
             reconcileSoon.run();
         }

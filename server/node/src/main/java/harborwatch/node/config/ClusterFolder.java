@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The operator's folder for one cluster: its authority, its admin token, and a self-contained file for each node. */
@@ -100,12 +101,14 @@ public record ClusterFolder(Path path) {
         var authority = new Authority(
                 Pem.key(Files.readString(authorityKey())), Pem.certificate(Files.readString(authorityCertificate())));
         writeNode(template, members.getLast(), members, authority);
-        if (known.size() == 1) {
-            // With an empty disk, a founder that knew of no other node would start the cluster afresh.
-            var founder = (ObjectNode) NodeFile.tree(nodeFile(known.getFirst()));
-            founder.set("nodes", NodeFile.YAML.valueToTree(members));
-            writePrivate(nodeFile(known.getFirst()), NodeFile.YAML.writeValueAsString(founder));
-        }
+        // With an empty disk, the founder must hear from most of the nodes in its file before it starts the cluster
+        // afresh.
+        var first = (ObjectNode) NodeFile.tree(nodeFile(known.getFirst()));
+        NodeConfig before = config(known.getFirst());
+        members.stream()
+                .filter(member -> before.listed(member.id()).isEmpty())
+                .forEach(member -> first.withArrayProperty("nodes").add(NodeFile.YAML.<JsonNode>valueToTree(member)));
+        writePrivate(nodeFile(known.getFirst()), NodeFile.YAML.writeValueAsString(first));
         return id;
     }
 

@@ -12,6 +12,7 @@ import java.util.Optional;
 /**
  * One node's settings. {@link NodeFile} reads them; the operations manual explains them.
  *
+ * @param foundedFile beside the node's own file, so that it outlives the data folder
  * @param nodes this node as it advertises itself, and others as it is to dial them
  * @param founders nodes 1 to this number founded the cluster
  * @param replaces the node that leaves when this one joins, or 0
@@ -22,6 +23,7 @@ public record NodeConfig(
         int id,
         Path data,
         Path pidFile,
+        Path foundedFile,
         Listen listen,
         List<Member> nodes,
         int founders,

@@ -85,6 +85,7 @@ public final class NodeFile {
                 id,
                 data,
                 top.required("pid_file", path),
+                path.apply(file.getFileName() + ".founded"),
                 new NodeConfig.Listen(
                         listen.required("http", Address::parse), listen.required("peers", Address::parse)),
                 nodes(top, id, founders),

@@ -33,6 +33,10 @@ public record Heartbeat(
      */
     public record Condition(boolean standingBy, String waiting, List<GroupReport> reports) {
         public static final Condition STARTING = new Condition(true, "", List.of());
+
+        public Condition waitingFor(String reason) {
+            return new Condition(standingBy, reason, reports);
+        }
     }
 
     /** What others act on, and so must hear of at once. The rest is figures. */

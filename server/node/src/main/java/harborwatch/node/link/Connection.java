@@ -53,6 +53,7 @@ final class Connection implements Loop.Handler {
     private volatile Loop loop;
     private volatile @Nullable SelectionKey key;
     private volatile int peer;
+    private volatile String peerKey = "";
     private volatile long heardAtNs = System.nanoTime();
     private volatile long wroteAtNs = System.nanoTime();
 
@@ -94,6 +95,11 @@ final class Connection implements Loop.Handler {
     /** The node that the peer's certificate names, or 0 during the handshake. */
     int peer() {
         return peer;
+    }
+
+    /** As in {@link Credentials#keyOf}, once the peer is known. */
+    String peerKey() {
+        return peerKey;
     }
 
     /** Whether the peer has been heard here lately, as it is on any connection that works. */
@@ -224,6 +230,7 @@ final class Connection implements Loop.Handler {
 
     private void identify() throws IOException {
         if (peer == 0 && tls.isEstablished()) {
+            peerKey = Credentials.keyOf(tls.peer());
             peer = Credentials.nodeOf(tls.peer());
             heardAtNs = System.nanoTime();
             owner.onSecured(this);
@@ -261,7 +268,7 @@ final class Connection implements Loop.Handler {
     private void dispatch(Frame frame) {
         switch (frame.kind()) {
             case REPLY, FAILURE -> answer(frame);
-            case HELLO, MESSAGE, REQUEST, SHUT_OUT -> owner.onFrame(this, frame);
+            case HELLO, MESSAGE, REQUEST, SHUT_OUT, ID_TAKEN -> owner.onFrame(this, frame);
             case PING -> {}
         }
     }

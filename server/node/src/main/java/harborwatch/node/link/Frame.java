@@ -20,10 +20,11 @@ record Frame(int version, Kind kind, long request, String channel, List<ByteBuff
     static final int MAX_BYTES = 128 << 20;
     static final Frame PING = new Frame(Kind.PING, 0, "");
     static final Frame SHUT_OUT = new Frame(Kind.SHUT_OUT, 0, "");
+    static final Frame ID_TAKEN = new Frame(Kind.ID_TAKEN, 0, "");
 
     /** The ordinals are sent. */
     enum Kind {
-        /** Opens a link, and is answered in kind. The channel is the sender's own address, and the request the lane. */
+        /** Opens a link, and is answered in kind. The channel is the sender's own address, the request the lane, and the body its {@link Origin}. */
         HELLO,
         PING,
         MESSAGE,
@@ -32,7 +33,9 @@ record Frame(int version, Kind kind, long request, String channel, List<ByteBuff
         /** The channel is the reason. */
         FAILURE,
         /** Tells the dialler that it was removed from the cluster. */
-        SHUT_OUT
+        SHUT_OUT,
+        /** Tells the dialler that its id belongs to a node with another key. */
+        ID_TAKEN
     }
 
     /** The positions are the frame's own, since the parts are read later, perhaps on another thread. */

@@ -22,6 +22,8 @@ final class Link implements Connection.Owner {
     interface Dialler extends Connection.Owner {
         Connection begin(SocketChannel socket, Lane lane, Connection.Owner owner) throws IOException;
 
+        Frame hello(Lane lane);
+
         /** Whether a peer's greeting shows that it can be talked to. */
         boolean understands(Connection connection, Frame hello);
 
@@ -30,17 +32,17 @@ final class Link implements Connection.Owner {
 
     private final int node;
     private final Address address;
-    private final Frame hello;
+    private final Lane lane;
     private final Dialler dialler;
     private final Thread thread;
     private volatile @Nullable Connection connection;
     private volatile CompletableFuture<Void> greeted = new CompletableFuture<>();
     private volatile CompletableFuture<Void> worn = new CompletableFuture<>();
 
-    Link(int node, Address address, Frame hello, Dialler dialler) {
+    Link(int node, Address address, Lane lane, Dialler dialler) {
         this.node = node;
         this.address = address;
-        this.hello = hello;
+        this.lane = lane;
         this.dialler = dialler;
         thread = Thread.ofVirtual().name("link-" + node).start(this::keepOpen);
     }
@@ -72,7 +74,7 @@ final class Link implements Connection.Owner {
         if (secured.peer() != node) {
             throw new IllegalStateException("expected node " + node + " here, but found node " + secured.peer());
         }
-        secured.send(hello);
+        secured.send(dialler.hello(lane));
     }
 
     @Override
@@ -83,7 +85,7 @@ final class Link implements Connection.Owner {
             Connection old = connection;
             connection = from;
             worn = new CompletableFuture<>();
-            dialler.onGreeted(from, lane());
+            dialler.onGreeted(from, lane);
             greeted.complete(null);
             if (old != null && old.isOpen()) {
                 CompletableFuture.delayedExecutor(OVERLAP.toSeconds(), TimeUnit.SECONDS)
@@ -92,10 +94,6 @@ final class Link implements Connection.Owner {
         } else {
             from.close();
         }
-    }
-
-    private Lane lane() {
-        return Lane.values()[(int) hello.request()];
     }
 
     private void keepOpen() {
@@ -138,7 +136,7 @@ final class Link implements Connection.Owner {
             SocketChannel socket = SocketChannel.open();
             try {
                 socket.socket().connect(address.resolve(), CONNECT_TIMEOUT_MS);
-                return dialler.begin(socket, lane(), this);
+                return dialler.begin(socket, lane, this);
             } catch (IOException e) {
                 socket.close();
                 throw e;

@@ -1,5 +1,6 @@
 package harborwatch.node.link;
 
+import harborwatch.model.ByteWriter;
 import harborwatch.node.tls.Credentials;
 import harborwatch.node.tls.MutualTls;
 import harborwatch.storage.driver.LogLinks;
@@ -59,12 +60,13 @@ public final class PeerLinks implements LogLinks, AutoCloseable {
     private final Map<Way, Connection> accepted = new ConcurrentHashMap<>();
     private final Inbound inbound = new Inbound();
     private final Set<Integer> shutOut = ConcurrentHashMap.newKeySet();
-    private final Map<Integer, String> mismatches = new ConcurrentHashMap<>();
+    private final Doorkeeper doorkeeper;
     private final Map<String, Listener> listeners = new ConcurrentHashMap<>();
     private final Map<String, Responder> responders = new ConcurrentHashMap<>();
     private final LongAdder dropped = new LongAdder();
     private volatile IntConsumer onLost = _ -> {};
     private volatile boolean unwelcome;
+    private volatile boolean displaced;
     private volatile boolean closed;
 
     public PeerLinks(Credentials credentials, Address advertised) throws IOException {
@@ -73,6 +75,7 @@ public final class PeerLinks implements LogLinks, AutoCloseable {
 
     PeerLinks(Credentials credentials, Address advertised, long bytesUnderOneKey) throws IOException {
         self = Credentials.nodeOf(credentials.certificate());
+        doorkeeper = new Doorkeeper(self);
         this.advertised = advertised;
         this.bytesUnderOneKey = bytesUnderOneKey;
         tls = MutualTls.of(credentials.key(), credentials.certificate(), credentials.authority());
@@ -138,10 +141,6 @@ public final class PeerLinks implements LogLinks, AutoCloseable {
         }
     }
 
-    private Frame hello(Lane lane) {
-        return new Frame(Frame.Kind.HELLO, lane.ordinal(), advertised.toString());
-    }
-
     /** Keeps links to a node open from now on, in place of any to another address. */
     public synchronized void connect(int node, Address address) {
         List<Link> old = links.get(node);
@@ -153,7 +152,7 @@ public final class PeerLinks implements LogLinks, AutoCloseable {
         links.put(
                 node,
                 Arrays.stream(Lane.values())
-                        .map(lane -> new Link(node, address, hello(lane), inbound))
+                        .map(lane -> new Link(node, address, lane, inbound))
                         .toList());
     }
 
@@ -168,9 +167,41 @@ public final class PeerLinks implements LogLinks, AutoCloseable {
         return unwelcome;
     }
 
-    /** Why this node cannot talk to that one, if their releases differ. */
+    /** From now on only the holder of this key is that node. */
+    public void admitOnly(int node, String key) {
+        if (doorkeeper.setKey(node, key)) {
+            open.stream()
+                    .filter(connection -> !doorkeeper.holdsItsId(connection))
+                    .forEach(Connection::close);
+        }
+    }
+
+    /** Whether a peer has said that this node's id is another's. */
+    public boolean isDisplaced() {
+        return displaced;
+    }
+
+    /** With a new founding, every link is made again, since its greeting no longer holds. */
+    public synchronized void setOrigin(Origin origin) {
+        boolean isNew = !origin.founding().equals(doorkeeper.origin().founding());
+        doorkeeper.setOrigin(origin);
+        if (isNew) {
+            open.forEach(Connection::close);
+            Map.copyOf(links).forEach((node, lanes) -> {
+                disconnect(node);
+                connect(node, lanes.getFirst().address());
+            });
+        }
+    }
+
+    /** What each node said in its last greeting, whether or not it was let in. */
+    public Map<Integer, Origin> origins() {
+        return doorkeeper.origins();
+    }
+
+    /** Why this node cannot talk to that one, if their releases or their foundings differ. */
     public Optional<String> mismatch(int node) {
-        return Optional.ofNullable(mismatches.get(node));
+        return doorkeeper.mismatch(node);
     }
 
     /** The other nodes that this one keeps links to. */
@@ -315,26 +346,22 @@ public final class PeerLinks implements LogLinks, AutoCloseable {
         }
 
         @Override
+        public Frame hello(Lane lane) {
+            ByteBuffer origin = doorkeeper.origin().write(new ByteWriter()).view();
+            return new Frame(Frame.Kind.HELLO, lane.ordinal(), advertised.toString(), origin);
+        }
+
+        @Override
         public boolean understands(Connection connection, Frame hello) {
-            if (hello.version() == Frame.VERSION) {
-                mismatches.remove(connection.peer());
-                return true;
-            }
-            String why = "it runs %s release than node %d (links of version %d, not %d); run one release on all nodes"
-                    .formatted(
-                            hello.version() < Frame.VERSION ? "an older" : "a newer",
-                            self,
-                            hello.version(),
-                            Frame.VERSION);
-            if (!why.equals(mismatches.put(connection.peer(), why))) {
-                log.error("link-refused node={} reason=\"{}\"", connection.peer(), why);
-            }
-            return false;
+            return doorkeeper.admits(connection, hello);
         }
 
         @Override
         public void onFrame(Connection connection, Frame frame) {
             int from = connection.peer();
+            if (!connection.isOpen()) {
+                return;
+            }
             if (shutOut.contains(from)) {
                 // Two removed nodes would answer each other for ever.
                 if (frame.kind() != Frame.Kind.SHUT_OUT) {
@@ -347,6 +374,7 @@ public final class PeerLinks implements LogLinks, AutoCloseable {
                 case REQUEST -> reply(connection, frame);
                 case HELLO -> greet(connection, frame);
                 case SHUT_OUT -> unwelcome = true;
+                case ID_TAKEN -> displaced = true;
                 default -> throw new IllegalStateException("a connection passed on a " + frame.kind());
             }
         }

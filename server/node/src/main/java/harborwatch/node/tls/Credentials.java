@@ -1,5 +1,6 @@
 package harborwatch.node.tls;
 
+import com.google.common.hash.Hashing;
 import harborwatch.model.FormatException;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
@@ -22,6 +23,13 @@ public record Credentials(PrivateKey key, X509Certificate certificate, X509Certi
             // Refused below.
         }
         throw new FormatException("the certificate of " + subject + " is not a node's");
+    }
+
+    /** Tells apart two nodes that were given one id. */
+    public static String keyOf(X509Certificate certificate) {
+        return Hashing.sha256()
+                .hashBytes(certificate.getPublicKey().getEncoded())
+                .toString();
     }
 
     static String subjectOf(int node) {

@@ -22,7 +22,7 @@ public final class DurableFiles {
     }
 
     /** A whole file. A lost sector in it is damage. */
-    static byte[] read(Path file) throws IOException {
+    public static byte[] read(Path file) throws IOException {
         try {
             return Files.readAllBytes(file);
         } catch (IOException e) {
@@ -100,7 +100,7 @@ public final class DurableFiles {
     }
 
     /** What must follow these parts in a file. */
-    static byte[] seal(ByteBuffer... parts) {
+    public static byte[] seal(ByteBuffer... parts) {
         CRC32C crc = new CRC32C();
         for (ByteBuffer part : parts) {
             crc.update(part.duplicate());
@@ -108,7 +108,7 @@ public final class DurableFiles {
         return ByteBuffer.allocate(Integer.BYTES).putInt((int) crc.getValue()).array();
     }
 
-    static ByteBuffer unseal(byte[] sealed, String name) throws DamageException {
+    public static ByteBuffer unseal(byte[] sealed, String name) throws DamageException {
         int length = sealed.length - Integer.BYTES;
         if (length < 0
                 || checksum(ByteBuffer.wrap(sealed, 0, length))

@@ -1,0 +1,87 @@
+package harborwatch.node.link;
+
+import harborwatch.model.ByteReader;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Judges a peer's greeting: it must run this release, hold its id, and come from this founding. Thread-safe. */
+final class Doorkeeper {
+    private static final Logger log = LoggerFactory.getLogger(Doorkeeper.class);
+
+    private final int self;
+    private final Map<Integer, String> keys = new ConcurrentHashMap<>();
+    private final Map<Integer, Origin> origins = new ConcurrentHashMap<>();
+    private final Map<Integer, String> mismatches = new ConcurrentHashMap<>();
+    private volatile Origin origin = Origin.NONE;
+
+    Doorkeeper(int self) {
+        this.self = self;
+    }
+
+    Origin origin() {
+        return origin;
+    }
+
+    void setOrigin(Origin own) {
+        origin = own;
+    }
+
+    /** True if that is news. */
+    boolean setKey(int node, String key) {
+        return !key.equals(keys.put(node, key));
+    }
+
+    Map<Integer, Origin> origins() {
+        return Map.copyOf(origins);
+    }
+
+    Optional<String> mismatch(int node) {
+        return Optional.ofNullable(mismatches.get(node));
+    }
+
+    boolean holdsItsId(Connection connection) {
+        return keys.getOrDefault(connection.peer(), connection.peerKey()).equals(connection.peerKey());
+    }
+
+    boolean admits(Connection connection, Frame hello) {
+        int node = connection.peer();
+        if (hello.version() != Frame.VERSION) {
+            return refuse(
+                    node,
+                    "it runs %s release than node %d (links of version %d, not %d); run one release on all nodes"
+                            .formatted(
+                                    hello.version() < Frame.VERSION ? "an older" : "a newer",
+                                    self,
+                                    hello.version(),
+                                    Frame.VERSION));
+        }
+        if (!holdsItsId(connection)) {
+            log.warn("link-refused node={} reason=\"another node holds that id\"", node);
+            connection.send(Frame.ID_TAKEN);
+            return false;
+        }
+        Origin own = origin;
+        Origin theirs = Origin.read(new ByteReader(hello.body()));
+        origins.put(node, theirs);
+        if (!own.isBlank() && !theirs.isBlank() && !own.founding().equals(theirs.founding())) {
+            return refuse(
+                    node,
+                    ("its data is from founding %s of this cluster, and node %d's from founding %s;"
+                                    + " see \"Two foundings\" in docs/operations.md")
+                            .formatted(theirs.founding(), self, own.founding()));
+        }
+        mismatches.remove(node);
+        // A blank node learns the founding from this greeting, and calls again.
+        return own.founding().equals(theirs.founding());
+    }
+
+    private boolean refuse(int node, String why) {
+        if (!why.equals(mismatches.put(node, why))) {
+            log.error("link-refused node={} reason=\"{}\"", node, why);
+        }
+        return false;
+    }
+}
