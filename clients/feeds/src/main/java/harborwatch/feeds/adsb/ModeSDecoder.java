@@ -180,7 +180,7 @@ public final class ModeSDecoder extends LineDecoder {
         } else if (type == OPERATIONAL_STATUS) {
             sender.aircraft.version = frame.unsigned(72, 3);
             if (frame.unsigned(37, 3) == ON_SURFACE && sender.aircraft.version > 0) {
-                sender.aircraft.givesHeading = frame.unsigned(84, 1) == 0;
+                sender.aircraft.givesHeading = frame.unsigned(84, 1) == 1;
             }
         } else if (frame.unsigned(32, 8) == SQUAWK_OF_VERSION_1) {
             sender.aircraft.setSquawk(timeMs, Emergency.ofSquawk(SquitterFields.squawk(frame, 40)));

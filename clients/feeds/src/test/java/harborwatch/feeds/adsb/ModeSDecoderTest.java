@@ -133,8 +133,8 @@ final class ModeSDecoderTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, NaN", "1, 90"})
-    void aHeadingOnTheGroundIsNoCourse(int isTrack, float courseDeg) {
+    @CsvSource({"1, NaN", "0, 90"})
+    void aHeadingOnTheGroundIsNoCourse(int isHeading, float courseDeg) {
         String status = line(
                 4,
                 header().append(31, 5)
@@ -142,7 +142,7 @@ final class ModeSDecoderTest {
                         .append(0, 32)
                         .append(2, 3)
                         .append(0, 9)
-                        .append(isTrack, 1)
+                        .append(isHeading, 1)
                         .append(0, 3));
         String onGround = line(
                 5,
