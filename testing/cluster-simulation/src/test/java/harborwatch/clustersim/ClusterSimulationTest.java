@@ -2,6 +2,8 @@ package harborwatch.clustersim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.clustersim.RewoundShard.Hardship;
+import harborwatch.testing.KnownBug;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
@@ -39,6 +41,26 @@ class ClusterSimulationTest {
     }
 
     @Test
+    @KnownBug("a1-applied-twice-after-rewind")
+    void appliesNothingTwiceThoughACellsOwnerIsSilentAfterARewind() {
+        assertThat(brokenAfterRewinds(Hardship.SILENT_OWNER)).isEmpty();
+    }
+
+    @Test
+    @KnownBug("a2-rewind-repeats-transfers")
+    void repeatsNothingThatWasOnItsWayToARewoundShard() {
+        assertThat(brokenAfterRewinds(Hardship.TRANSFERS_UNDER_WAY)).isEmpty();
+    }
+
+    /** Any change to the simulation shifts what a seed does, so a pass proves nothing. */
+    @Test
+    @KnownBug(value = "b4-no-answer-beside-blocked-link", intermittent = true)
+    void answersInTimeBesideABlockedLink() {
+        assertThat(run(3458, SimulatedCluster::runSmall).brokenPromise()).isEmpty();
+        assertThat(run(5837, SimulatedCluster::runSmall).brokenPromise()).isEmpty();
+    }
+
+    @Test
     void keepsEveryPromiseWhenStandbysGoBySummaries() {
         assertThat(LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SEEDS, 100))
                         .parallel()
@@ -57,6 +79,15 @@ class ClusterSimulationTest {
     void keepsEveryPromiseOnTwoHundredNodes() {
         assertThat(new SimulatedCluster(FIRST_SEED, 200, 200, 300).run().handoffs())
                 .isPositive();
+    }
+
+    private static List<String> brokenAfterRewinds(Hardship hardship) {
+        return LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS / 5)
+                .parallel()
+                .mapToObj(seed -> run(seed, any -> RewoundShard.run(any, hardship)))
+                .filter(run -> !run.brokenPromise().isEmpty())
+                .map(run -> run.seed() + ": " + run.brokenPromise())
+                .toList();
     }
 
     private static Run run(long seed, LongFunction<CommitRecord> simulation) {

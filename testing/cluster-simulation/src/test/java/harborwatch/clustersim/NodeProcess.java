@@ -232,6 +232,9 @@ final class NodeProcess implements Directory, LocalShards {
     }
 
     private void deliver(Message message) {
+        if (cluster.isLost.test(message)) {
+            return;
+        }
         if (message instanceof Message.Delivery delivery) {
             cluster.onDelivery.accept(delivery);
         }

@@ -3,6 +3,7 @@ package harborwatch.clustersim;
 import static harborwatch.clustersim.Promise.require;
 
 import harborwatch.clustersim.raft.Disk;
+import harborwatch.stream.message.Message;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -18,7 +19,19 @@ final class RewoundShard {
 
     private RewoundShard() {}
 
+    enum Hardship {
+        NONE,
+        /** Tracks and reports are on their way to the shard as it loses its records. */
+        TRANSFERS_UNDER_WAY,
+        /** Other shards' word on who owns which cell does not come for some seconds. */
+        SILENT_OWNER
+    }
+
     static CommitRecord run(long seed) {
+        return run(seed, Hardship.NONE);
+    }
+
+    static CommitRecord run(long seed, Hardship hardship) {
         var cluster = new SimulatedCluster(seed, seed % 3 == 0 ? 4 : 3, 4, 30);
         int shard = cluster.random.nextInt(cluster.shards);
         List<Host> holders =
@@ -35,13 +48,14 @@ final class RewoundShard {
                         .max(Comparator.comparingLong(disk -> disk.end().index()))
                         .orElseThrow();
         cluster.scheduler.runFor(cluster.random.nextInt(3_000, 10_000));
-        // A transfer that the shard has taken but not yet confirmed would come again, which is a documented limit.
         cluster.sensors.stop();
         moves.endAll();
-        cluster.scheduler.runFor(3_000);
-        for (int waitedMs = 0; hasUnconfirmedTransfers(cluster); waitedMs += 10) {
-            require(waitedMs < QUIET_MS, Promise.RECOVERS, "the outboxes never empty");
-            cluster.scheduler.runFor(10);
+        if (hardship != Hardship.TRANSFERS_UNDER_WAY) {
+            cluster.scheduler.runFor(3_000);
+            for (int waitedMs = 0; hasUnconfirmedTransfers(cluster); waitedMs += 10) {
+                require(waitedMs < QUIET_MS, Promise.RECOVERS, "the outboxes never empty");
+                cluster.scheduler.runFor(10);
+            }
         }
 
         cluster.invariants(shard).excuse();
@@ -52,6 +66,10 @@ final class RewoundShard {
         stream.expectToLoseItsPlace();
         cluster.hosts.forEach(host -> host.run(process -> process.forgetLeader(shard)));
         holders.forEach(Host::start);
+        if (hardship == Hardship.SILENT_OWNER) {
+            cluster.isLost = message -> message instanceof Message.Claims claims && claims.shard() == shard;
+            cluster.scheduler.after(8_000, () -> cluster.isLost = _ -> false);
+        }
         moves = Faults.onlyCellMoves(cluster);
 
         cluster.scheduler.runFor(12_000);

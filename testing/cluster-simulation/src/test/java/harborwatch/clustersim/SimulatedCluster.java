@@ -21,6 +21,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -52,6 +53,9 @@ final class SimulatedCluster {
 
     /** Hears each transfer as it reaches its receiver's node. */
     Consumer<Message.Delivery> onDelivery = _ -> {};
+
+    /** Picks the messages that never arrive. */
+    Predicate<Message> isLost = _ -> false;
 
     private final int nodes;
     private final int replicas;

@@ -17,6 +17,7 @@ import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.Transfer;
 import harborwatch.stream.message.Message;
 import harborwatch.stream.message.Message.Dropped;
+import harborwatch.testing.KnownBug;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -86,6 +87,35 @@ class ShardReplicaTest {
                     .containsExactly(REUSED, REUSED, REUSED, REUSED, SAVED, SAVED);
         }
         assertThat(rig.appliedObservations() + successor.appliedObservations()).isEqualTo(200);
+    }
+
+    @Test
+    @KnownBug("a3-reused-seq-passes-for-repeat")
+    void noOtherReportPassesForARepeat() {
+        Observations first = rig.reports("radar", 0, 1, 0);
+        Observations other = rig.reports("radar", 0, 1, 0);
+        for (int tries = 0; tries < 1 << 23; tries++) {
+            other.altM[0] = tries / 1_024f;
+            other.speedMps[0] = tries % 97;
+            if (IdSet.fingerprint(other, 0) == IdSet.fingerprint(first, 0)) {
+                break;
+            }
+        }
+        rig.submit(1, first);
+        rig.verdicts(5, 1, 1);
+        rig.submit(2, other);
+
+        assertThat(rig.verdicts(5, 2, 1)).containsExactly(REUSED);
+    }
+
+    @Test
+    @KnownBug("a4-one-id-listed-twice")
+    void anIdIsListedOnceThoughItIsReusedSecondsLater() {
+        rig.submit(1, rig.reports("radar", 0, 1, 10_000));
+        rig.verdicts(5, 1, 1);
+        rig.submit(2, rig.reports("radar", 0, 1, 0));
+
+        assertThat(rig.verdicts(5, 2, 1)).containsExactly(REUSED);
     }
 
     @Test
