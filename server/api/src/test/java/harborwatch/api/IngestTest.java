@@ -2,6 +2,7 @@ package harborwatch.api;
 
 import static harborwatch.api.TestServer.ADMIN;
 import static harborwatch.api.TestServer.line;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.api.http.Limits;
@@ -101,6 +102,36 @@ class IngestTest {
                         "\"line\":3",
                         "\"line\":4");
         assertThat(server.submitted.remove().identity[1]).isEqualTo(Identity.mmsi(240_000_123));
+    }
+
+    @Test
+    void binaryTextThatIsNotUtf8IsRefusedAndNotAltered() {
+        Observations batch = batchOf(3);
+        batch.sensor[0] = "Bj#rn";
+        batch.identityText[1] = "uas:#";
+        batch.sensor[2] = "\uFFFD";
+        byte[] body = new String(encode(batch), ISO_8859_1)
+                .replace("Bj#rn", "Bj\u00f8rn")
+                .replace("uas:#", "uas:\u00f8")
+                .getBytes(ISO_8859_1);
+
+        assertThat(postBinary(body).body())
+                .startsWith("{\"saved\":1,")
+                .contains("sensor is not UTF-8", "identity is not UTF-8");
+    }
+
+    @Test
+    void aSensorsTokenIsOneSenderWhateverItCallsItself() {
+        for (String sensor : List.of("a", "b")) {
+            String token = server.issue("{\"name\":\"n\",\"role\":\"sensor\",\"sensors\":[\"" + sensor + "\"]}")
+                    .path("token")
+                    .asString();
+            for (int agent = 0; agent < 5; agent++) {
+                server.send(server.post(PATH, token, line(sensor, agent)).header("User-Agent", "feed-" + agent));
+            }
+        }
+
+        assertThat(server.senders).hasSize(2);
     }
 
     @Test

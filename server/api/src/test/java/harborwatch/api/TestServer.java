@@ -26,8 +26,10 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
@@ -39,6 +41,7 @@ final class TestServer implements AutoCloseable {
     static final Limits ROOMY = Limits.forNode(1L << 30, 4);
 
     final BlockingQueue<Observations> submitted = new LinkedBlockingQueue<>();
+    final Set<Integer> senders = ConcurrentHashMap.newKeySet();
     final HttpClient http = HttpClient.newHttpClient();
     final FakeNode node = new FakeNode();
     final int port;
@@ -55,7 +58,8 @@ final class TestServer implements AutoCloseable {
 
     TestServer(String host, Limits limits, Endpoints... more) throws IOException {
         var tokens = new Tokens(Tokens.hash(ADMIN), node, node);
-        IngestEndpoints.Workers recorded = (_, batch, _) -> {
+        IngestEndpoints.Workers recorded = (sender, batch, _) -> {
+            senders.add(sender);
             CompletableFuture<Outcome> outcome = workers.apply(batch);
             submitted.add(batch);
             return outcome;

@@ -7,8 +7,8 @@ import harborwatch.model.Identity;
 import harborwatch.model.TrackRows;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongPredicate;
@@ -61,7 +61,7 @@ public record Chunk(int shard, long epoch, TrackRows last, List<Point> points, L
 
     /** The sensors' names come first. Each chunk follows its id and length, so that a reader can skip it. */
     static void write(ByteWriter out, List<Chunk> chunks) {
-        var sensorNumbers = new Object2IntLinkedOpenHashMap<String>();
+        var sensorNumbers = new LinkedHashMap<String, Integer>();
         for (Chunk chunk : chunks) {
             for (Contribution each : chunk.sensors) {
                 sensorNumbers.putIfAbsent(each.sensor(), sensorNumbers.size());
@@ -78,7 +78,7 @@ public record Chunk(int shard, long epoch, TrackRows last, List<Point> points, L
             chunk.writeOtherIdentities(body);
             body.putVarint(chunk.sensors.size());
             for (Contribution each : chunk.sensors) {
-                body.putVarint(sensorNumbers.getInt(each.sensor())).putVarint(each.reports());
+                body.putVarint(sensorNumbers.getOrDefault(each.sensor(), 0)).putVarint(each.reports());
                 body.putSignedVarint(each.last() - chunk.last.time(0));
             }
             out.putLong(chunk.id()).putVarint(body.size()).putBytes(body.view().array(), body.size());

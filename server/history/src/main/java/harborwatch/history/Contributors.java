@@ -4,10 +4,11 @@ import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Which sensors fed each slot of a {@link Minute}. A slot's first few form a little hash table in one flat array. */
 final class Contributors {
@@ -27,7 +28,7 @@ final class Contributors {
     private static final int REPORTS_AT_ONCE = 8_192;
 
     private final List<String> names = new ArrayList<>();
-    private final Object2IntOpenHashMap<String> numbers = new Object2IntOpenHashMap<>();
+    private final Map<String, Integer> numbers = new HashMap<>();
     private final Int2ObjectOpenHashMap<LongArrayList> further = new Int2ObjectOpenHashMap<>();
     private long[] entries = new long[0];
     private long startTime;
@@ -229,7 +230,7 @@ final class Contributors {
 
     /** Zero once the numbers have run out. */
     private int numberOf(String sensor) {
-        int number = numbers.getInt(sensor);
+        int number = numbers.getOrDefault(sensor, 0);
         if (number == 0 && names.size() < FIELD) {
             names.add(sensor);
             number = names.size();

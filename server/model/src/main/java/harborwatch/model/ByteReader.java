@@ -2,11 +2,15 @@ package harborwatch.model;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Utf8;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
 /** Reads what {@link ByteWriter} wrote. Input that ends early throws {@link FormatException}. */
 public final class ByteReader {
+    /** Half a surrogate pair, which no UTF-8 gives, and which no rule for text lets pass. */
+    static final char NOT_UTF_8 = '\uDFFF';
+
     private final byte[] bytes;
     private final int start;
     private final int end;
@@ -131,9 +135,13 @@ public final class ByteReader {
         return (int) count;
     }
 
+    /** Bytes that are not UTF-8 become {@link #NOT_UTF_8}. */
     public String getString() {
         int length = getCount();
-        return new String(bytes, skip(length), length, UTF_8);
+        int from = skip(length);
+        String text = new String(bytes, from, length, UTF_8);
+        boolean isBad = text.indexOf('\uFFFD') >= 0 && !Utf8.isWellFormed(bytes, from, length);
+        return isBad ? text.replace('\uFFFD', NOT_UTF_8) : text;
     }
 
     public byte[] getBlob() {

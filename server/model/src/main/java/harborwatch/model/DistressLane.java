@@ -1,6 +1,7 @@
 package harborwatch.model;
 
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Lets one sender's distress pass whatever refuses other reports for overload. The lane is bounded for each sensor, so false
@@ -12,7 +13,7 @@ public final class DistressLane {
 
     public static final int MOST_A_SECOND = 4 * MOST_A_SECOND_FROM_A_SENSOR;
 
-    private final Object2IntOpenHashMap<String> passedBySensor = new Object2IntOpenHashMap<>(0);
+    private final Map<String, Integer> passedBySensor = new HashMap<>();
     private int passed;
     private long second;
 
@@ -25,7 +26,7 @@ public final class DistressLane {
         if (!isDistress(rows, row) || !hasRoom(nowMs)) {
             return false;
         }
-        boolean fits = passedBySensor.addTo(rows.sensor[row], 1) < MOST_A_SECOND_FROM_A_SENSOR;
+        boolean fits = passedBySensor.merge(rows.sensor[row], 1, Integer::sum) <= MOST_A_SECOND_FROM_A_SENSOR;
         passed += fits ? 1 : 0;
         return fits;
     }

@@ -134,6 +134,9 @@ public final class ObservationRules {
         int index = 0;
         while (index < text.length()) {
             int point = text.codePointAt(index);
+            if (point == ByteReader.NOT_UTF_8) {
+                throw new FormatException(field + " is not UTF-8");
+            }
             // Half a surrogate pair has no UTF-8 form, so two different names would be stored as one.
             if (Character.isISOControl(point)
                     || (point >= Character.MIN_SURROGATE && point <= Character.MAX_SURROGATE)) {

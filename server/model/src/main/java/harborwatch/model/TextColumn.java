@@ -1,7 +1,7 @@
 package harborwatch.model;
 
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.function.IntFunction;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +12,8 @@ final class TextColumn {
 
     /** For a column in which few values repeat in runs: (run length, dictionary index, the text if it is new). */
     static void writeRuns(ByteWriter out, String[] column, int rows) {
-        var dictionary = new Object2IntOpenHashMap<String>();
+        // Senders choose the names, and HashMap stays quick if they all have one hash code.
+        var dictionary = new HashMap<String, Integer>();
         int row = 0;
         while (row < rows) {
             String value = column[row];

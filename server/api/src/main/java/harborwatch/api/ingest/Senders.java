@@ -1,5 +1,7 @@
 package harborwatch.api.ingest;
 
+import harborwatch.api.access.Grant;
+import harborwatch.api.access.Role;
 import harborwatch.api.http.Routes;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.ext.web.RoutingContext;
@@ -10,11 +12,18 @@ import java.util.Objects;
 final class Senders {
     private Senders() {}
 
-    /** A sender is a token, a machine and a user agent. The Java client's names its own instance. */
+    /**
+     * A sender is a token, since all else in a request is the sender's to choose. Only an admin's is told apart by machine and
+     * user agent, as it may write as anyone anyway. The Java client's names its own instance.
+     */
     static int idOf(RoutingContext request) {
-        return HashCommon.mix(Objects.hash(
-                Routes.caller(request).hash(),
-                request.request().connection().remoteAddress().hostAddress(),
-                request.request().getHeader(HttpHeaders.USER_AGENT)));
+        Grant caller = Routes.caller(request);
+        return HashCommon.mix(
+                caller.role() == Role.ADMIN
+                        ? Objects.hash(
+                                caller.hash(),
+                                request.request().connection().remoteAddress().hostAddress(),
+                                request.request().getHeader(HttpHeaders.USER_AGENT))
+                        : caller.hash().hashCode());
     }
 }

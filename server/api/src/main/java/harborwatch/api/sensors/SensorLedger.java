@@ -6,6 +6,7 @@ import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -70,7 +71,7 @@ public final class SensorLedger {
 
     void write(ByteWriter out) {
         sweep(clock.millis());
-        Map<String, SensorTally> current = Map.copyOf(tallies);
+        Map<String, SensorTally> current = new HashMap<>(tallies);
         out.putVarint(current.size());
         current.forEach((sensor, tally) -> tally.write(out.putString(sensor)));
     }

@@ -4,6 +4,7 @@ import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,8 +34,20 @@ public final class IdSet {
         REPEAT
     }
 
-    /** One sensor's reports in one base cell and one slice of event time. */
-    public record Group(long baseCell, long slice, String sensor) {
+    /**
+     * One sensor's reports in one base cell and one slice of event time. Its order keeps a HashMap quick even if a sender
+     * chooses names that all have one hash code.
+     */
+    public record Group(long baseCell, long slice, String sensor) implements Comparable<Group> {
+        private static final Comparator<Group> ORDER = Comparator.comparing(Group::sensor)
+                .thenComparingLong(Group::baseCell)
+                .thenComparingLong(Group::slice);
+
+        @Override
+        public int compareTo(Group other) {
+            return ORDER.compare(this, other);
+        }
+
         public static long sliceOf(long timeMs) {
             return Math.floorDiv(timeMs, SLICE_MS);
         }
