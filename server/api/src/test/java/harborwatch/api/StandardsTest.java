@@ -123,6 +123,9 @@ final class StandardsTest {
 
         assertThat(reply.statusCode()).isEqualTo(400);
         assertThat(reply.body()).contains("names[1].name");
+        assertThat(postNames("{\"identity\":\"a\",\"length_m\":" + "9".repeat(400) + "}")
+                        .body())
+                .contains("names[0].length_m");
         assertThat(registry.table("names")).isEmpty();
     }
 
@@ -130,7 +133,7 @@ final class StandardsTest {
     void aFullDirectoryForgetsWhatWasHeardLongestAgo() {
         postNames("{\"identity\":\"old\",\"name\":\"OLD\"}");
         Map<String, String> newer = new HashMap<>();
-        for (int ship = 0; ship < Registry.MAX_CHARS / 200; ship++) {
+        for (int ship = 0; ship < Registry.MAX_CHARS / 160; ship++) {
             newer.put("nuas:" + "0".repeat(40) + ship, "130000" + "N".repeat(64));
         }
         registry.update("names", newer, Set.of()).join();
@@ -203,7 +206,7 @@ final class StandardsTest {
         postName(flooder, "first", "N".repeat(64));
         String value = Objects.requireNonNull(registry.table("names").get("nfirst"));
         Map<String, String> flood = new HashMap<>();
-        for (int ship = 0; ship < Registry.MAX_CHARS / 200; ship++) {
+        for (int ship = 0; ship < Registry.MAX_CHARS / 160; ship++) {
             flood.put("nuas:" + "0".repeat(40) + ship, value);
         }
         registry.update("names", flood, Set.of()).join();

@@ -2,9 +2,12 @@ package harborwatch.api.standards;
 
 import harborwatch.api.access.Grant;
 import harborwatch.api.access.Role;
+import harborwatch.model.Name;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -12,7 +15,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one request may change in the table of names. The token that set a name holds it while it keeps sending it, and
+ * What some requests may change in the table of names. The token that set a name holds it while it keeps sending it, and
  * meanwhile only an admin can overrule it.
  */
 final class NameChange {
@@ -24,33 +27,52 @@ final class NameChange {
     final Map<String, String> puts = new HashMap<>();
 
     private final Map<String, String> table;
-    private final Grant caller;
-    private final Set<String> validHolders;
     private final long nowMinute;
+    /** Those that were found to need no change, or to allow none. */
+    private final Set<String> unwritten = new HashSet<>();
 
-    /** {@code valid} lists every token that has not been revoked. */
-    NameChange(Map<String, String> table, Grant caller, List<Grant> valid, long nowMs) {
+    private Set<String> validHolders = Set.of();
+
+    NameChange(Map<String, String> table, long nowMs) {
         this.table = table;
-        this.caller = caller;
-        validHolders = valid.stream().map(NameChange::holderOf).collect(Collectors.toSet());
         nowMinute = Duration.ofMillis(nowMs).toMinutes();
     }
 
+    /** Returns the names that are refused in whole or part. */
+    List<Name> add(NameWriter.Post post) {
+        validHolders = post.valid().stream().map(NameChange::holderOf).collect(Collectors.toSet());
+        var refused = new ArrayList<Name>();
+        for (Name name : post.names()) {
+            String hull = name.hull().isKnown() ? NameDirectory.textOf(name.hull()) : null;
+            boolean named = set(NameDirectory.NAME + name.identity(), name.name(), post.caller());
+            boolean called = set(NameDirectory.CALLSIGN + name.identity(), name.callsign(), post.caller());
+            boolean described = set(NameDirectory.HULL + name.identity(), hull, post.caller());
+            if (!named || !called || !described) {
+                refused.add(name);
+            }
+        }
+        return refused;
+    }
+
+    /** If so, the answers are true only if the table is current. */
+    boolean restsOnUnwrittenKeys() {
+        return !puts.keySet().containsAll(unwritten);
+    }
+
     /** Whether the key will have this text. Null asks for no change. */
-    boolean set(String key, @Nullable String text) {
+    private boolean set(String key, @Nullable String text, Grant caller) {
         if (text == null) {
             return true;
         }
-        StoredName old = StoredName.decode(table.get(key));
+        StoredName old = StoredName.decode(puts.getOrDefault(key, table.get(key)));
         if (old != null && isHeld(key, old)) {
             boolean same = old.text().equals(text);
             boolean own = old.holder().equals(holderOf(caller));
-            if (!own && caller.role() != Role.ADMIN) {
-                return same;
-            }
             // Every change is copied to every node, so a hold is renewed only when half of it has run.
-            if (own && same && age(old).compareTo(holdOf(key).dividedBy(2)) < 0) {
-                return true;
+            boolean isRecent = age(old).compareTo(holdOf(key).dividedBy(2)) < 0;
+            if (own ? same && isRecent : caller.role() != Role.ADMIN) {
+                unwritten.add(key);
+                return same;
             }
         }
         puts.put(key, new StoredName(nowMinute, holderOf(caller), text).encode());
@@ -62,12 +84,17 @@ final class NameChange {
      * most, so that one which floods the table loses its own.
      */
     Set<String> keysToForget() {
-        record Row(String key, String holder, long heardMinute) {}
+        record Row(String key, String identity, String holder, long heardMinute) {}
         List<Row> rows = table.entrySet().stream()
+                .filter(entry -> !unwritten.contains(entry.getKey()))
                 .map(entry -> {
                     StoredName stored = StoredName.decode(entry.getValue());
                     String holder = stored != null && isHeld(entry.getKey(), stored) ? stored.holder() : "";
-                    return new Row(entry.getKey(), holder, stored == null ? nowMinute : stored.heardMinute());
+                    return new Row(
+                            entry.getKey(),
+                            entry.getKey().substring(1),
+                            holder,
+                            stored == null ? nowMinute : stored.heardMinute());
                 })
                 .toList();
         Map<String, Long> held = rows.stream()
@@ -75,7 +102,8 @@ final class NameChange {
                 .collect(Collectors.groupingBy(Row::holder, Collectors.counting()));
         return rows.stream()
                 .sorted(Comparator.<Row>comparingLong(row -> -held.getOrDefault(row.holder, Long.MAX_VALUE))
-                        .thenComparingLong(Row::heardMinute))
+                        .thenComparingLong(Row::heardMinute)
+                        .thenComparing(Row::identity))
                 .limit(rows.size() / 10)
                 .map(Row::key)
                 .collect(Collectors.toSet());

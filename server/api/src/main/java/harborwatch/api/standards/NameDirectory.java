@@ -1,22 +1,24 @@
 package harborwatch.api.standards;
 
-import harborwatch.api.access.Grant;
+import com.google.common.base.Utf8;
+import com.google.common.collect.Comparators;
 import harborwatch.control.registry.Registry;
+import harborwatch.control.registry.Table;
 import harborwatch.model.Hull;
 import harborwatch.model.Identity;
 import harborwatch.model.Name;
 import harborwatch.model.Names;
 import harborwatch.model.SearchText;
 import harborwatch.model.SearchText.Match;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,64 +26,60 @@ import org.jspecify.annotations.Nullable;
  * by different nodes at once do not overwrite each other. Thread-safe.
  */
 public final class NameDirectory implements Names {
-    /** Room for about 100,000 objects. The rest of the registry is left for tokens and settings. */
-    static final int MAX_CHARS = Registry.MAX_CHARS / 2;
-
+    static final String TABLE = "names";
+    static final String NAME = "n";
     static final String CALLSIGN = "c";
+    static final String HULL = "h";
 
-    private static final String NAME = "n";
-    private static final String HULL = "h";
-    private static final String TABLE = "names";
+    /**
+     * In UTF-8. A ship with all three parts takes up to 150, so 100,000 are left after a tenth has been forgotten. The rest
+     * of the registry is for tokens and settings.
+     */
+    static final int MAX_BYTES = 16 << 20;
+
+    private static final int PART_BITS = 8;
 
     private final Registry registry;
-    private final InstantSource clock;
-    private volatile Long2ObjectMap<Name> byIdentity = new Long2ObjectOpenHashMap<>();
-    private volatile long chars;
+    private final NameWriter writer;
+    /** In parts that never change, so that a look-up takes no lock, and a change copies only its own part. */
+    private volatile List<Long2ObjectOpenHashMap<Name>> byIdentity =
+            new ArrayList<>(Collections.nCopies(1 << PART_BITS, new Long2ObjectOpenHashMap<>()));
+
+    private Table loaded = Table.EMPTY;
+    private long bytes;
 
     public NameDirectory(Registry registry, InstantSource clock) {
         this.registry = registry;
-        this.clock = clock;
-        registry.watch(TABLE, this::reload);
-        reload();
+        writer = new NameWriter(registry, clock, this::isFull);
+        registry.watch(TABLE, this::catchUp);
+        catchUp();
     }
 
     @Override
     public @Nullable Name find(long identity) {
-        return byIdentity.get(identity);
+        return byIdentity.get(partOf(identity)).get(identity);
     }
 
     /** The identities whose name or callsign matches at least so well, the best first. It looks at every name. */
     public List<String> identities(SearchText text, Match worst, int limit) {
-        return byIdentity.values().stream()
-                .filter(name -> text.match(name).compareTo(worst) <= 0)
-                .sorted(Comparator.<Name, Match>comparing(text::match).thenComparing(Name::identity))
-                .limit(limit)
-                .map(Name::identity)
+        record Hit(Match match, String identity) {}
+        return byIdentity.stream()
+                .flatMap(part -> part.values().stream())
+                .map(name -> new Hit(text.match(name), name.identity()))
+                .filter(hit -> hit.match().compareTo(worst) <= 0)
+                .collect(Comparators.least(
+                        limit, Comparator.comparing(Hit::match).thenComparing(Hit::identity)))
+                .stream()
+                .map(Hit::identity)
                 .toList();
     }
 
-    /**
-     * Completes once the names are durable, with those that were refused in whole or part: see {@link NameChange}. A
-     * part that is null stays as it was.
-     */
-    CompletableFuture<List<Name>> put(List<Name> names, Grant caller, List<Grant> valid) {
-        var change = new NameChange(registry.table(TABLE), caller, valid, clock.millis());
-        List<Name> refused = new ArrayList<>();
-        for (Name name : names) {
-            boolean named = change.set(NAME + name.identity(), name.name());
-            boolean called = change.set(CALLSIGN + name.identity(), name.callsign());
-            Hull hull = name.hull();
-            boolean described = !hull.isKnown()
-                    || change.set(HULL + name.identity(), hull.shipType() + " " + hull.lengthM() + " " + hull.beamM());
-            if (!named || !called || !described) {
-                refused.add(name);
-            }
-        }
-        if (change.puts.isEmpty()) {
-            return CompletableFuture.completedFuture(refused);
-        }
-        return registry.update(TABLE, change.puts, chars > MAX_CHARS ? change.keysToForget() : Set.of())
-                .thenApply(_ -> refused);
+    NameWriter writer() {
+        return writer;
+    }
+
+    static String textOf(Hull hull) {
+        return hull.shipType() + " " + hull.lengthM() + " " + hull.beamM();
     }
 
     private static Hull hullOf(String text) {
@@ -89,26 +87,53 @@ public final class NameDirectory implements Names {
         return new Hull(Integer.parseInt(parts[0]), Integer.parseInt(parts[1]), Integer.parseInt(parts[2]));
     }
 
-    private synchronized void reload() {
-        Map<String, String> table = registry.table(TABLE);
-        var names = new Long2ObjectOpenHashMap<Name>(table.size());
-        long total = 0;
-        for (Map.Entry<String, String> entry : table.entrySet()) {
-            total += entry.getKey().length() + entry.getValue().length();
-            StoredName stored = StoredName.decode(entry.getValue());
-            if (stored != null) {
-                String identity = entry.getKey().substring(1);
-                String text = stored.text();
-                Name part = switch (entry.getKey().substring(0, 1)) {
-                    case NAME -> new Name(identity, text, null);
-                    case HULL -> new Name(identity, null, null, hullOf(text));
-                    default -> new Name(identity, null, text);
-                };
-                long key = Identity.keyOf(identity);
-                names.put(key, part.over(names.get(key)));
+    private synchronized boolean isFull() {
+        catchUp();
+        return bytes > MAX_BYTES;
+    }
+
+    private synchronized void catchUp() {
+        Table table = Table.copyOf(registry.table(TABLE));
+        var changed = new HashSet<String>();
+        table.forEachChangeSince(loaded, key -> {
+            bytes += bytesOf(key, table) - bytesOf(key, loaded);
+            changed.add(key.substring(1));
+        });
+        loaded = table;
+        var copies = new Int2ObjectOpenHashMap<Long2ObjectOpenHashMap<Name>>();
+        for (String identity : changed) {
+            long key = Identity.keyOf(identity);
+            var part =
+                    copies.computeIfAbsent(partOf(key), at -> byIdentity.get(at).clone());
+            String hull = storedText(HULL + identity);
+            var name = new Name(
+                    identity,
+                    storedText(NAME + identity),
+                    storedText(CALLSIGN + identity),
+                    hull == null ? Hull.UNKNOWN : hullOf(hull));
+            if (name.saysAnything()) {
+                part.put(key, name);
+            } else {
+                part.remove(key);
             }
         }
-        byIdentity = names;
-        chars = total;
+        var next = new ArrayList<>(byIdentity);
+        copies.forEach(next::set);
+        byIdentity = next;
+    }
+
+    private @Nullable String storedText(String key) {
+        StoredName stored = StoredName.decode(loaded.get(key));
+        return stored == null ? null : stored.text();
+    }
+
+    private static int bytesOf(String key, Table table) {
+        String value = table.get(key);
+        return value == null ? 0 : Utf8.encodedLength(key) + Utf8.encodedLength(value);
+    }
+
+    /** By the high bits, since a part's own table goes by the low ones. */
+    private static int partOf(long identity) {
+        return (int) (HashCommon.mix(identity) >>> (Long.SIZE - PART_BITS));
     }
 }

@@ -6,6 +6,7 @@ import harborwatch.api.access.Tokens;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Params;
+import harborwatch.api.http.Permits;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.model.Hull;
@@ -22,6 +23,9 @@ import tools.jackson.databind.JsonNode;
 public final class NameEndpoints implements Endpoints {
     private static final String HELD = "another token has set a different name, callsign or hull, and still holds it";
 
+    private static final int POSTS_AT_ONCE = 256;
+
+    private final Permits posts = new Permits(POSTS_AT_ONCE);
     private final NameDirectory directory;
     private final Tokens tokens;
 
@@ -58,7 +62,9 @@ public final class NameEndpoints implements Endpoints {
         }
         List<Grant> valid =
                 tokens.all().stream().filter(grant -> !tokens.hasExpired(grant)).toList();
-        Replies.when(request, directory.put(names, Routes.caller(request), valid), refused -> {
+        var post = new NameWriter.Post(names, Routes.caller(request), valid, () -> Routes.checkAgain(request));
+        Runnable release = posts.acquire(request);
+        Replies.when(request, directory.writer().put(post).whenComplete((_, _) -> release.run()), refused -> {
             var reasons = refused.stream()
                     .map(name -> Map.of("identity", name.identity(), "reason", "forbidden", "detail", HELD))
                     .toList();

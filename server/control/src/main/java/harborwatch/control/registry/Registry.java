@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Registry {
     /** The most that all keys and values together may hold, in characters. */
-    int MAX_CHARS = 16 << 20;
+    int MAX_CHARS = 24 << 20;
 
     /** What a key must hold when a change is decided. A null value means that it must be absent. */
     record Expected(String table, String key, @Nullable String value) {}

@@ -6,6 +6,7 @@ import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.FormatException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 
@@ -20,7 +21,7 @@ public sealed interface Change
             case NewTopology.TAG -> new NewTopology(Topology.read(in));
             case TopologyEdit.TAG -> TopologyEdit.read(in);
             case TableEdit.TAG ->
-                new TableEdit(in.getString(), readTable(in), Set.copyOf(Lists.read(in, ByteReader::getString)));
+                new TableEdit(in.getString(), readTable(in), new HashSet<>(Lists.read(in, ByteReader::getString)));
             case Barrier.TAG -> new Barrier(in.getVarint(), in.getVarint());
             case Resume.TAG -> new Resume(ClusterState.read(new ByteReader(in.getBlob())));
             default -> throw new FormatException("unknown kind of change " + tag);

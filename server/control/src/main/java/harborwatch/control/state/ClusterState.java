@@ -1,10 +1,10 @@
 package harborwatch.control.state;
 
+import harborwatch.control.registry.Table;
 import harborwatch.control.topology.Lists;
 import harborwatch.control.topology.Topology;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -26,9 +26,7 @@ public record ClusterState(long version, Topology topology, Map<String, Map<Stri
 
     public long tableChars() {
         return tables.values().stream()
-                .flatMap(table -> table.entrySet().stream())
-                .mapToLong(entry ->
-                        (long) entry.getKey().length() + entry.getValue().length())
+                .mapToLong(table -> Table.copyOf(table).chars())
                 .sum();
     }
 
@@ -43,11 +41,8 @@ public record ClusterState(long version, Topology topology, Map<String, Map<Stri
             case Change.Resume(ClusterState whole) -> whole;
             case TopologyEdit edit -> new ClusterState(version + 1, edit.applyTo(topology), tables);
             case Change.TableEdit edit -> {
-                var table = new HashMap<>(table(edit.table()));
-                edit.removals().forEach(table::remove);
-                table.putAll(edit.puts());
                 var next = new HashMap<>(tables);
-                next.put(edit.table(), Collections.unmodifiableMap(table));
+                next.put(edit.table(), Table.copyOf(table(edit.table())).after(edit.puts(), edit.removals()));
                 yield new ClusterState(version + 1, topology, Map.copyOf(next));
             }
         };
@@ -68,7 +63,7 @@ public record ClusterState(long version, Topology topology, Map<String, Map<Stri
         Topology topology = Topology.read(in);
         var tables = new HashMap<String, Map<String, String>>();
         for (int left = in.getCount(); left > 0; left--) {
-            tables.put(in.getString(), Collections.unmodifiableMap(Change.readTable(in)));
+            tables.put(in.getString(), Table.copyOf(Change.readTable(in)));
         }
         return new ClusterState(version, topology, Map.copyOf(tables));
     }

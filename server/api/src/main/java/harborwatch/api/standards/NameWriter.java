@@ -1,0 +1,149 @@
+package harborwatch.api.standards;
+
+import harborwatch.api.access.Grant;
+import harborwatch.api.http.ApiException;
+import harborwatch.control.Refusal;
+import harborwatch.control.registry.Registry;
+import harborwatch.control.registry.Registry.Expected;
+import harborwatch.control.registry.Tables;
+import harborwatch.model.Name;
+import java.time.InstantSource;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/**
+ * Saves the names that are posted to this node. All that wait go in one change, so the controller never has more than one
+ * from each node, however many feeds there are. This node's copy may be old, so the controller checks what a change
+ * rests on. Thread-safe.
+ */
+final class NameWriter {
+    private static final int NAMES_AT_ONCE = 5_000;
+    private static final int ATTEMPTS = 8;
+
+    /**
+     * One request.
+     *
+     * @param valid every token that has not been revoked
+     * @param checkCaller throws once the caller's token no longer lets it in
+     */
+    record Post(List<Name> names, Grant caller, List<Grant> valid, Runnable checkCaller) {}
+
+    private record Waiting(Post post, CompletableFuture<List<Name>> refused) {}
+
+    private final Registry registry;
+    private final InstantSource clock;
+    private final BooleanSupplier isFull;
+    private final Queue<Waiting> waiting = new ArrayDeque<>();
+    private boolean isWriting;
+
+    NameWriter(Registry registry, InstantSource clock, BooleanSupplier isFull) {
+        this.registry = registry;
+        this.clock = clock;
+        this.isFull = isFull;
+    }
+
+    /**
+     * Completes once the names are durable, with those that were refused in whole or part: see {@link NameChange}. A
+     * part that is null stays as it was.
+     */
+    synchronized CompletableFuture<List<Name>> put(Post post) {
+        var refused = new CompletableFuture<List<Name>>();
+        waiting.add(new Waiting(post, refused));
+        if (!isWriting) {
+            isWriting = true;
+            Thread.startVirtualThread(this::writeAll);
+        }
+        return refused;
+    }
+
+    private void writeAll() {
+        for (List<Waiting> batch = nextBatch(); !batch.isEmpty(); batch = nextBatch()) {
+            try {
+                write(batch);
+            } catch (RuntimeException e) {
+                // The others would each wait as long for a controller that does not answer.
+                for (Waiting one : withAllThatWait(batch)) {
+                    one.refused().completeExceptionally(e);
+                }
+            }
+        }
+    }
+
+    private synchronized List<Waiting> nextBatch() {
+        var batch = new ArrayList<Waiting>();
+        for (int names = 0; names < NAMES_AT_ONCE && !waiting.isEmpty(); ) {
+            batch.add(waiting.remove());
+            names += batch.getLast().post().names().size();
+        }
+        isWriting = !batch.isEmpty();
+        return batch;
+    }
+
+    private synchronized List<Waiting> withAllThatWait(List<Waiting> batch) {
+        var all = new ArrayList<>(batch);
+        all.addAll(waiting);
+        waiting.clear();
+        return all;
+    }
+
+    private void write(List<Waiting> batch) {
+        for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+            if (attempt > 0) {
+                registry.sync().join();
+            }
+            if (tryToWrite(batch, attempt > 0)) {
+                return;
+            }
+        }
+        throw new ApiException(503, "others keep changing these names, or the registry is full; send this again");
+    }
+
+    private boolean tryToWrite(List<Waiting> batch, boolean copyIsCurrent) {
+        Map<String, String> table = registry.table(NameDirectory.TABLE);
+        var change = new NameChange(table, clock.millis());
+        var expected = new LinkedHashSet<Expected>();
+        var answers = new ArrayList<Runnable>();
+        for (Waiting one : batch) {
+            String hash = one.post().caller().hash();
+            var token = new Expected(
+                    Tables.TOKENS, hash, registry.table(Tables.TOKENS).get(hash));
+            try {
+                one.post().checkCaller().run();
+            } catch (ApiException notLetIn) {
+                answers.add(() -> one.refused().completeExceptionally(notLetIn));
+                continue;
+            }
+            expected.add(token);
+            List<Name> refused = change.add(one.post());
+            answers.add(() -> one.refused().complete(refused));
+        }
+        if (change.restsOnUnwrittenKeys() && !copyIsCurrent) {
+            return false;
+        }
+        if (!change.puts.isEmpty()) {
+            Set<String> forgotten = isFull.getAsBoolean() ? change.keysToForget() : Set.of();
+            Stream.concat(change.puts.keySet().stream(), forgotten.stream())
+                    .forEach(key -> expected.add(new Expected(NameDirectory.TABLE, key, table.get(key))));
+            try {
+                registry.update(NameDirectory.TABLE, change.puts, forgotten, List.copyOf(expected))
+                        .join();
+            } catch (CompletionException e) {
+                if (e.getCause() instanceof Refusal) {
+                    return false;
+                }
+                throw e;
+            }
+        }
+        answers.forEach(Runnable::run);
+        return true;
+    }
+}

@@ -1,0 +1,171 @@
+package harborwatch.api.standards;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import harborwatch.api.access.Grant;
+import harborwatch.api.access.Role;
+import harborwatch.api.http.ApiException;
+import harborwatch.control.Refusal;
+import harborwatch.control.registry.Registry;
+import harborwatch.control.registry.Table;
+import harborwatch.control.registry.Tables;
+import harborwatch.model.Hull;
+import harborwatch.model.Identity;
+import harborwatch.model.Name;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Two nodes, each of which learns of the other's changes only when it asks the controller for something. */
+@Timeout(60)
+class NameWriterTest {
+    private static final Grant NORTH = new Grant("a".repeat(64), "north", Role.SENSOR, List.of(), 0);
+    private static final Grant SOUTH = new Grant("b".repeat(64), "south", Role.SENSOR, List.of(), 0);
+
+    private final Map<String, Table> committed = new ConcurrentHashMap<>();
+    private final AtomicInteger changes = new AtomicInteger();
+    private volatile CompletableFuture<Void> controllerIsFree = CompletableFuture.allOf();
+    private final Node one = new Node();
+    private final Node other = new Node();
+
+    @Test
+    void aNameIsSavedThoughThisNodesOldCopyHasItAlready() {
+        one.put(NORTH, named(1, "FIRST")).join();
+        other.put(NORTH, named(1, "SECOND")).join();
+
+        assertThat(one.put(NORTH, named(1, "FIRST"), named(2, "OTHER")).join()).isEmpty();
+
+        assertThat(committedName(1)).isEqualTo("FIRST");
+    }
+
+    @Test
+    void theLastOfOneRequestsNamesForAShipIsKept() {
+        one.put(NORTH, named(1, "FIRST")).join();
+
+        one.put(NORTH, named(1, "SECOND"), named(1, "FIRST")).join();
+
+        assertThat(committedName(1)).isEqualTo("FIRST");
+    }
+
+    @Test
+    void ofTwoTokensThatNameOneShipAtOnceTheFirstHoldsIt() {
+        one.put(NORTH, named(1, "TRUE")).join();
+
+        assertThat(other.put(SOUTH, named(1, "FORGED")).join()).containsExactly(named(1, "FORGED"));
+        assertThat(committedName(1)).isEqualTo("TRUE");
+    }
+
+    @Test
+    void postsThatWaitGoInOneChange() {
+        controllerIsFree = new CompletableFuture<>();
+        var posts = IntStream.range(0, 100)
+                .mapToObj(ship -> one.put(NORTH, named(ship, "SHIP")))
+                .toList();
+        controllerIsFree.complete(null);
+
+        assertThat(posts).allSatisfy(post -> assertThat(post.join()).isEmpty());
+        assertThat(changes).hasValueBetween(1, 2);
+        assertThat(committedName(99)).isEqualTo("SHIP");
+    }
+
+    @Test
+    void namesThatARevocationHasOvertakenAreNotSaved() {
+        committed.put(Tables.TOKENS, Table.copyOf(Map.of(NORTH.hash(), "revoked")));
+
+        assertThatThrownBy(one.put(NORTH, named(1, "LATE"))::join).hasMessageContaining("revoked");
+        assertThat(changes).hasValue(0);
+    }
+
+    @Test
+    void aHundredThousandShipsKeepAllTheirPartsHoweverManyCameBefore() {
+        int ships = 135_000;
+        for (int first = 0; first < ships; first += 2_500) {
+            Name[] names = IntStream.range(first, first + 2_500)
+                    .mapToObj(ship -> new Name(identity(ship), "N".repeat(20), "C".repeat(7), new Hull(70, 399, 59)))
+                    .toArray(Name[]::new);
+            one.put(NORTH, names).join();
+
+            long whole = IntStream.range(0, first + names.length)
+                    .mapToObj(ship -> one.directory.find(Identity.mmsi(ship)))
+                    .filter(name -> name != null
+                            && name.name() != null
+                            && name.callsign() != null
+                            && name.hull().isKnown())
+                    .count();
+            assertThat(whole).isGreaterThanOrEqualTo(Math.min(100_000, first + names.length));
+        }
+        assertThat(Table.copyOf(one.table(NameDirectory.TABLE)).chars()).isLessThan(Registry.MAX_CHARS * 3L / 4);
+    }
+
+    private String committedName(int ship) {
+        other.sync().join();
+        return String.valueOf(Objects.requireNonNull(other.directory.find(Identity.mmsi(ship)))
+                .name());
+    }
+
+    private static Name named(int ship, String name) {
+        return new Name(identity(ship), name, null);
+    }
+
+    private static String identity(int ship) {
+        return Objects.requireNonNull(Identity.text(Identity.mmsi(ship), null));
+    }
+
+    private final class Node implements Registry {
+        private final Map<String, Table> copy = new ConcurrentHashMap<>();
+        private final List<Runnable> watchers = new ArrayList<>();
+        final NameDirectory directory = new NameDirectory(this, InstantSource.system());
+
+        CompletableFuture<List<Name>> put(Grant caller, Name... names) {
+            return directory.writer().put(new NameWriter.Post(List.of(names), caller, List.of(NORTH, SOUTH), () -> {
+                if (table(Tables.TOKENS).containsKey(caller.hash())) {
+                    throw new ApiException(401, "revoked");
+                }
+            }));
+        }
+
+        @Override
+        public Map<String, String> table(String name) {
+            return copy.getOrDefault(name, Table.EMPTY);
+        }
+
+        @Override
+        public CompletableFuture<Void> update(
+                String table, Map<String, String> puts, Set<String> removals, List<Expected> expected) {
+            return controllerIsFree.thenCompose(_ -> {
+                for (Expected each : expected) {
+                    String value =
+                            committed.getOrDefault(each.table(), Table.EMPTY).get(each.key());
+                    if (!Objects.equals(value, each.value())) {
+                        throw new Refusal("it changed meanwhile");
+                    }
+                }
+                changes.incrementAndGet();
+                committed.put(table, committed.getOrDefault(table, Table.EMPTY).after(puts, removals));
+                return sync();
+            });
+        }
+
+        @Override
+        public CompletableFuture<Void> sync() {
+            copy.putAll(committed);
+            watchers.forEach(Runnable::run);
+            return CompletableFuture.allOf();
+        }
+
+        @Override
+        public void watch(String table, Runnable listener) {
+            watchers.add(listener);
+        }
+    }
+}
