@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harborwatch.model.Bbox;
+import harborwatch.model.Cells;
 import harborwatch.model.Identity;
 import harborwatch.model.Name;
 import harborwatch.model.SearchText;
@@ -11,7 +12,9 @@ import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackTable;
 import harborwatch.picture.port.PictureException;
+import harborwatch.picture.view.Fate;
 import harborwatch.picture.view.TrackList;
+import harborwatch.picture.view.ViewQuery;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -19,6 +22,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReadTest {
     private FakeCluster cluster = new FakeCluster(1, 4);
@@ -97,6 +102,70 @@ class ReadTest {
         TrackList partial = cluster.await(picture.tracks(Bbox.WORLD, true));
         assertThat(partial.missingShards()).containsExactly(2);
         assertThat(partial.shards()).isNotEmpty().doesNotContain(2);
+    }
+
+    @Test
+    void aPartialReadLacksOnlyTracksOfTheMissingShardOrOnTheirWayThere() {
+        cluster.world.isCalm = true;
+        tracks(cluster.node(1), Bbox.WORLD);
+        cluster.world.delivers = false;
+        cluster.run(500);
+        cluster.world.shards.get(2).hasQuorum = false;
+        cluster.world.isStill = true;
+        cluster.run(200);
+
+        TrackRows read =
+                cluster.await(cluster.node(1).picture.tracks(Bbox.WORLD, true)).rows();
+
+        for (World.Shard receiver : cluster.world.shards) {
+            assertThat(receiver.inbox).isNotEmpty();
+            for (World.Parcel parcel : receiver.inbox) {
+                boolean isListed = parcel.track().status(0) == Status.LIVE && parcel.from() != 2 && parcel.to() != 2;
+                assertThat(liveIds(read).contains(parcel.track().id(0))).isEqualTo(isListed);
+            }
+        }
+    }
+
+    @Test
+    void aTrackOfAHealthyShardIsFoundAtOnceAndDatedByThatShard() {
+        cluster.world.handsOver = false;
+        cluster.settle();
+        var _ = new Screen(cluster.node(1), new ViewQuery(Bbox.WORLD, true, true));
+        cluster.run(1_000);
+        cluster.world.shards.get(2).hasQuorum = false;
+        cluster.run(40_000);
+        long askedAtMs = cluster.nowMs;
+        long id = liveIds(cluster.world.shards.get(0).tracks.rows()).getFirst();
+
+        Fate fate = cluster.await(cluster.node(1).picture.fate(id));
+
+        assertThat(fate.isOnScreen()).isTrue();
+        assertThat(fate.own().logTime()).isGreaterThanOrEqualTo(askedAtMs);
+        assertThat(cluster.nowMs - askedAtMs).isLessThan(1_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void inALargeClusterASmallBoxFollowsACellThatHasMovedTwiceUnknownToTheNode(boolean wasReadBefore) {
+        cluster = new FakeCluster(1, 40);
+        cluster.world.handsOver = false;
+        cluster.world.tracksPerShard = 60;
+        cluster.run(100);
+        cluster.settle();
+        var box = Bbox.ofDegrees(22.9, 38.9, 23.1, 39.1);
+        Set<Integer> around = shardsReadFor(box);
+        int[] far =
+                IntStream.range(0, 40).filter(shard -> !around.contains(shard)).toArray();
+        if (wasReadBefore) {
+            tracks(cluster.node(1), box);
+        }
+        long cell = cluster.cells().cellAround(Cells.leafAt(World.LAT, cluster.world.centreLon));
+        int first = cluster.cells().ownerOfWhole(cell);
+        cluster.world.shards.get(first).ownership = cluster.cells().assign(cell, far[0]);
+        cluster.world.shards.get(far[0]).ownership = cluster.cells().assign(cell, far[1]);
+        cluster.world.shards.get(far[1]).ownership = cluster.cells().assign(cell, far[1]);
+
+        assertThat(tracks(cluster.node(1), box).shards()).contains(far[1]).doesNotContain(far[2]);
     }
 
     @Test

@@ -163,7 +163,7 @@ class ViewTest {
         assertThat(old.frame.staleAreas().isEmpty()).isNotEqualTo(binary);
         assertThat(old.shown()).containsKey(lost.tracks.rows().id(0));
         assertThat(fresh.frame.staleShards()).containsExactly(2);
-        assertThat(fresh.frame.logTime() == 0).isNotEqualTo(binary);
+        assertThat(fresh.frame.logTime()).isCloseTo(lostAt, within(100L));
         assertThat(fresh.versions.keySet()).isNotEmpty().allMatch(id -> lost.tracks.rowOf(id) == TrackTable.ABSENT);
 
         cluster.world.isStill = true;

@@ -1,6 +1,7 @@
 package harborwatch.picture;
 
 import harborwatch.model.ByteWriter;
+import harborwatch.model.CellMap;
 import harborwatch.model.Condition;
 import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
@@ -10,11 +11,13 @@ import harborwatch.model.Revisions;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackTable;
+import harborwatch.stream.commit.Cargo;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.Ledger;
 import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.commit.ShardCounters;
+import harborwatch.stream.commit.Transfer;
 import harborwatch.stream.log.LogReader;
 import harborwatch.stream.shard.ShardSnapshot;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -25,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import org.jspecify.annotations.Nullable;
 
 /** Shards that commit made-up tracks: they are born, wander, change shards and end, with stray records in between. */
 final class World {
@@ -33,7 +37,7 @@ final class World {
 
     static final int LAT = 390_000_000;
 
-    record Parcel(int from, TrackRows track, ShardCounters causes) {}
+    record Parcel(int from, int to, TrackRows track, ShardCounters causes) {}
 
     static final class Shard {
         final List<LogReader.Entry> log = new ArrayList<>();
@@ -43,6 +47,11 @@ final class World {
         final List<Parcel> inbox = new ArrayList<>();
         ShardCounters dependencies = ShardCounters.ZERO;
         boolean hasQuorum = true;
+        /** Its own cell map, where that differs from the founding one. */
+        @Nullable
+        CellMap ownership;
+        /** Of the record in hand. */
+        final List<Transfer> transfers = new ArrayList<>();
     }
 
     final List<Shard> shards = new ArrayList<>();
@@ -80,6 +89,7 @@ final class World {
         long sequence = shard.commits.size() + 1L;
         var changes = new TrackRows();
         var released = new LongArrayList();
+        shard.transfers.clear();
         List<Parcel> arrived = delivers ? shard.inbox : new ArrayList<>();
         arrived.forEach(parcel -> shard.dependencies = shard.dependencies.raise(parcel.causes()));
         if (!isStill) {
@@ -121,7 +131,9 @@ final class World {
                 var track = new TrackRows(1);
                 track.add(changes, row);
                 ShardCounters causes = shard.dependencies.raise(number, shard.commits.size() + 1L);
-                shards.get(receiver).inbox.add(new Parcel(number, track, causes));
+                shards.get(receiver).inbox.add(new Parcel(number, receiver, track, causes));
+                var cargo = new Cargo.Tracks(new harborwatch.tracking.Parcel(track, new byte[0]), causes);
+                shard.transfers.add(new Transfer(receiver, 1, cargo.encode()));
                 shard.tracks.remove(changes.id(row));
                 released.add(changes.id(row));
             }
@@ -183,7 +195,7 @@ final class World {
         List<ShardSnapshot.InTransit> inTransit = shards.stream()
                 .flatMap(receiver -> receiver.inbox.stream())
                 .filter(parcel -> parcel.from() == commit.shard())
-                .map(parcel -> new ShardSnapshot.InTransit(0, 1, parcel.track()))
+                .map(parcel -> new ShardSnapshot.InTransit(parcel.to(), 1, parcel.track()))
                 .toList();
         return new ShardSnapshot(
                 commit.shard(),
@@ -193,12 +205,14 @@ final class World {
                 commit.dependencies(),
                 shards.get(commit.shard()).tracks.rows().copy(),
                 inTransit,
-                ShardCounters.ZERO);
+                ShardCounters.ZERO,
+                Objects.requireNonNullElse(shards.get(commit.shard()).ownership, new CellMap(9, shards.size())));
     }
 
     private static Commit.Draft draft(
             Shard shard, long sequence, long logTime, TrackRows changes, LongArrayList released, Lineage lineage) {
-        var ledger = new Ledger(0, new IdSet(), List.of(), ShardCounters.ZERO, ShardCounters.ZERO, null, new byte[0]);
+        var ledger = new Ledger(
+                0, new IdSet(), shard.transfers, ShardCounters.ZERO, ShardCounters.ZERO, shard.ownership, new byte[0]);
         return new Commit.Draft(
                 1,
                 sequence - 1,

@@ -61,7 +61,15 @@ final class OneShard implements LocalShards, Peers, AutoCloseable {
     public CompletableFuture<ShardSnapshot> snapshot(int shard) {
         Commit at = Objects.requireNonNull(last);
         return CompletableFuture.completedFuture(new ShardSnapshot(
-                0, at.position(), 1, at.logTime(), ShardCounters.ZERO, at.tracks(), List.of(), ShardCounters.ZERO));
+                0,
+                at.position(),
+                1,
+                at.logTime(),
+                ShardCounters.ZERO,
+                at.tracks(),
+                List.of(),
+                ShardCounters.ZERO,
+                new CellMap(9, 1)));
     }
 
     @Override

@@ -9,15 +9,18 @@ import com.google.common.geometry.S2RegionCoverer;
 import harborwatch.model.Bbox;
 import harborwatch.model.CellMap;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Which shards can have tracks in a box. */
 final class Coverage {
-    /** With so few, reading all costs little, and does not rest on the cell map being current. */
-    private static final int FEW_SHARDS = 16;
+    /** With so few, reading all costs little. */
+    static final int FEW_SHARDS = 16;
     /** A shard keeps a track until it is well past the edge: about 10 km allows for that. */
     private static final S1Angle MARGIN = S1Angle.degrees(0.09);
     /** Base cells are hashed, so this many for each shard leave none out. */
@@ -25,7 +28,11 @@ final class Coverage {
 
     private Coverage() {}
 
-    static List<Integer> shardsFor(Bbox box, CellMap cells, int shardCount) {
+    /**
+     * @param cells this node's map, which may not know of the last moves
+     * @param ownMaps a shard's own map, if that is at hand. It says to whom the shard has given a cell.
+     */
+    static List<Integer> shardsFor(Bbox box, CellMap cells, int shardCount, IntFunction<@Nullable CellMap> ownMaps) {
         var region = new S2LatLngRect(
                         S2LatLng.fromE7(box.southE7(), box.westE7()), S2LatLng.fromE7(box.northE7(), box.eastE7()))
                 .expandedByDistance(MARGIN);
@@ -35,20 +42,29 @@ final class Coverage {
         }
         var baseCells = new ArrayList<S2CellId>();
         S2RegionCoverer.getSimpleCovering(region, region.getCenter().toPoint(), cells.baseLevel(), baseCells);
-        var owners = new TreeSet<Integer>();
-        baseCells.forEach(cell -> addOwners(cell, region, cells, owners));
-        return List.copyOf(owners);
+        var search = new Search(region, ownMaps, new TreeSet<>(), new HashSet<>());
+        baseCells.forEach(cell -> search.addOwners(cell, cells));
+        return List.copyOf(search.owners);
     }
 
-    private static void addOwners(S2CellId cell, S2LatLngRect region, CellMap cells, Set<Integer> owners) {
-        int owner = cells.ownerOfWhole(cell.id());
-        if (owner != CellMap.MIXED) {
+    /** @param passed the shards through which the cell in hand has been followed */
+    private record Search(
+            S2LatLngRect region, IntFunction<@Nullable CellMap> ownMaps, Set<Integer> owners, Set<Integer> passed) {
+        void addOwners(S2CellId cell, CellMap cells) {
+            int owner = cells.ownerOfWhole(cell.id());
+            if (owner == CellMap.MIXED) {
+                for (S2CellId child : cell.children()) {
+                    if (region.mayIntersect(new S2Cell(child))) {
+                        addOwners(child, cells);
+                    }
+                }
+                return;
+            }
             owners.add(owner);
-            return;
-        }
-        for (S2CellId child : cell.children()) {
-            if (region.mayIntersect(new S2Cell(child))) {
-                addOwners(child, region, cells, owners);
+            CellMap own = ownMaps.apply(owner);
+            if (own != null && passed.add(owner)) {
+                addOwners(cell, own);
+                passed.remove(owner);
             }
         }
     }

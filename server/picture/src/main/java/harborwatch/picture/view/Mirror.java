@@ -1,6 +1,7 @@
 package harborwatch.picture.view;
 
 import harborwatch.model.Bbox;
+import harborwatch.model.CellMap;
 import harborwatch.picture.follow.CommitReader;
 import harborwatch.picture.follow.Feeds;
 import harborwatch.picture.follow.Tail;
@@ -25,6 +26,9 @@ final class Mirror {
     private static final class Shard {
         @Nullable
         CommitReader reader;
+
+        @Nullable
+        CellMap ownership;
 
         long sequence;
         long logTime;
@@ -74,6 +78,13 @@ final class Mirror {
         return state == null ? 0 : state.logTime;
     }
 
+    /** The shard's own cell map as of the last commit applied. It is followed only where there are many shards. */
+    @Nullable
+    CellMap ownership(int shard) {
+        Shard state = shards.get(shard);
+        return state == null ? null : state.ownership;
+    }
+
     /** For each shard, that of the newest commit that has come, applied or not. */
     LongStream newestLogTimes() {
         return shards.keySet().intStream().mapToLong(shard -> feeds.tail(shard).logTime());
@@ -106,7 +117,9 @@ final class Mirror {
             return false;
         }
         feeds.want(shard, nowMs);
-        if (state.reader != null && !applyCommits(state, state.reader)) {
+        boolean lacksOwnership =
+                state.ownership == null && feeds.loop().context().directory().shardCount() > Coverage.FEW_SHARDS;
+        if (state.reader != null && (lacksOwnership || !applyCommits(state, state.reader))) {
             state.reader = null;
         }
         Tail tail = feeds.tail(shard);
@@ -124,6 +137,12 @@ final class Mirror {
                 return false;
             }
             table.apply(commit);
+            if (feeds.loop().context().directory().shardCount() > Coverage.FEW_SHARDS) {
+                CellMap changed = commit.ledger().ownership();
+                state.ownership = changed == null ? state.ownership : changed;
+            } else {
+                state.ownership = null;
+            }
             reader.take(commit);
             state.sequence = commit.position().sequence();
             state.logTime = commit.logTime();
@@ -137,6 +156,7 @@ final class Mirror {
             return;
         }
         table.load(snapshot);
+        state.ownership = snapshot.ownership();
         state.reader = new CommitReader(feeds, snapshot.shard(), snapshot.position());
         state.sequence = snapshot.position().sequence();
         state.logTime = snapshot.logTime();

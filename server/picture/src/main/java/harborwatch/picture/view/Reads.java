@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * One-off reads of the table. Each waits until its {@link Scope} is confirmed, so none is older than anything seen. They
@@ -31,10 +32,10 @@ public final class Reads {
 
     /** Reads of the whole world are answered at every turn, since they share few copies. The others' order is by size. */
     private record Read<T>(
-            Scope scope, Bbox box, boolean mayBePartial, Function<Scope, T> answer, CompletableFuture<T> result) {
+            Scope scope, Bbox box, Predicate<Scope> isEnough, Function<Scope, T> answer, CompletableFuture<T> result) {
         void answerIfDue(long nowMs, boolean hasTime) {
             try {
-                boolean isReady = scope.isConfirmed() || (mayBePartial && scope.isPartlyConfirmedForGood(nowMs));
+                boolean isReady = scope.isConfirmed() || isEnough.test(scope);
                 if (isReady && hasTime) {
                     result.complete(answer.apply(scope));
                 } else if (scope.isOverdue(nowMs)) {
@@ -74,14 +75,20 @@ public final class Reads {
     public CompletableFuture<TrackList> tracks(Bbox box, boolean unconfirmed, boolean mayBePartial) {
         return read(
                 box,
-                mayBePartial,
+                scope -> mayBePartial && hasWaitedForTheRest(scope),
                 scope -> copies.computeIfAbsent(
                         new CopyKey(box, unconfirmed, scope.unconfirmed()),
                         _ -> copy(find(box, unconfirmed, scope), scope)));
     }
 
     public CompletableFuture<Fate> fate(long id) {
-        return read(Bbox.WORLD, true, scope -> {
+        // A track that is found needs no other shard.
+        Predicate<Scope> isEnough = scope -> {
+            Entry own = table.find(id);
+            return (own != null && own.tile.rows.isOnScreen(own.slot) && !scope.withholds(own))
+                    || hasWaitedForTheRest(scope);
+        };
+        return read(Bbox.WORLD, isEnough, scope -> {
             Entry own = table.find(id);
             Tombstones.Tombstone end = table.tombstone(id);
             List<Entry> suppressed = own != null || id == 0
@@ -90,15 +97,15 @@ public final class Reads {
                             .filter(entry -> entry.tile.rows.suppressedFor(entry.slot) == id && !scope.withholds(entry))
                             .toList();
             return new Fate(
-                    copy(own == null || scope.withholds(own) ? List.of() : List.of(own), scope),
+                    copyOfOne(own == null || scope.withholds(own) ? List.of() : List.of(own), scope),
                     end == null || !end.status().isFinal() ? null : end.status(),
                     end == null ? 0 : end.survivor(),
-                    copy(suppressed, scope));
+                    copyOfOne(suppressed, scope));
         });
     }
 
     public CompletableFuture<TrackList> emergencies() {
-        return read(Bbox.WORLD, true, scope -> {
+        return read(Bbox.WORLD, this::hasWaitedForTheRest, scope -> {
             List<Entry> found = find(Bbox.WORLD, true, scope);
             found.removeIf(entry -> Condition.emergency(entry.tile.rows.condition(entry.slot)) == Emergency.NONE);
             return copy(found, scope);
@@ -129,15 +136,19 @@ public final class Reads {
                 toNanos + LONGEST_REST_NANOS);
     }
 
+    private boolean hasWaitedForTheRest(Scope scope) {
+        return scope.isPartlyConfirmedForGood(mirror.feeds().loop().nowMs());
+    }
+
     private long nanos() {
         return mirror.feeds().loop().context().nanoTime().getAsLong();
     }
 
-    private <T> CompletableFuture<T> read(Bbox box, boolean mayBePartial, Function<Scope, T> answer) {
+    private <T> CompletableFuture<T> read(Bbox box, Predicate<Scope> isEnough, Function<Scope, T> answer) {
         var result = new CompletableFuture<T>();
         mirror.feeds()
                 .loop()
-                .post(() -> waiting.add(new Read<>(new Scope(mirror, box), box, mayBePartial, answer, result)));
+                .post(() -> waiting.add(new Read<>(new Scope(mirror, box), box, isEnough, answer, result)));
         return result;
     }
 
@@ -159,15 +170,19 @@ public final class Reads {
         return found;
     }
 
+    /** Dated by the track's own shard, since another's time may stand still. */
+    private TrackList copyOfOne(List<Entry> entries, Scope scope) {
+        return copy(entries, scope, entries.isEmpty() ? scope.logTime() : mirror.logTime(entries.getFirst().shard));
+    }
+
     private TrackList copy(List<Entry> entries, Scope scope) {
+        return copy(entries, scope, scope.logTime());
+    }
+
+    private TrackList copy(List<Entry> entries, Scope scope, long logTime) {
         int size = entries.size();
         var list = new TrackList(
-                new TrackRows(size),
-                new int[size],
-                new long[size],
-                new Name[size],
-                scope.logTime(),
-                scope.unconfirmed());
+                new TrackRows(size), new int[size], new long[size], new Name[size], logTime, scope.unconfirmed());
         for (Entry entry : entries) {
             int row = list.rows().add(entry.tile.rows, entry.slot);
             list.shards()[row] = entry.shard;

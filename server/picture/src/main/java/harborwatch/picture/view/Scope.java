@@ -6,6 +6,7 @@ import harborwatch.picture.follow.Barriers;
 import harborwatch.picture.follow.Loop;
 import harborwatch.stream.cluster.Directory;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,7 @@ final class Scope {
                     && shards.size() < shardCount) {
                 // The cell map is only a hint. A track in the box may be, or be going, where it does not point.
                 met.addAll(mirror.shardsOfTracksIn(box));
+                met.addAll(Coverage.shardsFor(box, Objects.requireNonNull(cells), shardCount, this::ownMapOf));
                 need(shards);
             }
         }
@@ -71,9 +73,13 @@ final class Scope {
         return List.copyOf(unconfirmed);
     }
 
-    /** A released track may have a newer version in any shard. */
+    /** A released track may have a newer version in the shard that it was sent to, which publishes it on arrival. */
     boolean withholds(Entry entry) {
-        return !unconfirmed.isEmpty() && (entry.transit != null || unconfirmed.contains(entry.shard));
+        if (unconfirmed.isEmpty()) {
+            return false;
+        }
+        int receiver = entry.transit == null ? entry.shard : entry.transit.receiverOf(entry.id);
+        return unconfirmed.contains(entry.shard) || unconfirmed.contains(receiver) || !shards.contains(receiver);
     }
 
     List<Integer> staleShards() {
@@ -87,6 +93,14 @@ final class Scope {
         return shards.stream()
                 .mapToLong(mirror::logTime)
                 .filter(time -> time > 0)
+                .min()
+                .orElse(0);
+    }
+
+    /** The last that this node has heard from the stalest of the unconfirmed shards, or 0 if it has not heard from one. */
+    long logTimeOfMissing() {
+        return unconfirmed.stream()
+                .mapToLong(shard -> mirror.feeds().tail(shard).logTime())
                 .min()
                 .orElse(0);
     }
@@ -113,8 +127,12 @@ final class Scope {
         if (cells != directory.cells() || shardCount != directory.shardCount()) {
             cells = directory.cells();
             shardCount = directory.shardCount();
-            need(Coverage.shardsFor(box, cells, shardCount));
+            need(Coverage.shardsFor(box, cells, shardCount, _ -> null));
         }
+    }
+
+    private @Nullable CellMap ownMapOf(int shard) {
+        return shards.contains(shard) && !unconfirmed.contains(shard) ? mirror.ownership(shard) : null;
     }
 
     private void need(List<Integer> covering) {

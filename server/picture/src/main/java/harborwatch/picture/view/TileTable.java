@@ -124,7 +124,7 @@ final class TileTable {
                 if (entry != null && entry.isIn(box)) {
                     shards.add(entry.shard);
                     if (entry.transit != null && transits.add(entry.transit)) {
-                        entry.transit.transfers().get().forEach(transfer -> shards.add(transfer.toShard()));
+                        entry.transit.transfers().forEach(transfer -> shards.add(transfer.toShard()));
                     }
                 }
             }
@@ -307,7 +307,7 @@ final class TileTable {
 
     /** A track that reached its new shard before that one's snapshot, and is not in it, has ended or moved on. */
     private void dropArrived(Transit transit) {
-        for (ShardSnapshot.InTransit transfer : transit.transfers().get()) {
+        for (ShardSnapshot.InTransit transfer : transit.transfers()) {
             ShardCounters received = receivedBySnapshot.getOrDefault(transfer.toShard(), ShardCounters.ZERO);
             if (received.get(transit.fromShard()) >= transfer.transferNumber()) {
                 TrackRows sent = transfer.tracks();

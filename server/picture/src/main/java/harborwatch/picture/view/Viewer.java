@@ -155,6 +155,8 @@ final class Viewer {
         if (query.binary() || scope.isConfirmed()) {
             boolean disproved = logTime - frame.now > ClusterTime.LONGEST_WAIT_MS;
             logTime = disproved ? scope.logTime() : Math.max(logTime, scope.logTime());
+        } else if (logTime == 0) {
+            logTime = Math.min(scope.logTime(), scope.logTimeOfMissing());
         }
         return pieces;
     }

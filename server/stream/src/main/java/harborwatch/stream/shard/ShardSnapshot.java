@@ -2,6 +2,7 @@ package harborwatch.stream.shard;
 
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.CellMap;
 import harborwatch.model.TrackRows;
 import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.commit.ShardCounters;
@@ -14,6 +15,7 @@ import java.util.List;
  * @param tracks the tentative and live tracks that it owns
  * @param inTransit tracks that it has released, and does not yet know to have arrived
  * @param received by sender, the last transfer that it has consumed. A sender's transfers above this are still on the way.
+ * @param ownership its own cell map
  */
 public record ShardSnapshot(
         int shard,
@@ -23,8 +25,9 @@ public record ShardSnapshot(
         ShardCounters dependencies,
         TrackRows tracks,
         List<InTransit> inTransit,
-        ShardCounters received) {
-    private static final int VERSION = 1;
+        ShardCounters received,
+        CellMap ownership) {
+    private static final int VERSION = 2;
 
     /** The tracks of one transfer. */
     public record InTransit(int toShard, long transferNumber, TrackRows tracks) {}
@@ -38,6 +41,7 @@ public record ShardSnapshot(
             transfer.tracks().write(out.putVarint(transfer.toShard()).putVarint(transfer.transferNumber()));
         }
         received.write(out);
+        ownership.write(out);
     }
 
     public static ShardSnapshot read(ByteReader in) {
@@ -49,7 +53,8 @@ public record ShardSnapshot(
                 ShardCounters.read(in),
                 TrackRows.read(in),
                 readInTransit(in),
-                ShardCounters.read(in));
+                ShardCounters.read(in),
+                CellMap.read(in));
     }
 
     private static List<InTransit> readInTransit(ByteReader in) {

@@ -97,7 +97,8 @@ final class ShardState {
                         transfer.toShard(), transfer.number(), cargo.parcel().tracks()));
             }
         }
-        return new ShardSnapshot(shard, position, epoch, logTime, dependencies, tracks().copy(), inTransit, received);
+        return new ShardSnapshot(
+                shard, position, epoch, logTime, dependencies, tracks().copy(), inTransit, received, ownership);
     }
 
     /** Writes the whole state as it is now, on any thread, as the one record that would build it from nothing. */
