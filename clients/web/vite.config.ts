@@ -10,5 +10,6 @@ export default defineConfig({
     reportCompressedSize: false,
   },
   worker: { format: 'es' },
-  test: { root: '.' },
+  // Each file of browser tests runs a cluster and a browser.
+  test: { root: '.', maxWorkers: 2 },
 });

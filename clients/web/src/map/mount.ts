@@ -16,13 +16,25 @@ const CLICK_REACH_PX = 16;
 const FOLLOW_SLACK_PX = 40;
 const NO_POINTS: LonLat[] = [];
 
-export function mountMap(container: HTMLElement, tagContainer: HTMLElement): void {
+/** Runs again whenever the state that it reads changes. */
+type Follow = (draw: () => void) => void;
+
+export function mountMap(container: HTMLElement, tagContainer: HTMLElement, fail: (error: unknown) => void): void {
+  // An effect's error would otherwise be thrown at whatever changed the state, such as the picture's own loop.
+  const follow: Follow = (draw) =>
+    void effect(() => {
+      try {
+        draw();
+      } catch (error) {
+        fail(error);
+      }
+    });
   const chart = new Chart(container);
   const traffic = new Traffic(chart.map, tagContainer);
-  showBase(chart);
-  showTraffic(traffic);
-  followCamera(chart, traffic);
-  openOnTheAction(chart);
+  showBase(chart, follow);
+  showTraffic(traffic, follow);
+  followCamera(chart, traffic, follow);
+  openOnTheAction(chart, follow);
   chart.map.on('mousemove', ({ lngLat }) => (store.pointer.value = lngLat.toArray()));
   chart.map.on('mouseout', () => (store.pointer.value = undefined));
   chart.map.on('click', ({ lngLat, originalEvent: { clientX, clientY } }) => {
@@ -40,24 +52,24 @@ async function pointAt(place: LonLat, reachPx: number): Promise<void> {
   else store.select((await engine.nearest(place, reachPx))?.id ?? '');
 }
 
-function showBase(chart: Chart): void {
+function showBase(chart: Chart, follow: Follow): void {
   const setting = computed(() => mapSetting.value.reply);
-  effect(() => chart.setStyle(store.paletteName.value, setting.value ?? {}));
-  effect(() => {
+  follow(() => chart.setStyle(store.paletteName.value, setting.value ?? {}));
+  follow(() => {
     if (setting.value?.geojson) chart.setData('own', setting.value.geojson);
     if (setting.value && needsWorld(setting.value)) void worldCoastline().then((land) => chart.setData('world', land));
   });
-  effect(() => chart.setData('cells', cellShapes(cells.value.reply?.cells ?? [])));
+  follow(() => chart.setData('cells', cellShapes(cells.value.reply?.cells ?? [])));
   // As text, so that the base map is drawn again only when the areas differ.
   const stale = computed(() => JSON.stringify(store.page.value === 'playback' ? [] : store.status.value.staleAreas));
-  effect(() => chart.setData('stale', staleShapes(JSON.parse(stale.value) as LonLat[][])));
+  follow(() => chart.setData('stale', staleShapes(JSON.parse(stale.value) as LonLat[][])));
   const overloaded = computed(() =>
     JSON.stringify(store.page.value === 'playback' ? [] : store.status.value.overloaded),
   );
-  effect(() => chart.setData('overloaded', overloadedShapes(JSON.parse(overloaded.value) as Overloaded[])));
+  follow(() => chart.setData('overloaded', overloadedShapes(JSON.parse(overloaded.value) as Overloaded[])));
 }
 
-function showTraffic(traffic: Traffic): void {
+function showTraffic(traffic: Traffic, follow: Follow): void {
   const trail = computed(() => {
     const { trail: recorded, selected } = store.scene.value ?? {};
     const past = recorded ?? record.value.reply?.trail.map(([, lat, lon]): LonLat => [lon, lat]) ?? [];
@@ -69,7 +81,7 @@ function showTraffic(traffic: Traffic): void {
     const { lon = 0, lat = 0 } = store.camera.value ?? {};
     return points.length === 1 ? [...points, store.pointer.value ?? ([lon, lat] as LonLat)] : points;
   });
-  effect(() => {
+  follow(() => {
     const page = store.page.value;
     const scene = store.scene.value;
     const suitsPage = page !== 'health' && (page === 'playback') === (scene?.look.playbackMs !== undefined);
@@ -83,7 +95,7 @@ function showTraffic(traffic: Traffic): void {
   });
 }
 
-function followCamera(chart: Chart, traffic: Traffic): void {
+function followCamera(chart: Chart, traffic: Traffic, follow: Follow): void {
   const { map } = chart;
   map.on('moveend', () => {
     const { lon, lat, zoom } = (store.camera.value = chart.camera());
@@ -91,7 +103,7 @@ function followCamera(chart: Chart, traffic: Traffic): void {
     if (!stillAtOpening) store.change({ at: { lon, lat, zoom } });
   });
   map.on('dragstart', () => (store.following.value = false));
-  effect(() => {
+  follow(() => {
     const place = store.destination.value;
     if (place) untracked(() => map.jumpTo({ center: [place.lon, place.lat], zoom: place.zoom }));
   });
@@ -111,11 +123,11 @@ function recordedPosition(): LonLat | undefined {
 }
 
 /** With no place in the address, the map opens on the operator's box, or else around the first tracks. */
-function openOnTheAction({ map }: Chart): void {
+function openOnTheAction({ map }: Chart, follow: Follow): void {
   const open = (box?: Bbox) => {
     if (box && !store.settings.peek().at) map.fitBounds(box, { padding: 30, maxZoom: 13, animate: false });
   };
-  effect(() => {
+  follow(() => {
     const setting = mapSetting.value.reply;
     if (store.settings.value.at || !setting) return;
     const box = setting.geojson?.bbox;

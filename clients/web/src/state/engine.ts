@@ -35,19 +35,27 @@ function followMerge(): void {
   else if (track === id && into !== undefined) select(into);
 }
 
+/** An error costs one turn. Until news comes again, the picture ages. */
 async function takeNews(): Promise<never> {
+  const age = () => {
+    const { ageMs, silentMs } = status.peek();
+    status.value = { ...status.peek(), ageMs: ageMs + OVERDUE_MS, silentMs: silentMs + OVERDUE_MS };
+  };
+  let overdue = setInterval(age, OVERDUE_MS);
   for (;;) {
     const askedWith = token.peek();
-    const overdue = setInterval(() => {
-      const { ageMs, silentMs } = status.peek();
-      status.value = { ...status.peek(), ageMs: ageMs + OVERDUE_MS, silentMs: silentMs + OVERDUE_MS };
-    }, OVERDUE_MS);
-    const news = await engine.next();
-    clearInterval(overdue);
-    batch(() => {
-      status.value = news.status;
-      if (news.scene) scene.value = news.scene;
-      if (news.status.badToken && askedWith === token.peek()) signOut(news.status.problem);
-    });
+    try {
+      const news = await engine.next();
+      clearInterval(overdue);
+      overdue = setInterval(age, OVERDUE_MS);
+      batch(() => {
+        status.value = news.status;
+        if (news.scene) scene.value = news.scene;
+        if (news.status.badToken && askedWith === token.peek()) signOut(news.status.problem);
+      });
+    } catch (error) {
+      reportError(error);
+      await new Promise((resolve) => setTimeout(resolve, OVERDUE_MS));
+    }
   }
 }

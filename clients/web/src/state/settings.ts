@@ -23,7 +23,15 @@ export interface Settings {
 }
 
 export const MAX_ZOOM = 19;
-const LAST_DATE_MS = 8.64e15;
+const LAST_DATE_MS = Date.UTC(9999, 11, 31);
+
+const isDate = (timeMs = NaN) => 0 <= timeMs && timeMs <= LAST_DATE_MS;
+
+/** Why a period cannot be played; empty if it can. */
+export function faultOf({ fromMs, toMs }: Period): string {
+  if (!isDate(fromMs) || !isDate(toMs)) return 'A year has four digits, and is 1970 or later.';
+  return fromMs < toMs ? '' : 'A period must end after it begins.';
+}
 
 function numbersOf(text: string | null): number[] {
   const numbers = (text ?? '').split(',').map((part) => (part.trim() === '' ? NaN : Number(part)));
@@ -39,7 +47,7 @@ export function parseSettings(fragment: string): Settings {
   const track = fields.get('track') ?? '';
   return {
     page: PAGES.find((page) => page === fields.get('page')) ?? 'live',
-    at: Math.abs(lat) <= 90 && zoom >= 0 && zoom <= MAX_ZOOM ? { lon, lat, zoom } : undefined,
+    at: Math.abs(lat) <= 90 && Math.abs(lon) <= 360 && zoom >= 0 && zoom <= MAX_ZOOM ? { lon, lat, zoom } : undefined,
     selectedId: /^[0-9a-f]{1,16}$/.test(track) ? track : '',
     filter: {
       kinds: KINDS.filter((kind) => kinds?.includes(kind) ?? true),
@@ -52,8 +60,8 @@ export function parseSettings(fragment: string): Settings {
     labels: fields.get('labels') !== 'off',
     vectors: fields.get('vectors') !== 'off',
     list: fields.get('list') !== 'off',
-    period: 0 <= fromMs && fromMs < toMs && toMs < LAST_DATE_MS ? { fromMs, toMs } : undefined,
-    momentMs: numbersOf(fields.get('moment'))[0],
+    period: faultOf({ fromMs, toMs }) ? undefined : { fromMs, toMs },
+    momentMs: numbersOf(fields.get('moment')).find(isDate),
   };
 }
 

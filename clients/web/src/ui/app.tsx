@@ -1,10 +1,11 @@
 import { computed, useSignal } from '@preact/signals';
-import { useEffect, useErrorBoundary, useRef } from 'preact/hooks';
+import { useEffect, useRef } from 'preact/hooks';
 import { mountMap } from '../map/mount';
 import { loaded } from '../state/playback';
 import { token } from '../state/session';
-import { following, page, ruler, settings } from '../state/store';
+import { following, page, ruler, selectedId, settings } from '../state/store';
 import { Alarms } from './alarms';
+import { Contained } from './contained';
 import { CorrectionBar } from './corrections';
 import { Details } from './details';
 import { Filters } from './filters';
@@ -20,36 +21,50 @@ import { Warning } from './warning';
 const listOpen = computed(() => settings.value.list);
 
 export function App() {
-  const [failure] = useErrorBoundary() as [Error | undefined, unknown];
-  if (failure) {
-    return (
-      <p class="fatal" role="alert">
-        The console has stopped. It needs a browser with WebGL 2; if this is one, reload the page. ({failure.message})
-      </p>
-    );
-  }
   const health = page.value === 'health';
   return (
     <>
-      <TopBar />
-      {token.value !== '' && <Alarms />}
-      <CorrectionBar />
+      <Contained name="The top bar">
+        <TopBar />
+      </Contained>
+      <Contained name="The distress bar">{token.value !== '' && <Alarms />}</Contained>
+      <Contained name="The list of corrections">
+        <CorrectionBar />
+      </Contained>
       <main data-page={page.value}>
-        {health && <Health />}
+        {health && (
+          <Contained name="Health">
+            <Health />
+          </Contained>
+        )}
         {!health && listOpen.value && (
           <aside class="side" aria-label="Filters and tracks">
-            <Filters />
-            <TrackList />
+            <Contained name="The list">
+              <Filters />
+              <TrackList />
+            </Contained>
           </aside>
         )}
         <div class="stage" key="stage">
-          <MapView />
-          {health ? <CellLegend /> : <Legend />}
-          {!health && token.value !== '' && <Details />}
-          {page.value === 'playback' && <Playback />}
+          <Contained name="The chart" advice="It needs a browser with WebGL 2. If this is one, reload the page.">
+            <MapView />
+          </Contained>
+          <Contained name="The legend">{health ? <CellLegend /> : <Legend />}</Contained>
+          {!health && token.value !== '' && (
+            <Contained key={selectedId.value} name="The track's panel">
+              <Details />
+            </Contained>
+          )}
+          {page.value === 'playback' && (
+            <Contained name="Playback">
+              <Playback />
+            </Contained>
+          )}
         </div>
       </main>
-      <Help />
+      <Contained name="The help">
+        <Help />
+      </Contained>
       {token.value === '' && <SignIn />}
     </>
   );
@@ -58,13 +73,15 @@ export function App() {
 function MapView() {
   const map = useRef<HTMLDivElement>(null);
   const tags = useRef<HTMLDivElement>(null);
-  const graphicsLost = useSignal(false);
+  const failure = useSignal<Error>();
   useEffect(() => {
     // Without this the chart would go blank under a sign that says LIVE.
-    map.current?.addEventListener('webglcontextlost', () => (graphicsLost.value = true), { capture: true });
-    if (map.current && tags.current) mountMap(map.current, tags.current);
+    const fail = (error: unknown) => (failure.value = error as Error);
+    const onLost = () => fail(new Error('The graphics card was reset.'));
+    map.current?.addEventListener('webglcontextlost', onLost, { capture: true });
+    if (map.current && tags.current) mountMap(map.current, tags.current, fail);
   }, []);
-  if (graphicsLost.value) throw new Error('The graphics card was reset.');
+  if (failure.value) throw failure.value;
   return (
     <div class="chart" data-measuring={ruler.value !== undefined} data-following={following.value}>
       <div class="map" ref={map} />

@@ -4,6 +4,7 @@ import { clockText, countOf, dateText, durationText } from '../geo/units';
 import type { Period, Summary } from '../playback/history';
 import { download, downloadObservations, exported } from '../state/exports';
 import { choose, chooseRecent, keepLoaded, loaded, period, play } from '../state/playback';
+import { faultOf } from '../state/settings';
 import { playheadMs, playRate, selectedId } from '../state/store';
 
 const RATES = [1, 5, 20, 60, 300];
@@ -14,18 +15,20 @@ const fieldText = (timeMs: number) => new Date(timeMs).toISOString().slice(0, 19
 function PeriodForm({ fromMs, toMs }: Period) {
   const from = useSignal(fieldText(fromMs));
   const to = useSignal(fieldText(toMs));
+  const fault = useSignal('');
   const submit = (event: Event) => {
     event.preventDefault();
-    choose({ fromMs: Date.parse(`${from.value}Z`), toMs: Date.parse(`${to.value}Z`) });
+    const typed = { fromMs: Date.parse(`${from.value}Z`), toMs: Date.parse(`${to.value}Z`) };
+    fault.value = faultOf(typed);
+    if (!fault.value) choose(typed);
   };
-  const field = (label: string, text: typeof from, limits: { min?: string; max?: string }) => (
+  const field = (label: string, text: typeof from) => (
     <label>
       {label}{' '}
       <input
         type="datetime-local"
         step="1"
         required
-        {...limits}
         value={text.value}
         onInput={(event) => (text.value = event.currentTarget.value)}
       />
@@ -33,12 +36,13 @@ function PeriodForm({ fromMs, toMs }: Period) {
   );
   return (
     <form onSubmit={submit}>
-      {field('From', from, { min: fieldText(0), max: to.value })}
-      {field('to', to, { min: from.value })} UTC
+      {field('From', from)}
+      {field('to', to)} UTC
       <button>Load</button>
       <button type="button" onClick={chooseRecent}>
         Last 10 min
       </button>
+      {fault.value && <strong class="problem">{fault.value}</strong>}
     </form>
   );
 }

@@ -3,6 +3,7 @@ import { readFileSync } from 'node:fs';
 import type { Browser, Page } from 'playwright-core';
 import { afterAll, beforeAll, expect, test, vi } from 'vitest';
 import { OUTLINES } from '../../src/picture/symbols';
+import type { History } from '../../src/server/shapes';
 import { launchBrowser } from '../rig/browser';
 import { Cluster, NODES } from '../rig/cluster';
 import { FERRY, FLEET_SIZE, FLEET_VIEW, HOSTILE_NAME, sail } from './fleet';
@@ -12,7 +13,7 @@ vi.setConfig({ testTimeout: 120_000 });
 
 const EMPTY_VIEW = 'at=38,25,12.5';
 
-/** It reports once, at the start. */
+/** It reports once. */
 const MOORED = { identity: 'mmsi:240000327', lat: 42, lon: 18 };
 
 const cluster = new Cluster();
@@ -40,7 +41,7 @@ const click = (name: string) => page.getByRole('button', { name, exact: true }).
 let seq = 0;
 /** One report from each of some ships at rest. */
 const report = (...ships: { identity: string; lat: number; lon: number }[]) =>
-  cluster.post(
+  cluster.save(
     '/v1/observations',
     ships
       .map((ship) =>
@@ -89,7 +90,6 @@ const drawnDroneX = () => drawnX(0xffa82a9a);
 beforeAll(async () => {
   browser = await launchBrowser();
   await cluster.start();
-  await report(MOORED);
   stopFleet = await sail(cluster);
   page = await browser.newPage({ viewport: { width: 1280, height: 680 } });
   page.on('pageerror', (error) => pageErrors.push(error.message));
@@ -208,7 +208,7 @@ test('distress off the screen is raised until it is acknowledged, and a test tra
     { ...beacon, seq: 1, identity: 'mmsi:972000001' },
     { ...beacon, seq: 2, identity: 'mmsi:970000002', lat: 46, nav_status: 'beacon_test' },
   ];
-  await cluster.post('/v1/observations', lines.map((line) => JSON.stringify(line)).join('\n'));
+  await cluster.save('/v1/observations', lines.map((line) => JSON.stringify(line)).join('\n'));
   await soon(textOf('.alarms [role=alert]')).toMatch(/man overboard\s+972000001/i);
   await page.getByRole('button', { name: 'Acknowledge' }).click();
   await page.reload();
@@ -311,9 +311,9 @@ test('playback exports observations, loads the sea that the map moves to, and ke
   const clock = new Date(momentMs).toISOString().slice(11, 19);
   await visit(`page=playback&${EMPTY_VIEW}&period=${momentMs - 4000},${momentMs + 4000}&moment=${momentMs}`);
   await soon(textOf('.playback [role]')).toMatch(/^0 tracks/);
-  for (let zooms = 0; zooms < 9 && !/^[1-9]/.test(await textOf('.legend .count')()); zooms++) {
+  for (let zoom = 11.5; zoom > 6; zoom--) {
     await page.getByRole('button', { name: 'Zoom out' }).click();
-    await page.waitForTimeout(600);
+    await soon(() => page.url()).toContain(`,${zoom.toFixed(2)}&`);
   }
   await soon(textOf('.playback [role]')).toMatch(/^[1-9] tracks/);
   await soon(textOf('.playback time')).toContain(clock);
@@ -326,7 +326,13 @@ test('playback exports observations, loads the sea that the map moves to, and ke
 });
 
 test('exports hold a ship that last reported before the period, and all of its observations', async () => {
-  await visit(`${lastSeconds()}&at=42,18,12`);
+  const mooredSeq = seq;
+  await report(MOORED);
+  const fromMs = Date.now() + 1000;
+  await soon(async () => (await cluster.read<History>('/v1/history?from=0&to=0')).newest).toBeGreaterThan(
+    fromMs + 3000,
+  );
+  await visit(`page=playback&period=${fromMs},${fromMs + 3000}&at=42,18,12`);
   await soon(textOf('.legend .count')).toBe('1 track');
   expect(await exported('Export CSV')).toContain(MOORED.identity);
   expect(JSON.parse(await exported('Export GeoJSON'))).toMatchObject({
@@ -337,7 +343,7 @@ test('exports hold a ship that last reported before the period, and all of its o
 
   await find('MMSI 240 000 327', MOORED.identity);
   expect(await level()).toBe('playback');
-  expect(await exported("Export this track's observations")).toContain('"seq":0,');
+  expect(await exported("Export this track's observations")).toContain(`"seq":${mooredSeq},`);
   await soon(textOf('.playback output')).toMatch(/^Saved 1 observation, from/);
 });
 

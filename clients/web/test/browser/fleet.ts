@@ -22,7 +22,7 @@ export async function sail(cluster: Cluster): Promise<() => void> {
     { identity: FERRY, name: 'ARGO', callsign: 'SVAB7' },
     { identity: 'mmsi:240000002', name: HOSTILE_NAME },
   ];
-  await cluster.post('/v1/names', JSON.stringify({ names }));
+  await cluster.save('/v1/names', JSON.stringify({ names }));
   const startMs = Date.now();
   let scan = 0;
   const timer = setInterval(() => {

@@ -5,13 +5,14 @@ import { createServer, type AddressInfo } from 'node:net';
 import { tmpdir } from 'node:os';
 import { join, resolve } from 'node:path';
 import { createInterface } from 'node:readline';
+import { setTimeout as delay } from 'node:timers/promises';
 
 const LAUNCHER = resolve(import.meta.dirname, '../../../../harbor-watch');
 export const NODES = [1, 2, 3];
 
-/** Below the ports that the system gives to outgoing connections. */
+/** Below the ports that the system gives to outgoing connections, and apart from those of test files that run beside. */
 async function freeBasePort(): Promise<number> {
-  const basePort = 23_000 + 10 * Math.floor(Math.random() * 90);
+  const basePort = 23_000 + 100 * (Number(process.env.VITEST_POOL_ID ?? 0) % 9) + 10 * Math.floor(Math.random() * 10);
   const probe = createServer().listen(basePort + 1, '127.0.0.1');
   try {
     await once(probe, 'listening');
@@ -23,7 +24,7 @@ async function freeBasePort(): Promise<number> {
   }
 }
 
-/** Three real nodes, started as a user starts them. */
+/** Real nodes, started as a user starts them. */
 export class Cluster {
   private readonly folder = mkdtempSync(join(tmpdir(), 'harbor-watch-console-'));
   readonly data = join(this.folder, 'cluster');
@@ -31,10 +32,12 @@ export class Cluster {
   private basePort = 0;
   token = '';
 
+  constructor(private readonly size = NODES.length) {}
+
   async start(): Promise<void> {
     this.basePort = await freeBasePort();
     const ports = ['--base-port', String(this.basePort)];
-    const { stdout, stderr } = this.run('cluster', '--nodes', '3', '--data', this.data, ...ports);
+    const { stdout, stderr } = this.run('cluster', '--nodes', String(this.size), '--data', this.data, ...ports);
     let complaints = '';
     stderr.on('data', (text: Buffer) => (complaints += text.toString()));
     for await (const line of createInterface(stdout)) {
@@ -62,14 +65,30 @@ export class Cluster {
     process.kill(Number(readFileSync(join(this.data, `node-${node}.pid`), 'utf8')), signal);
   }
 
-  /** Posts to the first node that takes it. */
-  async post(path: string, body: string): Promise<void> {
+  /** Posts to the first node that takes it, and returns whether one did. */
+  async post(path: string, body: string): Promise<boolean> {
     const headers = { Authorization: `Bearer ${this.token}` };
-    for (const node of NODES.toReversed()) {
+    for (const node of NODES.slice(0, this.size).toReversed()) {
       const signal = AbortSignal.timeout(2000);
       const response = await fetch(this.url(node) + path, { method: 'POST', headers, body, signal }).catch(() => null);
-      if (response?.ok) return;
+      if (response?.ok) return true;
     }
+    return false;
+  }
+
+  /** Posts until a node takes it, as a sensor does. */
+  async save(path: string, body: string): Promise<void> {
+    const untilMs = Date.now() + 45_000;
+    while (!(await this.post(path, body))) {
+      if (Date.now() > untilMs) throw new Error(`No node took a post to ${path}: ${body}`);
+      await delay(200);
+    }
+  }
+
+  async read<T>(path: string): Promise<T> {
+    const response = await fetch(this.url(1) + path, { headers: { Authorization: `Bearer ${this.token}` } });
+    if (!response.ok) throw new Error(`${path}: ${await response.text()}`);
+    return (await response.json()) as T;
   }
 
   async stop(): Promise<void> {
