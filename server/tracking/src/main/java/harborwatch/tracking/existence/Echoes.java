@@ -77,6 +77,10 @@ final class Echoes {
         if (isOutOfDate || !Hull.mayBeShip(track) || !Hull.mayBeShip(whole)) {
             return Match.NONE;
         }
+        Passage.Finding finding = Passage.judge(track, whole, tracks, pair);
+        if (finding == Passage.Finding.PASSES) {
+            return Match.NONE;
+        }
         pair.of(whole, track);
         if (!Hull.covers(whole, pair.gap, slack)
                 && !(peer != whole
@@ -112,7 +116,7 @@ final class Echoes {
             return Match.NONE;
         }
         // A boat that is only passing has another velocity.
-        boolean passes = track.wasEverLive && !pair.moveAsOne();
+        boolean passes = finding == Passage.Finding.UNCLEAR || (track.wasEverLive && !pair.moveAsOne());
         if (overlap.either() >= (Hull.isStatedLong(whole) ? SCANS_TO_HIDE / 2 : SCANS_TO_HIDE)) {
             return passes ? Match.DOUBTFUL : Match.SURE;
         }

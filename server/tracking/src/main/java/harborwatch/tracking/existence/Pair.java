@@ -57,6 +57,11 @@ final class Pair {
         return this;
     }
 
+    /** The first one's, from north. */
+    double courseRad() {
+        return Math.atan2(first.u, first.v);
+    }
+
     /** The square of the difference of their velocities. */
     double partingSquared() {
         return square(first.u - second.u) + square(first.v - second.v);

@@ -84,6 +84,7 @@ public final class Suspicion {
     /** True while a live track is not surely a distinct object. */
     boolean doubts(Track track) {
         return clock.awakeMs() < track.doubtedAwakeMs + SHORTEST_HIDE_MS
+                || Foresight.doubts(track)
                 || (track.isUnconfirmed && track.suspicion > TO_CLEAR);
     }
 

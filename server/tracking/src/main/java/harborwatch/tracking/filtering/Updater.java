@@ -6,6 +6,7 @@ import harborwatch.model.Kind;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.association.Contest;
 import harborwatch.tracking.edges.Edges;
+import harborwatch.tracking.existence.Foresight;
 import harborwatch.tracking.existence.Lifecycle;
 import harborwatch.tracking.existence.Pace;
 import harborwatch.tracking.existence.Score;
@@ -197,6 +198,7 @@ public final class Updater {
         track.isBehind = false;
         tracks.filters.start(
                 track, belief.start(report.error, eastMps, northMps, velocityVariance), Filters.USUAL_AGILITY, 0);
+        Foresight.grant(track);
         changes.describe(track, report);
         changes.touch(track);
         tracks.index.follow(track);
@@ -243,6 +245,11 @@ public final class Updater {
         Offset offset = gate.compare(track, report);
         if (report.teaches) {
             calibration.learn(track, report, contest, gate);
+        }
+        if (!report.hasIdentity()) {
+            int seenScans = track.isFlying() ? tracks.detections.seenBy(track, report) : 0;
+            contest.evidence =
+                    Math.min(contest.evidence, Foresight.weigh(track, report, gate.residual.length(), seenScans));
         }
         Measurement error = report.error;
         double doubt = report.hasIdentity() ? weighFix(track, report) : 1 / contest.certainty;

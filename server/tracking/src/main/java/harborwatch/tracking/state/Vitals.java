@@ -2,6 +2,8 @@ package harborwatch.tracking.state;
 
 import harborwatch.model.Condition;
 import harborwatch.tracking.anchorage.Mooring;
+import harborwatch.tracking.existence.Foresight;
+import harborwatch.tracking.existence.Passage;
 import harborwatch.tracking.existence.Removal;
 import harborwatch.tracking.filtering.Leap;
 import harborwatch.tracking.sensor.Patch;
@@ -62,6 +64,12 @@ public abstract sealed class Vitals extends Estimate permits Track {
     public @Nullable Leap leap;
 
     public boolean lastFixWasFarOff;
+
+    /** How well it has foretold its plots in flight. */
+    public int foresight = Foresight.UNTRIED;
+
+    /** Set once it has lain within a hull's reach of a ship. */
+    public @Nullable Passage passage;
 
     /** Where one of its last plots fell, and when. */
     public @Nullable Patch patch;
