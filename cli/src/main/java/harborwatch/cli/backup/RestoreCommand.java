@@ -66,8 +66,10 @@ public final class RestoreCommand implements Callable<Integer> {
                             item.id() + " can no longer be read; run this again, with --skip-damaged to load the rest");
                 }
             }
-            byte[] lacking = ByteWriter.bytesOf(gaps::write);
-            Retries.patiently(() -> client.post("/v1/restore/gaps", lacking));
+            var lacking = new ByteWriter();
+            gaps.write(lacking);
+            lacking.putVarint(manifest.time());
+            Retries.patiently(() -> client.post("/v1/restore/gaps", lacking.toBytes()));
             Retries.patiently(() -> client.delete("/v1/restore"));
             Manifest.describe(gaps).forEach(out::println);
             out.printf("Restored %,d items, as of %s.%n", whole, Instant.ofEpochMilli(manifest.time()));

@@ -6,8 +6,9 @@ import harborwatch.model.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Map;
 
 /**
  * One shard's answer to a {@link Question}.
@@ -16,6 +17,7 @@ import java.util.stream.Stream;
  * @param droppedBefore it may have dropped updates from before this time
  * @param holes the periods of which the backup that it was restored from lacked some trails
  * @param coveredTo the last time that the answer covers: less than was asked if it was cut short
+ * @param presences by track, for a playback
  */
 record Answer(
         long oldest,
@@ -25,7 +27,7 @@ record Answer(
         long coveredTo,
         List<Chunk> chunks,
         LongList merged,
-        List<Distress> distress) {
+        Map<Long, Presence> presences) {
     private static final int VERSION = 1;
 
     ByteBuffer encode() {
@@ -33,8 +35,8 @@ record Answer(
         Period.write(out, holes);
         out.putLong(logTime).putLong(coveredTo);
         Chunk.write(out, chunks);
-        out.putVarint(distress.size());
-        distress.forEach(each -> each.write(out));
+        out.putVarint(presences.size());
+        presences.forEach((id, presence) -> presence.write(out.putLong(id)));
         out.putVarint(merged.size()).putLongs(merged.toLongArray(), merged.size());
         return out.view();
     }
@@ -49,7 +51,10 @@ record Answer(
                 in.getLong(),
                 Chunk.read(in, id -> true),
                 new LongArrayList(),
-                Stream.generate(() -> Distress.read(in)).limit(in.getCount()).toList());
+                new HashMap<>());
+        for (int left = in.getCount(); left > 0; left--) {
+            answer.presences.put(in.getLong(), Presence.read(in));
+        }
         for (int left = in.getCount(); left > 0; left--) {
             answer.merged.add(in.getLong());
         }

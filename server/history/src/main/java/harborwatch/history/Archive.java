@@ -98,6 +98,10 @@ final class Archive {
         return RESTORED | (hash & (RESTORED - 1));
     }
 
+    static boolean isRestored(long block) {
+        return MinuteWriter.generationOf(block) >= RESTORED;
+    }
+
     /** What a {@link MinuteWriter} has made on another node. */
     void put(byte[] key, byte[] value) {
         store.put(key, value);
@@ -205,10 +209,16 @@ final class Archive {
 
     /** The blocks of a minute that may hold points in a box. */
     LongList blocksIn(long minute, Bbox box) {
+        return blocksIn(minute, box, false);
+    }
+
+    /** Releases before 0.7.0 did not note which blocks have an emergency. */
+    LongList blocksIn(long minute, Bbox box, boolean onlyEmergencies) {
         int era = Keys.eraOfMinute(minute);
         var blocks = new LongArrayList();
         scan(Keys.of(era, Table.BOUNDS, minute), Keys.of(era, Table.BOUNDS, minute + 1), (key, value) -> {
-            if (Bbox.read(new ByteReader(value)).intersects(box)) {
+            var in = new ByteReader(value);
+            if (Bbox.read(in).intersects(box) && (!onlyEmergencies || in.remaining() == 0 || in.getByte() != 0)) {
                 blocks.add(Keys.field(key, 1));
             }
         });
@@ -300,7 +310,7 @@ final class Archive {
         List<Chunk> chunks = block(Keys.field(trackKey, 1), block, id -> id == Keys.field(trackKey, 0));
         for (Chunk chunk : chunks) {
             TrackRows last = chunk.last();
-            if (MinuteWriter.generationOf(block) >= RESTORED && !last.status(0).isFinal()) {
+            if (isRestored(block) && !last.status(0).isFinal()) {
                 last.setHead(0, last.version(0), Status.ENDED, last.kind(0), last.flags(0) & TrackRows.FLAG_WAS_SHOWN);
             }
         }

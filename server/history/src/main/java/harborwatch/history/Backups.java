@@ -107,9 +107,9 @@ public final class Backups {
                         new ByteWriter(bytes.remaining()).putBytes(bytes).toBytes());
     }
 
-    /** Says what the restored cluster lacks. It also makes every shard give out track ids that the backup cannot have. */
-    public CompletableFuture<Void> restoreGaps(Gaps gaps) {
-        byte[] part = RestoredPart.prepare(gaps);
+    /** Says what the restored cluster lacks, and when the backup's tracks ended. It also makes every shard give out track ids that the backup cannot have. */
+    public CompletableFuture<Void> restoreGaps(Gaps gaps, long asOf) {
+        byte[] part = RestoredPart.prepare(gaps, asOf);
         return CompletableFuture.allOf(IntStream.range(0, directory.shardCount())
                 .mapToObj(shard -> commit(shard, part))
                 .toArray(CompletableFuture<?>[]::new));

@@ -3,7 +3,10 @@ package harborwatch.history;
 import com.google.common.base.Strings;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.Condition;
+import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
+import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -21,10 +24,16 @@ import org.jspecify.annotations.Nullable;
  * @param last one row: the newest update of that stretch, which {@code shard} committed in {@code epoch}
  * @param points oldest first
  * @param sensors those that fed it
+ * @param phases as its minute noted them; {@link #phasesIn} completes them
  */
-public record Chunk(int shard, long epoch, TrackRows last, List<Point> points, List<Contribution> sensors) {
-    /** Version 1 has no sensors, and one identity for all of a chunk's points. */
-    private static final int VERSION = 2;
+public record Chunk(
+        int shard, long epoch, TrackRows last, List<Point> points, List<Contribution> sensors, List<Phase> phases) {
+    /** Version 1 has no sensors, and one identity for all of a chunk's points. Version 2 has no phases. */
+    private static final int VERSION = 3;
+
+    public Chunk(int shard, long epoch, TrackRows last, List<Point> points, List<Contribution> sensors) {
+        this(shard, epoch, last, points, sensors, List.of());
+    }
 
     public long id() {
         return last.id(0);
@@ -59,6 +68,31 @@ public record Chunk(int shard, long epoch, TrackRows last, List<Point> points, L
         return new Chunk(shard, epoch, last, otherPoints, otherSensors);
     }
 
+    /** In order, and at least one. Releases before 0.7.0 noted none, so theirs follow from the last update. */
+    List<Phase> phasesIn(long minute) {
+        long firstMs = points.isEmpty() ? last.time(0) : points.getFirst().time();
+        if (!phases.isEmpty() && phases.getLast().look() == Phase.lookOf(last, 0)) {
+            return phases.stream()
+                    .map(phase -> phase.since() == MinutePhases.FIRST_POINT ? phase.since(firstMs) : phase)
+                    .toList();
+        }
+        var phase = new Phase(Phase.lookOf(last, 0), firstMs, version());
+        if (points.isEmpty()) {
+            // An update that is dated before its minute came once the minute before was final.
+            return List.of(Minute.of(firstMs) < minute ? phase.since(OpenMinutes.finalAt(minute - 1)) : phase);
+        }
+        return phase.isOnScreen()
+                ? List.of(phase)
+                : List.of(
+                        new Phase(Phase.lookOf(Status.LIVE, 0, last.condition(0)), firstMs, version() - 1),
+                        phase.since(points.getLast().time() + 1));
+    }
+
+    boolean hasEmergency() {
+        return Condition.emergency(last.condition(0)) != Emergency.NONE
+                || phases.stream().anyMatch(phase -> phase.emergency() != Emergency.NONE);
+    }
+
     /** The sensors' names come first. Each chunk follows its id and length, so that a reader can skip it. */
     static void write(ByteWriter out, List<Chunk> chunks) {
         var sensorNumbers = new LinkedHashMap<String, Integer>();
@@ -81,6 +115,7 @@ public record Chunk(int shard, long epoch, TrackRows last, List<Point> points, L
                 body.putVarint(sensorNumbers.getOrDefault(each.sensor(), 0)).putVarint(each.reports());
                 body.putSignedVarint(each.last() - chunk.last.time(0));
             }
+            Phase.write(body, chunk.phases);
             out.putLong(chunk.id()).putVarint(body.size()).putBytes(body.view().array(), body.size());
         }
     }
@@ -129,6 +164,6 @@ public record Chunk(int shard, long epoch, TrackRows last, List<Point> points, L
                         head.last.time(0) + in.getSignedVarint()));
             }
         }
-        return head.with(points, sensors);
+        return new Chunk(head.shard, head.epoch, head.last, points, sensors, version > 2 ? Phase.read(in) : List.of());
     }
 }

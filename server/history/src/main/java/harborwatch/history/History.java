@@ -1,6 +1,5 @@
 package harborwatch.history;
 
-import harborwatch.history.gaps.Period;
 import harborwatch.history.observations.ObservationPage;
 import harborwatch.history.observations.ObservationQuery;
 import harborwatch.model.Bbox;
@@ -27,7 +26,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -155,43 +153,14 @@ public final class History implements AutoCloseable {
 
     /** Both times are included. If there are identities, only points that have one of them are given. */
     public CompletableFuture<Playback> playback(Bbox box, List<String> identities, long from, long to, long stepMs) {
-        return search(shards -> {
-            List<Answer> answers = shards.ask(
-                    new Question.Area(box, identities, from, to, stepMs, POINTS_PER_PLAYBACK / shards.count()));
-            long coveredTo = answers.stream().mapToLong(Answer::coveredTo).min().orElseThrow();
-            var paths = new Paths(from, coveredTo, stepMs);
-            answers.forEach(answer -> answer.chunks().forEach(paths::add));
-            return new Playback(
-                    gapsOf(answers),
-                    answers.stream().mapToLong(Answer::logTime).max().orElseThrow(),
-                    coveredTo,
-                    paths.joined().stream()
-                            .filter(track -> wasThere(track, from, coveredTo))
-                            .toList(),
-                    Distress.join(answers.stream().flatMap(answer -> answer.distress().stream())));
-        });
+        return search(shards -> PlaybackSearch.find(
+                new Question.Area(box, identities, from, to, stepMs, POINTS_PER_PLAYBACK / shards.count(), new long[0]),
+                shards));
     }
 
     @Override
     public void close() {
         List.of(searches, trackReaders, areaReaders).forEach(ExecutorService::shutdownNow);
-    }
-
-    /** Nodes drop their trails at different times. */
-    private static List<Period> gapsOf(List<Answer> answers) {
-        long start = Math.max(
-                answers.stream().mapToLong(Answer::oldest).min().orElseThrow(),
-                answers.stream().mapToLong(Answer::droppedBefore).max().orElseThrow());
-        return Period.union(Stream.concat(
-                Stream.of(Period.before(start)), answers.stream().flatMap(answer -> answer.holes().stream())));
-    }
-
-    /** A track with no point in the span was there if it had one before, and was still shown afterwards. */
-    private static boolean wasThere(Chunk track, long from, long to) {
-        List<Point> points = track.points();
-        return !points.isEmpty()
-                && points.getFirst().time() <= to
-                && (points.getLast().time() >= from || track.last().isOnScreen(0));
     }
 
     <T> CompletableFuture<T> search(Function<Shards, T> search) {

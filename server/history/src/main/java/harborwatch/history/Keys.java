@@ -8,7 +8,7 @@ import java.nio.ByteBuffer;
  *
  * <pre>
  * version, era, SIZE,   minute, generation       the bytes that this writing of the minute took; written last
- * version, era, BOUNDS, minute, block            the box around the block's points
+ * version, era, BOUNDS, minute, block            the box around the block's points, and whether it has an emergency
  * version, era, BLOCK,  minute, block            the chunks of some neighbouring tracks
  * version, era, TRACK,  track, minute, block     (empty) the block that holds a track's chunk
  * version, era, MERGE,  survivor, minute, track  (empty) a track was merged into the survivor

@@ -35,15 +35,15 @@ final class Minute {
     private static final int KEPT_LAT = 2;
     private static final int KEPT_LON = 3;
     private static final int EPOCH = 4;
-    // For skimming: the identity of the newest row, and that row's place if it was only skimmed.
+    // For skimming: the identity of the newest row, that row's place if it was only skimmed, and its look.
     private static final int USUAL_IDENTITY = 5;
     private static final int SKIMMED_AT = 6;
+    private static final int USUAL_LOOK = 7;
 
     /** In place of an identity: the track's rows must be recorded whole, until one is. */
     private static final int UNUSUAL = -1;
 
-    private static final int[] EMPTY_SLOT = {NONE, -LONGEST_GAP_MS, 0, 0, 0, UNUSUAL, NONE};
-    private static final int INTS_IN_FIRST_VERSION = 6;
+    private static final int[] EMPTY_SLOT = {NONE, -LONGEST_GAP_MS, 0, 0, 0, UNUSUAL, NONE, 0};
     private static final int POINT_INTS = 7;
 
     /** Minutes since 1970. */
@@ -53,6 +53,7 @@ final class Minute {
 
     final FormerIdentities formerIdentities = new FormerIdentities();
 
+    private final MinutePhases phases = new MinutePhases();
     private final int shard;
     private final TrackTable newest = new TrackTable();
     private final IntArrayList slots = new IntArrayList();
@@ -70,7 +71,14 @@ final class Minute {
     private long prefetched;
 
     /** The columns that {@link #skim} reads. */
-    record Glance(RowBlock block, long[] times, long[] labels, long[] identities, long[] latsE7, long[] lonsE7) {}
+    record Glance(
+            RowBlock block,
+            long[] times,
+            long[] labels,
+            long[] conditions,
+            long[] identities,
+            long[] latsE7,
+            long[] lonsE7) {}
 
     Minute(int shard, long number) {
         this.shard = shard;
@@ -110,13 +118,13 @@ final class Minute {
         long sum = 0;
         for (int i = 0; i < count && !slots.isEmpty(); i++) {
             int at = Math.max(0, found[i]) * EMPTY_SLOT.length;
-            sum += state[at] + state[at + SKIMMED_AT];
+            sum += state[at] + state[at + USUAL_LOOK];
         }
         prefetched = sum;
     }
 
     /**
-     * Takes a measured row that changes no identity, and keeps its point if that is due. Such a row need not be recorded
+     * Takes a measured row that changes no identity or look, and keeps its point if that is due. Such a row need not be recorded
      * whole if the track's next is one too. From any other row on, all must be, and the last must be in any case.
      *
      * @return the place of a row that this one makes needless, or {@link #NONE}
@@ -126,9 +134,12 @@ final class Minute {
         int at = slot * EMPTY_SLOT.length;
         long time = rows.times[row];
         int identity = shortened(rows.identities[row]);
+        Status status = RowBlock.status(rows.labels[row]);
+        int flags = RowBlock.flags(rows.labels[row]);
         if (identity != state[at + USUAL_IDENTITY]
                 || identity == UNUSUAL
-                || !isMeasured(RowBlock.status(rows.labels[row]), RowBlock.flags(rows.labels[row]), time)) {
+                || Phase.lookOf(status, flags, (char) rows.conditions[row]) != state[at + USUAL_LOOK]
+                || !isMeasured(status, flags, time)) {
             state[at + USUAL_IDENTITY] = UNUSUAL;
             return NONE;
         }
@@ -161,9 +172,19 @@ final class Minute {
     /** Takes what {@link #slotOf} gave, and returns the track's slot. */
     int record(int slot, TrackRows updates, int row, Commit commit) {
         boolean isMeasured = isMeasured(updates, row);
+        int look = Phase.lookOf(updates, row);
         if (slot == TrackTable.ABSENT) {
             slot = addSlot(updates, row);
+            if (!isMeasured) {
+                phases.begin(slot, new Phase(look, commit.logTime(), updates.version(row)));
+            }
         } else {
+            if (look != Phase.lookOf(rows(), slot)) {
+                // A row that ends, hides or alarms a track may keep the time of its last report.
+                boolean isReport = isMeasured && updates.time(row) > rows().time(slot);
+                long since = isReport ? updates.time(row) : commit.logTime();
+                phases.change(rows(), slot, new Phase(look, since, updates.version(row)));
+            }
             // A track that falls silent keeps its last reported position, though that was not due. Earlier releases
             // did not do so, and a replay of their records must give the minute that they may have stored.
             if (!isMeasured && isNewestUnkept(slot) && !commit.isOld()) {
@@ -175,7 +196,7 @@ final class Minute {
             rows().update(slot, updates, row);
         }
         int at = slot * EMPTY_SLOT.length;
-        noteRecorded(slot, Math.toIntExact(commit.epoch()), isMeasured, updates.identity(row));
+        noteRecorded(slot, Math.toIntExact(commit.epoch()), updates, row);
         if (isMeasured && isDue(at, updates.time(row), updates.latE7(row), updates.lonE7(row))) {
             keep(at, Point.of(updates, row));
         }
@@ -227,6 +248,7 @@ final class Minute {
             contributors.writeSlot(out, slot);
             formerIdentities.writeSlot(out, slot);
         }
+        phases.writeChanges(out, changedSlots);
     }
 
     /** Some of the points may be here already. A revision that is here twice counts once. */
@@ -240,7 +262,7 @@ final class Minute {
             } else {
                 rows().set(slot, changes, row);
             }
-            noteRecorded(slot, in.getVarintAsInt(), isMeasured(changes, row), changes.identity(row));
+            noteRecorded(slot, in.getVarintAsInt(), changes, row);
             int at = slot * EMPTY_SLOT.length;
             for (int left = in.getCount(); left > 0; left--) {
                 int offset = (int) in.getSignedVarint();
@@ -259,6 +281,10 @@ final class Minute {
             }
             contributors.readSlot(in, slot, source);
             formerIdentities.readSlot(in, slot);
+        }
+        // The summaries of releases before 0.7.0 end here.
+        if (in.remaining() > 0) {
+            phases.read(in, row -> slotOf(changes.id(row)));
         }
     }
 
@@ -311,7 +337,7 @@ final class Minute {
         formerIdentities.label(whole, slot);
         var last = new TrackRows(1);
         addWithoutMemo(last, slot);
-        return new Chunk(shard, slots.getInt(at + EPOCH), last, whole, contributors.of(slot));
+        return new Chunk(shard, slots.getInt(at + EPOCH), last, whole, contributors.of(slot), phases.of(slot));
     }
 
     void write(ByteWriter out) {
@@ -321,6 +347,7 @@ final class Minute {
         }
         contributors.write(out, rows().size());
         formerIdentities.write(out);
+        phases.write(out);
     }
 
     static Minute read(int shard, ByteReader in, int version) {
@@ -333,18 +360,22 @@ final class Minute {
             list.size(in.getCount());
             in.getInts(list.elements(), list.size());
         }
-        if (version == 1) {
-            // Each slot had another number after its epoch, and no more.
-            int[] wide = minute.slots.toIntArray();
+        if (version < 5) {
+            // Each slot had one or two other numbers after its epoch, and no more.
+            int[] old = minute.slots.toIntArray();
             minute.slots.size(0);
-            for (int at = 0; at < wide.length; at += INTS_IN_FIRST_VERSION) {
-                minute.slots.addElements(minute.slots.size(), wide, at, USUAL_IDENTITY);
+            for (int at = 0; at < old.length; at += USUAL_IDENTITY + (version == 1 ? 1 : 2)) {
+                minute.slots.addElements(minute.slots.size(), old, at, USUAL_IDENTITY);
                 minute.slots.addElements(
                         minute.slots.size(), EMPTY_SLOT, USUAL_IDENTITY, EMPTY_SLOT.length - USUAL_IDENTITY);
             }
-        } else {
+        }
+        if (version > 1) {
             minute.contributors.read(in, rows.size());
             minute.formerIdentities.read(in);
+        }
+        if (version >= 5) {
+            minute.phases.read(in, slot -> slot);
         }
         return minute;
     }
@@ -355,11 +386,12 @@ final class Minute {
         return rows().size() - 1;
     }
 
-    private void noteRecorded(int slot, int epoch, boolean isMeasured, long identity) {
+    private void noteRecorded(int slot, int epoch, TrackRows updates, int row) {
         int[] state = slots.elements();
         int at = slot * EMPTY_SLOT.length;
         state[at + EPOCH] = epoch;
-        state[at + USUAL_IDENTITY] = isMeasured ? shortened(identity) : UNUSUAL;
+        state[at + USUAL_IDENTITY] = isMeasured(updates, row) ? shortened(updates.identity(row)) : UNUSUAL;
+        state[at + USUAL_LOOK] = Phase.lookOf(updates, row);
         state[at + SKIMMED_AT] = NONE;
         changed.set(slot);
     }

@@ -128,6 +128,7 @@ final class MinuteWriter {
         }
         var out = new ByteWriter();
         new Bbox(lon.getMin(), lat.getMin(), lon.getMax(), lat.getMax()).write(out);
+        out.putByte(chunks.stream().anyMatch(Chunk::hasEmergency) ? 1 : 0);
         put(Keys.of(era, Table.BOUNDS, minute, block), out.toBytes());
     }
 

@@ -72,10 +72,10 @@ final class Paths {
                 .toList();
     }
 
-    /** An update from the minutes after the span stands only for a track that has no other. */
+    /** An update from after the span stands only for a track that has no other. */
     private boolean supersedes(Chunk chunk, Chunk known) {
-        boolean isAfter = Minute.of(chunk.last().time(0)) > Minute.of(to);
-        boolean knownIsAfter = Minute.of(known.last().time(0)) > Minute.of(to);
+        boolean isAfter = chunk.last().time(0) > to;
+        boolean knownIsAfter = known.last().time(0) > to;
         return isAfter == knownIsAfter ? chunk.version() > known.version() : knownIsAfter;
     }
 

@@ -9,12 +9,20 @@ import java.util.Map;
  *
  * @param gaps the periods that may lack some tracks. The first is all before the retained history.
  * @param newest the end of that history, which is now
- * @param coveredTo the last time covered: less than was asked if there was too much for one answer
- * @param tracks with their points, and the nearest one before and after the span where there is one
- * @param distress by track
+ * @param coveredFrom the first time covered: later than was asked if some shard has dropped that
+ * @param coveredTo the last: earlier than was asked if there was too much for one answer
+ * @param tracks as they were then, with their points, and the nearest one before and after where there is one
+ * @param shown by track, when it was on the screens and in the area
+ * @param distress by track, for those that had any
  */
 public record Playback(
-        List<Period> gaps, long newest, long coveredTo, List<Chunk> tracks, Map<Long, List<Distress>> distress) {
+        List<Period> gaps,
+        long newest,
+        long coveredFrom,
+        long coveredTo,
+        List<Chunk> tracks,
+        Map<Long, List<Period>> shown,
+        Map<Long, List<Distress>> distress) {
     /** The time from which nothing is missing. */
     public long oldest() {
         return Period.after(gaps);

@@ -21,8 +21,18 @@ sealed interface Question {
      * also has its nearest point on either side of the span.
      *
      * @param identities if there are any, only the points that have one of them
+     * @param followed tracks whose updates are wanted from as far back as those of a track in distress
      */
-    record Area(Bbox box, List<String> identities, long from, long to, long stepMs, int points) implements Question {}
+    record Area(Bbox box, List<String> identities, long from, long to, long stepMs, int points, long[] followed)
+            implements Question {
+        Area during(long otherFrom, long otherTo) {
+            return new Area(box, identities, otherFrom, otherTo, stepMs, points, followed);
+        }
+
+        Area following(long[] ids) {
+            return new Area(box, identities, from, to, stepMs, points, ids);
+        }
+    }
 
     /** A late update of each of the last tracks that had one of some identities. */
     record Identified(List<String> identities, int tracks) implements Question {}
@@ -59,6 +69,7 @@ sealed interface Question {
                 area.box.write(out.putByte(1));
                 writeTexts(out, area.identities);
                 out.putLong(area.from).putLong(area.to).putLong(area.stepMs).putVarint(area.points);
+                out.putVarint(area.followed.length).putLongs(area.followed, area.followed.length);
             }
             case Identified identified ->
                 writeTexts(out.putByte(2), identified.identities).putVarint(identified.tracks);
@@ -67,19 +78,25 @@ sealed interface Question {
 
     static Question read(ByteReader in) {
         return switch (in.getByte()) {
-            case 0 ->
-                new Tracks(
-                        LongStream.generate(in::getLong).limit(in.getCount()).toArray(),
-                        in.getLong(),
-                        in.getLong(),
-                        in.getVarintAsInt());
+            case 0 -> new Tracks(readIds(in), in.getLong(), in.getLong(), in.getVarintAsInt());
             case 1 ->
-                new Area(Bbox.read(in), readTexts(in), in.getLong(), in.getLong(), in.getLong(), in.getVarintAsInt());
+                new Area(
+                        Bbox.read(in),
+                        readTexts(in),
+                        in.getLong(),
+                        in.getLong(),
+                        in.getLong(),
+                        in.getVarintAsInt(),
+                        readIds(in));
             case 4 -> new BackupItems();
             case 5 -> new BackupPart(BackupItem.read(in), in.getVarintAsInt());
             case 3 -> new Observations(ObservationQuery.read(in));
             default -> new Identified(readTexts(in), in.getVarintAsInt());
         };
+    }
+
+    private static long[] readIds(ByteReader in) {
+        return LongStream.generate(in::getLong).limit(in.getCount()).toArray();
     }
 
     private static ByteWriter writeTexts(ByteWriter out, List<String> texts) {

@@ -89,8 +89,8 @@ final class Recorder {
             Minute minute = isOlder ? filing.older : filing.newer;
             slots[first + i] = 2 * (minute == usual ? usualSlots[i] : minute.slotOf(ids[i])) + (isOlder ? 1 : 0);
         }
-        var glance =
-                new Minute.Glance(block, times, block.labels(), block.identities(), block.latsE7(), block.lonsE7());
+        var glance = new Minute.Glance(
+                block, times, block.labels(), block.conditions(), block.identities(), block.latsE7(), block.lonsE7());
         for (int i = 0; i < block.size(); i++) {
             int slot = slots[first + i];
             if (slot >= 0) {

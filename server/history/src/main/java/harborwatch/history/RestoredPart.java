@@ -28,10 +28,10 @@ final class RestoredPart {
     private RestoredPart() {}
 
     /** They replace those of any earlier part. */
-    static byte[] prepare(Gaps gaps) {
+    static byte[] prepare(Gaps gaps, long asOf) {
         var out = new ByteWriter().putByte(GAPS);
         gaps.write(out);
-        return out.toBytes();
+        return out.putVarint(asOf).toBytes();
     }
 
     /**
@@ -65,7 +65,7 @@ final class RestoredPart {
         var in = new ByteReader(prepared);
         switch (in.getByte()) {
             case OBSERVATIONS -> history.observations.addRestored(in.getVarint(), SegmentCopy.read(in), timeline);
-            case GAPS -> history.setRestoredGaps(Gaps.read(in));
+            case GAPS -> history.onRestored(Gaps.read(in), in.getVarint());
             case TRAILS -> {
                 long minute = in.getVarint();
                 long generation = in.getVarint();

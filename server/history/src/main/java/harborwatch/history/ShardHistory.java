@@ -40,6 +40,7 @@ public final class ShardHistory implements CommitListener {
     private final Executor background;
     private volatile Recording recording;
     private volatile Gaps holes = Gaps.NONE;
+    private volatile long restoredAsOf;
     private Timeline timeline = new Timeline(0);
     private volatile long lastMinuteLeft;
     private volatile long newestSequence;
@@ -150,8 +151,14 @@ public final class ShardHistory implements CommitListener {
         return holes.and(Gaps.inObservations(observations.unkept()));
     }
 
-    void setRestoredGaps(Gaps gaps) {
+    /** The time of the backup that the shard was restored from, or 0. */
+    long restoredAsOf() {
+        return restoredAsOf;
+    }
+
+    void onRestored(Gaps gaps, long asOf) {
         holes = gaps;
+        restoredAsOf = asOf;
     }
 
     /** Of the newest commit whose observations are here, or may be in a moment. */
@@ -230,6 +237,7 @@ public final class ShardHistory implements CommitListener {
             Consumer<ByteWriter> ofHistory = recording.capture().andThen(observations.capture());
             byte[] ofTimeline = ByteWriter.bytesOf(timeline::write);
             Gaps gaps = holes;
+            long asOf = restoredAsOf;
             return out -> {
                 int section = out.putByte(VERSION).beginSection();
                 ofReplica.accept(out);
@@ -237,6 +245,7 @@ public final class ShardHistory implements CommitListener {
                 ofHistory.accept(out);
                 out.putBytes(ofTimeline, ofTimeline.length);
                 gaps.write(out);
+                out.putVarint(asOf);
             };
         }
 
@@ -257,6 +266,7 @@ public final class ShardHistory implements CommitListener {
                 held = Holdings.read(in);
                 timeline = Timeline.read(in, restored.logTime());
                 holes = Gaps.read(in);
+                restoredAsOf = in.getVarint();
             }
             archive.load();
             archiveLoaded = true;

@@ -145,7 +145,7 @@ class HistoryTest {
         });
 
         assertThat(playback(Bbox.WORLD, 0, 300, 1_000).distress())
-                .isEqualTo(Map.of(7L, List.of(new Distress(7, Emergency.DISTRESS, START + 60_000, START + 179_000))));
+                .isEqualTo(Map.of(7L, List.of(new Distress(Emergency.DISTRESS, START + 70_000, START + 189_999))));
     }
 
     @Test

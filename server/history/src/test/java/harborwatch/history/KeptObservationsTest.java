@@ -166,7 +166,9 @@ final class KeptObservationsTest {
         report(300);
         var hole = new Period(START + 100_000, START + 120_000);
         var trailHole = new Period(START + 60_000, START + 119_999);
-        node.backups.restoreGaps(new Gaps(List.of(hole), List.of(trailHole))).join();
+        node.backups
+                .restoreGaps(new Gaps(List.of(hole), List.of(trailHole)), now)
+                .join();
         node.shards.forEach(shard -> shard.restartFrom(shard.machine.checkpoint()));
 
         ObservationPage page = readAll();

@@ -3,6 +3,8 @@ package harborwatch.history;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.ByteWriter;
+import harborwatch.model.Condition;
+import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Lineage;
@@ -171,6 +173,9 @@ class RecorderTest {
         rows.setPosition(row, time, version * (track % 200), track, 5, track % 9 == 0 ? version : Float.NaN);
         rows.setVelocity(row, random.nextFloat(), random.nextFloat());
         rows.setMemo(row, status == Status.MERGED ? 0 : 2, random.nextInt(6) == 0 ? random.nextLong() : 0);
+        rows.setCondition(
+                row,
+                Condition.with(Condition.NONE, (version + track) % 170 < 30 ? Emergency.DISTRESS : Emergency.NONE));
         identities[track] = rarely() ? random.nextInt(IDENTITIES.size() + 1) : identities[track];
         if (identities[track] > 0) {
             String identity = IDENTITIES.get(identities[track] - 1);

@@ -93,6 +93,10 @@ public final class RowBlock {
         return time.unpack();
     }
 
+    public long[] conditions() {
+        return condition.unpack();
+    }
+
     public long[] latsE7() {
         return lat.unpack();
     }

@@ -98,7 +98,7 @@ public final class BackupEndpoints implements Endpoints {
                 request,
                 reads,
                 "application/json",
-                () -> backups.list().thenApply(stored -> {
+                () -> registry.sync().thenCompose(_ -> backups.list()).thenApply(stored -> {
                     var items = new ArrayList<>(stored.items());
                     for (String name : TABLES) {
                         Map<String, String> table = table(name);
@@ -165,7 +165,7 @@ public final class BackupEndpoints implements Endpoints {
             Period all = Period.before(clock.millis());
             answerWhen(
                     request,
-                    backups.restoreGaps(new Gaps(List.of(all), List.of(all)))
+                    backups.restoreGaps(new Gaps(List.of(all), List.of(all)), 0)
                             .thenCompose(_ -> registry.update(RESTORE, Map.of(BACKUP, backup), Set.of())));
         });
     }
@@ -188,7 +188,8 @@ public final class BackupEndpoints implements Endpoints {
 
     private CompletableFuture<Void> load(String id, byte[] content, long completeFrom) {
         if (id.equals(GAPS)) {
-            return backups.restoreGaps(Gaps.read(new ByteReader(content)));
+            var in = new ByteReader(content);
+            return backups.restoreGaps(Gaps.read(in), in.getVarint());
         }
         return id.startsWith(TABLE_PREFIX)
                 ? loadTable(tableOf(id), Change.readTable(new ByteReader(content)))

@@ -8,6 +8,7 @@ import harborwatch.history.Distress;
 import harborwatch.history.Playback;
 import harborwatch.history.Point;
 import harborwatch.history.Trail;
+import harborwatch.history.gaps.Period;
 import harborwatch.model.Identity;
 import harborwatch.model.JsonBytes;
 import harborwatch.model.Names;
@@ -22,6 +23,9 @@ final class HistoryJson {
     private static final byte[] BEFORE = literal(",\"before\":");
     private static final byte[] AFTER = literal(",\"after\":");
     private static final byte[] IDENTITIES = literal(",\"identities\":");
+    private static final byte[] SHOWN = literal(",\"shown\":[");
+    private static final byte[] FROM = literal("{\"from\":");
+    private static final byte[] TO = literal(",\"to\":");
     private static final byte[] NULL = literal("null");
     private static final int TENTHS_IN_A_CIRCLE = 3600;
 
@@ -69,7 +73,8 @@ final class HistoryJson {
             List<Point> points = track.points();
             writeIdentities(out, points);
             writeEmergencies(out, playback.distress().getOrDefault(track.id(), List.of()));
-            if (points.getFirst().time() < from) {
+            writeShown(out, playback.shown().getOrDefault(track.id(), List.of()));
+            if (points.getFirst().time() < playback.coveredFrom()) {
                 writePoint(out.put(BEFORE), points.getFirst());
                 points = points.subList(1, points.size());
             }
@@ -106,6 +111,15 @@ final class HistoryJson {
             previous = identity;
         }
         out.put(IDENTITIES).put(Replies.JSON.writeValueAsBytes(spells));
+    }
+
+    private static void writeShown(JsonBytes out, List<Period> periods) {
+        out.put(SHOWN);
+        for (int i = 0; i < periods.size(); i++) {
+            (i == 0 ? out : out.put(',')).put(FROM).putNumber(periods.get(i).from());
+            out.put(TO).putNumber(periods.get(i).to()).put('}');
+        }
+        out.put(']');
     }
 
     private static void writeEmergencies(JsonBytes out, List<Distress> spells) {

@@ -144,8 +144,15 @@ paths:
                             before: {$ref: '#/components/schemas/Point'}
                             after: {$ref: '#/components/schemas/Point'}
                             identities: {$ref: '#/components/schemas/Identities'}
+                            shown:
+                              description: When the track was on the screens, with its last position in the box.
+                              type: array
+                              items:
+                                type: object
+                                required: [from, to]
+                                properties: {from: {type: integer, format: int64}, to: {type: integer, format: int64}}
                             emergencies:
-                              description: The points from one time to another were in distress. Each end may be up to a minute early.
+                              description: When it was shown in distress. In history from before 0.7.0, each end may be a minute out.
                               type: array
                               items:
                                 type: object

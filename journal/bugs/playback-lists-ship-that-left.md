@@ -1,0 +1,9 @@
+# Playback listed a ship that had left the box before the span
+
+- State: fixed
+- Kind: reads
+- Found by: an independent record of what clients received
+- Test: `PlaybackTest.everyMomentIsAsItWasShownWhateverTheSpanTheBoxAndTheStep`
+
+Shards gave only the points inside the box, so a ship that had sailed out looked like one that lay silent at its edge. Playback now knows
+[when each track was shown](playback-drops-ship-ended-later.md).

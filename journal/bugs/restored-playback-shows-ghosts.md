@@ -1,0 +1,9 @@
+# Playback of a restored cluster showed the backup's ships as live for ten minutes after it
+
+- State: fixed
+- Kind: reads
+- Found by: an independent test of the operator's tools
+- Test: `PlaybackTest.theTracksOfABackupAreShownUntilItsTimeAndNoLonger`
+
+No update ever ended those tracks. A restore now gives every shard the backup's time, and playback ends each restored track then. A cluster does not
+know that time for a restore by an earlier release, or for one that its own backup had come from.

@@ -1,0 +1,231 @@
+package harborwatch.history;
+
+import harborwatch.model.Bbox;
+import harborwatch.model.Condition;
+import harborwatch.model.Degrees;
+import harborwatch.model.Identity;
+import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
+import it.unimi.dsi.fastutil.longs.LongCollection;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one replica's part of a playback. It blocks on the disk. */
+final class AreaScan {
+    /** A track's own fields take as much room in an answer as this many points. */
+    private static final int POINTS_PER_TRACK = 10;
+    /** About half a second of reading. */
+    private static final int MAX_BLOCKS = 4_000;
+    /** Enough for the next point of whatever moves. */
+    private static final int MINUTES_AFTER_A_SPAN = 1;
+    /** A track's first point outside the box says that it has left. An aircraft's can be 3 km out. */
+    private static final double MARGIN_DEG = 0.027;
+
+    private static final int MAX_TRACKS_PER_IDENTITY_AND_ERA = 1_000;
+
+    final Paths paths;
+    final Map<Long, Presence> presences = new HashMap<>();
+
+    private final ShardHistory history;
+    private final ShardHistory.View view;
+    private final Question.Area question;
+    private final Bbox surroundings;
+    private final Map<Integer, LongSet> identifiedByEra = new HashMap<>();
+    private final LongSet restored = new LongOpenHashSet();
+    private int blocksRead;
+    private int noted;
+
+    AreaScan(ShardHistory history, ShardHistory.View view, Question.Area question) {
+        this.history = history;
+        this.view = view;
+        this.question = question;
+        paths = new Paths(question.from(), question.to(), question.stepMs());
+        surroundings = widened(question.box());
+    }
+
+    /** Returns the last time that it has covered. */
+    long run() {
+        long first = Minute.of(question.from()) - Presence.SILENT_MINUTES;
+        followEmergencies(Minute.of(question.from()) - Presence.SILENT_MINUTES_IN_DISTRESS, first - 1);
+        long coveredTo = read(first, Minute.of(question.to()) + MINUTES_AFTER_A_SPAN);
+        // The cluster that showed a restored track is gone.
+        if (history.restoredAsOf() > 0) {
+            var end = new Phase(
+                    Phase.lookOf(Status.ENDED, 0, Condition.NONE), history.restoredAsOf() + 1, Long.MAX_VALUE);
+            restored.forEach(id -> presenceOf(id).add(end));
+        }
+        return coveredTo;
+    }
+
+    /** Only a track in distress stays on the screens for so long after its last report. */
+    private void followEmergencies(long first, long last) {
+        var followed = new LongOpenHashSet(question.followed());
+        for (long minute : history.archive.minutes(first, Math.min(last, view.lastArchivedMinute()))) {
+            var blocks = new LongLinkedOpenHashSet(
+                    isByIdentity(minute) ? blocksFor(minute) : history.archive.blocksIn(minute, surroundings, true));
+            blocks.addAll(history.archive.blocksOf(followed, minute));
+            for (long block : blocks) {
+                for (Chunk chunk : history.archive.block(minute, block, _ -> true)) {
+                    if ((chunk.hasEmergency() || followed.contains(chunk.id()))
+                            && collect(chunk, minute, Archive.isRestored(block))) {
+                        followed.add(chunk.id());
+                    }
+                }
+            }
+        }
+    }
+
+    private long read(long first, long last) {
+        long lastBefore = Math.min(Minute.of(question.from()) - 1, view.lastArchivedMinute());
+        boolean hasEarlier =
+                history.archive.minutes(first, lastBefore - 1).iterator().hasNext();
+        LongSet placed = hasEarlier ? placedIn(lastBefore) : LongSet.of();
+        for (long minute : history.archive.minutes(first, Math.min(last, view.lastArchivedMinute()))) {
+            if (mustStopBefore(minute)) {
+                return minute * Minute.LENGTH_MS - 1;
+            }
+            for (long block : blocksFor(minute)) {
+                blocksRead += minute >= Minute.of(question.from()) ? 1 : 0;
+                history.archive
+                        .block(minute, block, id -> minute >= lastBefore || !placed.contains(id))
+                        .forEach(chunk -> collect(chunk, minute, Archive.isRestored(block)));
+            }
+        }
+        for (Minute minute : view.minutes()) {
+            if (minute.number >= first && minute.number <= last) {
+                if (mustStopBefore(minute.number)) {
+                    return minute.number * Minute.LENGTH_MS - 1;
+                }
+                history.forEachChunk(minute, _ -> true, chunk -> collect(chunk, minute.number, false));
+            }
+        }
+        return question.to();
+    }
+
+    /** The tracks that a minute before the span places. Their earlier minutes could only add to an emergency. */
+    private LongSet placedIn(long minute) {
+        var placed = new LongOpenHashSet();
+        for (long block : blocksFor(minute)) {
+            for (Chunk chunk : history.archive.block(minute, block, _ -> true)) {
+                if (!chunk.points().isEmpty() && !chunk.hasEmergency() && !presences.containsKey(chunk.id())) {
+                    placed.add(chunk.id());
+                }
+            }
+        }
+        return placed;
+    }
+
+    private boolean isByIdentity(long minute) {
+        return !question.identities().isEmpty() && history.archive.indexesIdentities(minute);
+    }
+
+    private LongCollection blocksFor(long minute) {
+        if (!isByIdentity(minute)) {
+            return history.archive.blocksIn(minute, surroundings);
+        }
+        long[] keys = question.identities().stream().mapToLong(Identity::keyOf).toArray();
+        var ids = new LongOpenHashSet(identifiedByEra.computeIfAbsent(
+                Keys.eraOfMinute(minute),
+                era -> history.archive.tracksWith(keys, era, MAX_TRACKS_PER_IDENTITY_AND_ERA)));
+        // A track that took another identity as the era began.
+        ids.addAll(identifiedByEra.getOrDefault(Keys.eraOfMinute(minute) - 1, LongSet.of()));
+        return history.archive.blocksOf(ids, minute);
+    }
+
+    /** An answer covers at least the span's first minute. */
+    private boolean mustStopBefore(long minute) {
+        return minute > Minute.of(question.from())
+                && minute <= Minute.of(question.to())
+                && (blocksRead >= MAX_BLOCKS
+                        || paths.points() + noted + paths.tracks() * POINTS_PER_TRACK >= question.points());
+    }
+
+    /** A chunk with no points inside can still say that its track has left, ended or is hidden. False if it says nothing. */
+    private boolean collect(Chunk chunk, long minute, boolean isRestored) {
+        TrackRows last = chunk.last();
+        if (!presences.containsKey(chunk.id())
+                && !isIn(surroundings, last.latE7(0), last.lonE7(0), chunk.identity())
+                && chunk.points().stream().noneMatch(point -> isIn(surroundings, point))) {
+            return false;
+        }
+        Presence presence = presenceOf(chunk.id());
+        noted -= presence.size();
+        List<Phase> phases = chunk.phasesIn(minute);
+        phases.forEach(presence::add);
+        var inside = new ArrayList<Point>();
+        for (Point point : chunk.points()) {
+            boolean isInside = isIn(question.box(), point);
+            presence.add(point, isInside);
+            if (isInside) {
+                inside.add(point);
+            }
+        }
+        noted += presence.size();
+        if (isRestored) {
+            restored.add(chunk.id());
+        }
+        // An update that came after the span can be dated before it.
+        boolean isLater = chunk.points().isEmpty() && phases.getFirst().since() > question.to();
+        if (!isLater
+                && (!inside.isEmpty()
+                        || paths.has(chunk.id())
+                        || isIn(question.box(), last.latE7(0), last.lonE7(0), chunk.identity()))) {
+            paths.add(new Chunk(chunk.shard(), chunk.epoch(), placedAt(question.to(), chunk), inside, List.of()));
+        }
+        return true;
+    }
+
+    /** The chunk's update, moved back to its last point by a time if it is later. */
+    private static TrackRows placedAt(long time, Chunk chunk) {
+        TrackRows last = chunk.last();
+        if (last.time(0) <= time
+                || chunk.points().isEmpty()
+                || chunk.points().getFirst().time() > time) {
+            return last;
+        }
+        Point point = chunk.points().stream()
+                .filter(each -> each.time() <= time)
+                .toList()
+                .getLast();
+        var row = new TrackRows(1);
+        row.add(last, 0);
+        row.setHead(0, last.version(0), last.status(0), last.kind(0), last.flags(0) & ~TrackRows.FLAG_COASTING);
+        float altM = point.altM() == Point.NO_ALTITUDE ? Float.NaN : point.altM();
+        row.setPosition(0, point.time(), point.latE6() * 10, point.lonE6() * 10, last.errM(0), altM);
+        row.setVelocity(0, point.eastDmps() / 10f, point.northDmps() / 10f);
+        long identity = point.identity() == null ? Identity.NONE : Identity.keyOf(point.identity());
+        row.setIdentity(0, identity, Identity.needsText(identity) ? point.identity() : null);
+        return row;
+    }
+
+    private static Bbox widened(Bbox box) {
+        double south = Math.max(-90, Degrees.fromE7(box.southE7()) - MARGIN_DEG);
+        double north = Math.min(90, Degrees.fromE7(box.northE7()) + MARGIN_DEG);
+        double margin = MARGIN_DEG / Math.cos(Math.toRadians(Math.max(-south, north)));
+        double west = Degrees.fromE7(box.westE7()) - margin;
+        double east = Degrees.fromE7(box.eastE7()) + margin;
+        return east - west + (box.crossesAntimeridian() ? 360 : 0) >= 360
+                ? Bbox.ofDegrees(-180, south, 180, north)
+                : Bbox.ofDegrees(west < -180 ? west + 360 : west, south, east > 180 ? east - 360 : east, north);
+    }
+
+    private Presence presenceOf(long id) {
+        return presences.computeIfAbsent(id, _ -> new Presence());
+    }
+
+    private boolean isIn(Bbox box, Point point) {
+        return isIn(box, point.latE6() * 10, point.lonE6() * 10, point.identity());
+    }
+
+    private boolean isIn(Bbox box, int latE7, int lonE7, @Nullable String identity) {
+        return box.contains(latE7, lonE7)
+                && (question.identities().isEmpty()
+                        || (identity != null && question.identities().contains(identity)));
+    }
+}

@@ -1,0 +1,87 @@
+package harborwatch.history;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.Condition;
+import harborwatch.model.Emergency;
+import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * How screens showed a track from one time on, until its next phase.
+ *
+ * @param look its status, whether it is unconfirmed, and its emergency
+ * @param version of some update in the phase, which puts phases in order
+ */
+record Phase(int look, long since, long version) {
+    private static final int STATUS_MASK = 3;
+    private static final int UNCONFIRMED = 4;
+    private static final int EMERGENCY_SHIFT = 3;
+
+    static int lookOf(TrackRows rows, int row) {
+        return lookOf(rows.status(row), rows.flags(row), rows.condition(row));
+    }
+
+    static int lookOf(Status status, int flags, char condition) {
+        return status.ordinal()
+                | ((flags & TrackRows.FLAG_UNCONFIRMED) == 0 ? 0 : UNCONFIRMED)
+                | Condition.emergency(condition).ordinal() << EMERGENCY_SHIFT;
+    }
+
+    Status status() {
+        return Status.of(look & STATUS_MASK);
+    }
+
+    int flags() {
+        return (look & UNCONFIRMED) == 0 ? 0 : TrackRows.FLAG_UNCONFIRMED;
+    }
+
+    Emergency emergency() {
+        return Emergency.values()[look >> EMERGENCY_SHIFT];
+    }
+
+    boolean isOnScreen() {
+        return TrackRows.isOnScreen(status(), flags());
+    }
+
+    Phase since(long time) {
+        return new Phase(look, time, version);
+    }
+
+    /** One track's, in order of version and of time, each unlike the one before. */
+    static List<Phase> inOrder(List<Phase> phases) {
+        var joined = new ArrayList<Phase>();
+        for (Phase next :
+                phases.stream().sorted(Comparator.comparingLong(Phase::version)).toList()) {
+            if (!joined.isEmpty() && joined.getLast().look == next.look) {
+                Phase same = joined.removeLast();
+                next = same.since(Math.min(same.since, next.since));
+            }
+            if (joined.isEmpty()) {
+                joined.add(next);
+            } else if (!joined.getLast().status().isFinal()) {
+                joined.add(next.since(Math.max(next.since, joined.getLast().since)));
+            }
+        }
+        return joined;
+    }
+
+    static void write(ByteWriter out, List<Phase> phases) {
+        out.putVarint(phases.size());
+        phases.forEach(
+                phase -> out.putByte(phase.look).putSignedVarint(phase.since).putVarint(phase.version));
+    }
+
+    static List<Phase> read(ByteReader in) {
+        int count = in.getCount();
+        return count == 0
+                ? List.of()
+                : Stream.generate(() -> new Phase(in.getByte(), in.getSignedVarint(), in.getVarint()))
+                        .limit(count)
+                        .toList();
+    }
+}

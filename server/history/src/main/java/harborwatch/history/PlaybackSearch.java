@@ -1,0 +1,103 @@
+package harborwatch.history;
+
+import harborwatch.history.gaps.Period;
+import harborwatch.model.Condition;
+import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Gathers a playback from all shards. It blocks, so use a virtual thread. */
+final class PlaybackSearch {
+    private PlaybackSearch() {}
+
+    /**
+     * Each shard gives its tracks as they were at the end of the span. So if one has dropped the start or cut the end, all
+     * are asked again for what is left.
+     */
+    static Playback find(Question.Area asked, Shards shards) {
+        Question.Area question = asked;
+        while (true) {
+            List<Answer> answers = shards.ask(question);
+            long from = Math.max(question.from(), droppedBefore(answers));
+            long to = answers.stream().mapToLong(Answer::coveredTo).min().orElseThrow();
+            if (from <= question.to() && (from > question.from() || to < question.to())) {
+                question = question.during(from, from == question.from() ? to : question.to());
+                continue;
+            }
+            Playback playback = join(answers, from, question.to(), question.stepMs());
+            long[] silent = longSilent(playback);
+            if (silent.length == 0 || question.followed().length > 0) {
+                return playback;
+            }
+            question = question.following(silent);
+        }
+    }
+
+    /** Their emergencies may have ended on a shard that had no reason to look so far back. */
+    private static long[] longSilent(Playback playback) {
+        long usualFirst = Minute.of(playback.coveredFrom()) - Presence.SILENT_MINUTES;
+        return playback.tracks().stream()
+                .filter(track -> Minute.of(track.points().getFirst().time()) < usualFirst)
+                .mapToLong(Chunk::id)
+                .toArray();
+    }
+
+    private static Playback join(List<Answer> answers, long from, long to, long stepMs) {
+        var paths = new Paths(from, to, stepMs);
+        var presences = new HashMap<Long, Presence>();
+        for (Answer answer : answers) {
+            answer.chunks().forEach(paths::add);
+            answer.presences().forEach((id, presence) -> presences.merge(id, presence, Presence::and));
+        }
+        long newest = answers.stream().mapToLong(Answer::logTime).max().orElseThrow();
+        var playback =
+                new Playback(gapsOf(answers), newest, from, to, new ArrayList<>(), new HashMap<>(), new HashMap<>());
+        for (Chunk track : paths.joined()) {
+            Presence presence = presences.getOrDefault(track.id(), new Presence());
+            // A report can be dated a little ahead.
+            long lastMs =
+                    track.points().isEmpty() ? 0 : track.points().getLast().time();
+            var span = new Period(from, Math.min(to, Math.max(newest, lastMs)));
+            List<Period> shown = presence.shownIn(span);
+            if (!shown.isEmpty()
+                    || track.points().stream().anyMatch(point -> point.time() >= from && point.time() <= to)) {
+                playback.tracks()
+                        .add(presence.phaseAt(to)
+                                .map(phase -> inPhase(track, phase))
+                                .orElse(track));
+                playback.shown().put(track.id(), shown);
+                List<Distress> emergencies = presence.emergenciesIn(span);
+                if (!emergencies.isEmpty()) {
+                    playback.distress().put(track.id(), emergencies);
+                }
+            }
+        }
+        return playback;
+    }
+
+    /** A minute keeps only its last update, which may have come after the span. */
+    private static Chunk inPhase(Chunk track, Phase phase) {
+        TrackRows row = track.last();
+        // Only the update itself names the survivor of a merge.
+        if (phase.status() != Status.MERGED) {
+            int flags = (row.flags(0) & ~TrackRows.FLAG_UNCONFIRMED) | phase.flags();
+            row.setHead(0, row.version(0), phase.status(), row.kind(0), flags);
+            row.setCondition(0, Condition.with(row.condition(0), phase.emergency()));
+        }
+        return track;
+    }
+
+    /** Nodes drop their trails at different times. */
+    private static long droppedBefore(List<Answer> answers) {
+        return answers.stream().mapToLong(Answer::droppedBefore).max().orElseThrow();
+    }
+
+    private static List<Period> gapsOf(List<Answer> answers) {
+        long start = Math.max(answers.stream().mapToLong(Answer::oldest).min().orElseThrow(), droppedBefore(answers));
+        return Period.union(Stream.concat(
+                Stream.of(Period.before(start)), answers.stream().flatMap(answer -> answer.holes().stream())));
+    }
+}

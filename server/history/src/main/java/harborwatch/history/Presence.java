@@ -1,0 +1,148 @@
+package harborwatch.history;
+
+import harborwatch.history.gaps.Period;
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.Emergency;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** When one track was on the screens, and when in an area, as far as some minutes and shards tell. */
+final class Presence {
+    // The tracker takes a silent track off the screens by these times. They matter only if that update is not found.
+    static final int SILENT_MINUTES = 11;
+    static final int SILENT_MINUTES_IN_DISTRESS = 32;
+    private static final int SILENT_MINUTES_IN_FLIGHT = 3;
+    private static final double FLIGHT_MPS = 40;
+
+    /** In a longer gap, the track may have been on another shard. */
+    private static final long UNBROKEN_MS = 35_000;
+
+    /** The times of the first and last of some points that follow each other, all inside the area or all outside. */
+    private record Stay(boolean isInside, long first, long last, boolean isFlying) {
+        long silentUntil(Phase phase) {
+            int usual = isFlying ? SILENT_MINUTES_IN_FLIGHT : SILENT_MINUTES;
+            return last + Minute.LENGTH_MS * (phase.emergency() == Emergency.NONE ? usual : SILENT_MINUTES_IN_DISTRESS);
+        }
+    }
+
+    /** The track was on the screens and in the area. */
+    private record Showing(Period period, Emergency emergency) {}
+
+    private final List<Phase> phases = new ArrayList<>(1);
+    private final List<Stay> stays = new ArrayList<>(1);
+
+    /** Takes a minute's phases before its points. */
+    void add(Phase phase) {
+        Phase last = phases.isEmpty() ? null : phases.getLast();
+        if (last == null
+                || last.look() != phase.look()
+                || last.version() > phase.version()
+                || !goesOnAt(phase.since())) {
+            phases.add(phase);
+        }
+    }
+
+    void add(Point point, boolean isInside) {
+        boolean goesOn = goesOnAt(point.time()) && stays.getLast().isInside == isInside;
+        long first = goesOn ? stays.removeLast().first : point.time();
+        stays.add(new Stay(isInside, first, point.time(), point.speedMps() > FLIGHT_MPS));
+    }
+
+    /** How many things it notes, each of which takes about as much room as a point. */
+    int size() {
+        return phases.size() + stays.size();
+    }
+
+    private boolean goesOnAt(long time) {
+        return !stays.isEmpty() && time >= stays.getLast().last && time - stays.getLast().last <= UNBROKEN_MS;
+    }
+
+    /** Adds another shard's. */
+    Presence and(Presence other) {
+        phases.addAll(other.phases);
+        stays.addAll(other.stays);
+        return this;
+    }
+
+    Optional<Phase> phaseAt(long time) {
+        return Phase.inOrder(phases).reversed().stream()
+                .filter(phase -> phase.since() <= time)
+                .findFirst();
+    }
+
+    List<Period> shownIn(Period span) {
+        return Period.union(showings(span).stream().map(Showing::period));
+    }
+
+    /** Those that touch the span. They keep their beginnings, as far as those are known. */
+    List<Distress> emergenciesIn(Period span) {
+        var spells = new ArrayList<Distress>();
+        for (Showing next : showings(new Period(0, span.to()))) {
+            if (next.emergency != Emergency.NONE) {
+                var spell = new Distress(next.emergency, next.period.from(), next.period.to());
+                if (!spells.isEmpty()
+                        && spells.getLast().emergency() == spell.emergency()
+                        && spells.getLast().to() + 1 >= spell.from()) {
+                    Distress last = spells.removeLast();
+                    spell = new Distress(last.emergency(), last.from(), Math.max(last.to(), spell.to()));
+                }
+                spells.add(spell);
+            }
+        }
+        return spells.stream().filter(spell -> spell.to() >= span.from()).toList();
+    }
+
+    /** In order of time. */
+    private List<Showing> showings(Period span) {
+        List<Phase> ordered = Phase.inOrder(phases);
+        stays.sort(Comparator.comparingLong(Stay::first));
+        var showings = new ArrayList<Showing>();
+        for (int p = 0; p < ordered.size(); p++) {
+            Phase phase = ordered.get(p);
+            long phaseEnd = p + 1 < ordered.size() ? ordered.get(p + 1).since() - 1 : Long.MAX_VALUE;
+            for (int s = 0; s < stays.size() && phase.isOnScreen(); s++) {
+                Stay stay = stays.get(s);
+                long from = Math.max(span.from(), Math.max(phase.since(), stay.first));
+                long to = Math.min(Math.min(span.to(), phaseEnd), Math.min(stay.silentUntil(phase), leftAt(s)));
+                if (stay.isInside && from <= to) {
+                    showings.add(new Showing(new Period(from, to), phase.emergency()));
+                }
+            }
+        }
+        return showings;
+    }
+
+    /** The moment before the track's next point after a stay. The stays of two shards can overlap. */
+    private long leftAt(int index) {
+        long last = stays.get(index).last;
+        for (int next = index + 1; next < stays.size(); next++) {
+            if (stays.get(next).last > last) {
+                return Math.max(last, stays.get(next).first - 1);
+            }
+        }
+        return index > 0 && stays.get(index - 1).last > last ? last : Long.MAX_VALUE;
+    }
+
+    void write(ByteWriter out) {
+        Phase.write(out, phases);
+        out.putVarint(stays.size());
+        for (Stay stay : stays) {
+            out.putByte((stay.isInside ? 1 : 0) | (stay.isFlying ? 2 : 0));
+            out.putVarint(stay.first).putVarint(stay.last - stay.first);
+        }
+    }
+
+    static Presence read(ByteReader in) {
+        var presence = new Presence();
+        presence.phases.addAll(Phase.read(in));
+        for (int left = in.getCount(); left > 0; left--) {
+            int bits = in.getByte();
+            long first = in.getVarint();
+            presence.stays.add(new Stay((bits & 1) != 0, first, first + in.getVarint(), (bits & 2) != 0));
+        }
+        return presence;
+    }
+}

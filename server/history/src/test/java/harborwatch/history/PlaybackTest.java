@@ -1,0 +1,257 @@
+package harborwatch.history;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.history.gaps.Gaps;
+import harborwatch.history.gaps.Period;
+import harborwatch.model.Bbox;
+import harborwatch.model.Condition;
+import harborwatch.model.Degrees;
+import harborwatch.model.Emergency;
+import harborwatch.model.Kind;
+import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares playback with a record of what screens showed. */
+final class PlaybackTest {
+    private static final long START = 1_799_100_000_000L;
+
+    private OneNode node = new OneNode(Retention.DEFAULT);
+    private int second;
+
+    private record Seen(Status status, Emergency emergency, double lon) {}
+
+    /** It reports so seldom that each report is a point, and then the tracker's rules for silence apply. */
+    private final class Ship {
+        final long id;
+        int shard;
+        long version;
+        int heard;
+        int handedOver;
+        int nextReport;
+        double lon = 23;
+        Status status = Status.LIVE;
+        Emergency emergency = Emergency.NONE;
+
+        Ship(long id) {
+            this.id = id;
+        }
+
+        void report() {
+            heard = second;
+            status = Status.LIVE;
+            publish();
+        }
+
+        void become(Status next) {
+            status = next;
+            publish();
+        }
+
+        void publish() {
+            TrackRows rows = node.shards.get(shard).updates;
+            int row = rows.add(id);
+            rows.setHead(row, ++version, status, Kind.VESSEL, TrackRows.FLAG_WAS_SHOWN);
+            rows.setPosition(row, at(heard), Degrees.toE7(39), Degrees.toE7(lon), 5, Float.NaN);
+            rows.setCondition(row, Condition.with(Condition.NONE, emergency));
+        }
+
+        void live(Random random) {
+            boolean inDistress = emergency != Emergency.NONE;
+            if (second >= nextReport) {
+                lon = Math.clamp(lon + random.nextInt(-3, 4) * 0.002, 22.99, 23.01);
+                if (random.nextInt(6) == 0 && second - handedOver > 60) {
+                    shard = 1 - shard;
+                    handedOver = second;
+                }
+                if (random.nextInt(5) == 0) {
+                    emergency = inDistress ? Emergency.NONE : Emergency.DISTRESS;
+                }
+                report();
+                nextReport = second + 20 + random.nextInt(random.nextInt(9) == 0 ? 2_200 : 30);
+            } else if (random.nextInt(9_000) == 0 || (inDistress && second - heard > 1_800)) {
+                become(Status.ENDED);
+            } else if (status == Status.LIVE && !inDistress && (second - heard > 600 || random.nextInt(400) == 0)) {
+                become(Status.TENTATIVE);
+            }
+        }
+    }
+
+    @AfterEach
+    void stop() {
+        node.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void everyMomentIsAsItWasShownWhateverTheSpanTheBoxAndTheStep(long seed) {
+        var random = new Random(seed);
+        List<Ship> ships = IntStream.range(1, 40).mapToObj(Ship::new).toList();
+        var screens = new ArrayList<Map<Long, Seen>>();
+        while (second < 4_000) {
+            var screen = new HashMap<Long, Seen>();
+            for (Ship ship : ships) {
+                if (ship.status != Status.ENDED) {
+                    ship.live(random);
+                }
+                screen.put(ship.id, new Seen(ship.status, ship.emergency, ship.lon));
+            }
+            screens.add(screen);
+            tick();
+            if (second % 700 == 0) {
+                node.shards
+                        .getFirst()
+                        .restartFrom(node.shards.getFirst().machine.checkpoint());
+            }
+        }
+
+        for (int round = 0; round < 150; round++) {
+            int from = random.nextInt(screens.size());
+            int to = Math.min(screens.size() - 1, from + random.nextInt(random.nextBoolean() ? 10 : 400));
+            double west = 22.989 + 0.002 * random.nextInt(6);
+            double east = west + 0.002 * random.nextInt(1, 9);
+            Playback playback = play(Bbox.ofDegrees(west, 38.99, east, 39.01), from, to, random.nextInt(1, 90_000));
+            for (Ship ship : ships) {
+                var shown = new ArrayList<Period>();
+                var inDistress = new ArrayList<Period>();
+                for (int moment = from; moment <= to; moment++) {
+                    Seen seen = requireNonNull(screens.get(moment).get(ship.id));
+                    if (seen.status == Status.LIVE && seen.lon > west && seen.lon < east) {
+                        var period = new Period(at(moment), Math.min(at(to), at(moment + 1) - 1));
+                        shown.add(period);
+                        if (seen.emergency != Emergency.NONE) {
+                            inDistress.add(period);
+                        }
+                    }
+                }
+                String what = "ship %d from %d to %d".formatted(ship.id, from, to);
+                assertThat(playback.shown().get(ship.id))
+                        .as(what)
+                        .isEqualTo(shown.isEmpty() ? null : Period.union(shown.stream()));
+                assertThat(playback.distress().getOrDefault(ship.id, List.of()).stream()
+                                .map(spell -> new Period(Math.max(at(from), spell.from()), spell.to())))
+                        .as(what)
+                        .containsExactlyElementsOf(Period.union(inDistress.stream()));
+            }
+            for (Chunk track : playback.tracks()) {
+                Seen seen = requireNonNull(screens.get(to).get(track.id()));
+                assertThat(track.last().time(0)).isLessThanOrEqualTo(at(to));
+                assertThat(track.last().status(0)).isEqualTo(seen.status);
+                assertThat(Condition.emergency(track.last().condition(0))).isEqualTo(seen.emergency);
+            }
+        }
+    }
+
+    @Test
+    void anEmergencyWithinOneBatchOfUpdatesHasItsTrueTimes() {
+        var ship = new Ship(1);
+        for (int step = 0; step < 10; step++) {
+            ship.emergency = step == 4 || step == 5 ? Emergency.DISTRESS : Emergency.NONE;
+            second = step;
+            ship.report();
+            // So close together, commits are recorded as one batch.
+            node.commit(at(9) + step);
+        }
+
+        assertThat(play(Bbox.WORLD, 0, 9, 1).distress().get(1L))
+                .containsExactly(new Distress(Emergency.DISTRESS, at(4), at(6) - 1));
+    }
+
+    @Test
+    void aPageThatWasCutIsThePlainReplyForItsSpan() {
+        List<Ship> ships = IntStream.range(0, 2_000).mapToObj(Ship::new).toList();
+        ships.getFirst().shard = 1;
+        while (second < 420) {
+            for (Ship ship : ships) {
+                ship.lon += 0.0003;
+                ship.report();
+            }
+            tick();
+        }
+
+        Playback page = play(Bbox.WORLD, 0, 419, 1);
+        Playback plain = node.history
+                .playback(Bbox.WORLD, List.of(), START, page.coveredTo(), 1)
+                .join();
+        assertThat(page.coveredTo()).isLessThan(at(400)).isEqualTo(plain.coveredTo());
+        assertThat(described(page)).isEqualTo(described(plain));
+    }
+
+    @Test
+    void noTimeIsGivenOrClaimedThatOneShardHasDropped() {
+        node.close();
+        node = new OneNode(new Retention(Duration.ofHours(1), Long.MAX_VALUE));
+        List<Ship> ships = List.of(new Ship(1), new Ship(2));
+        ships.getLast().shard = 1;
+        while (second < 74 * 60) {
+            ships.forEach(Ship::report);
+            tick();
+        }
+        node.shards.getLast().commit(at(75 * 60 - 1));
+        node.shards.getLast().commit(at(75 * 60 + 1));
+
+        assertThat(play(Bbox.WORLD, 0, 600, 1).tracks()).isEmpty();
+        Playback across = play(Bbox.WORLD, 0, 1_200, 1);
+        assertThat(across.oldest()).isEqualTo(at(900)).isEqualTo(across.coveredFrom());
+        assertThat(across.shown().values()).hasSize(2).containsOnly(List.of(new Period(at(900), at(1_200))));
+    }
+
+    @Test
+    void theTracksOfABackupAreShownUntilItsTimeAndNoLonger() {
+        var ship = new Ship(1);
+        ship.report();
+        Stream.of(1, 2, 3).forEach(_ -> tick());
+        try (OneNode old = node) {
+            node = new OneNode(Retention.DEFAULT);
+            node.commit(at(20));
+            for (BackupItem item : old.backups.list().join().items()) {
+                node.backups
+                        .restore(item.id(), old.backups.read(item, 0).join(), 0)
+                        .join();
+            }
+            node.backups.restoreGaps(Gaps.NONE, at(3)).join();
+        }
+
+        assertThat(play(Bbox.WORLD, 1, 2, 1).tracks().getFirst().last().status(0))
+                .isEqualTo(Status.LIVE);
+        assertThat(play(Bbox.WORLD, 0, 20, 1).shown().get(1L)).containsExactly(new Period(START, at(3)));
+        assertThat(play(Bbox.WORLD, 4, 20, 1).tracks()).isEmpty();
+    }
+
+    private static Map<Long, List<Object>> described(Playback playback) {
+        var tracks = new HashMap<Long, List<Object>>();
+        playback.tracks()
+                .forEach(track -> tracks.put(
+                        track.id(),
+                        List.of(
+                                track.last().time(0),
+                                track.points().getLast(),
+                                track.points().size())));
+        return tracks;
+    }
+
+    private Playback play(Bbox box, int from, int to, long stepMs) {
+        return node.history.playback(box, List.of(), at(from), at(to), stepMs).join();
+    }
+
+    private void tick() {
+        node.commit(at(second++));
+    }
+
+    private static long at(int second) {
+        return START + second * 1_000L;
+    }
+}
