@@ -66,3 +66,17 @@ tests:
           - {labels: '{alertname="SensorSilent"}', value: 1}
           - {labels: '{alertname="SensorDelayed"}', value: 1}
           - {labels: '{alertname="SensorBiasChanged"}', value: 1}
+  # Node 1 is cut off, and hears only itself.
+  - interval: 30s
+    input_series:
+      - {series: 'harborwatch_node_up{node="1",instance="a"}', values: 1x10}
+      - {series: 'harborwatch_node_up{node="1",instance="b"}', values: 0x10}
+      - {series: 'harborwatch_node_up{node="1",instance="c"}', values: 0x10}
+      - {series: 'harborwatch_node_up{node="2",instance="a"}', values: 0x10}
+      - {series: 'harborwatch_node_up{node="2",instance="b"}', values: 1x10}
+      - {series: 'harborwatch_node_up{node="2",instance="c"}', values: 1x10}
+    promql_expr_test:
+      - expr: count by (node) (ALERTS{alertname="NodeDown",alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{node="1"}', value: 1}

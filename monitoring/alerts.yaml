@@ -133,11 +133,11 @@ groups:
   - name: cluster
     rules:
       - alert: NodeDown
-        expr: max by (node) (harborwatch_node_up) == 0
+        expr: avg by (node) (harborwatch_node_up) <= 0.5
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: 'Node {{ $labels.node }} is down.'
+          summary: 'Node {{ $labels.node }} is down, or cut off from the others.'
           action: Read its log, then restart or replace it.
       - alert: ControllerDown
         expr: max(harborwatch_controller_leader) == 0

@@ -96,7 +96,16 @@ public final class SensorEndpoints implements Endpoints {
             return;
         }
         // What fails here is tried again at the next call.
-        var _ = shared().thenCompose(reply -> {
+        var _ = judge();
+    }
+
+    CompletableFuture<Void> judge() {
+        return shared().thenCompose(reply -> {
+            // A node that is cut off takes itself for the lowest, and every other node's sensors for silent.
+            if (2 * reply.missingNodes.size() >= nodeIds.get().size()) {
+                watched = List.of();
+                return CompletableFuture.allOf();
+            }
             watched = reply.sensors;
             return memory.learn(reply.sensors.stream().map(Judged::health).toList(), reply.time);
         });
@@ -123,7 +132,7 @@ public final class SensorEndpoints implements Endpoints {
             case "mute" ->
                 registry.update(MUTED, Map.of(sensor, Routes.caller(request).name()), Set.of());
             case "unmute" -> registry.update(MUTED, Map.of(), Set.of(sensor));
-            case "forget" -> registry.update(SensorMemory.TABLE, Map.of(), Set.of(sensor));
+            case "forget" -> memory.forget(sensor, ledger.now());
             default -> throw new ApiException(400, "action must be mute, unmute or forget");
         };
         Replies.when(

@@ -1,10 +1,13 @@
 package harborwatch.api.sensors;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import harborwatch.control.registry.Registry;
+import harborwatch.control.registry.Registry.Expected;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,7 +19,10 @@ import java.util.stream.Collectors;
  * outlive restarts. Thread-safe.
  */
 final class SensorMemory {
-    static final String TABLE = "sensors";
+    private static final String TABLE = "sensors";
+
+    /** When each was forgotten, for as long as its last report could pass for a new sensor's first. */
+    private static final String FORGOTTEN = "forgotten-sensors";
 
     private static final int MAX_SENSORS = 10_000;
     /** Each change is copied to every node, so one that only says that a sensor still works waits this long. */
@@ -56,7 +62,9 @@ final class SensorMemory {
                 continue;
             }
             if (before == null) {
-                if (now - heard < NEW_WITHIN_MS && health.traffic().hasSaved() && puts.size() < MAX_SENSORS) {
+                boolean isNew = now - heard < NEW_WITHIN_MS
+                        && heard > Long.parseLong(registry.table(FORGOTTEN).getOrDefault(sensor, "0"));
+                if (isNew && health.traffic().hasSaved() && puts.size() < MAX_SENSORS) {
                     puts.put(sensor, SensorHabits.first(heard).encode());
                 }
             } else {
@@ -73,7 +81,22 @@ final class SensorMemory {
                 .limit(Math.max(0, Sets.union(table.keySet(), puts.keySet()).size() - MAX_SENSORS))
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toSet());
-        return puts.isEmpty() ? CompletableFuture.completedFuture(null) : registry.update(TABLE, puts, forgotten);
+        // A sensor may be forgotten while this is on its way.
+        List<Expected> expected = puts.keySet().stream()
+                .map(sensor -> new Expected(TABLE, sensor, table.get(sensor)))
+                .toList();
+        return puts.isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : registry.update(TABLE, puts, forgotten, expected);
+    }
+
+    /** Until it reports again. */
+    CompletableFuture<Void> forget(String sensor, long now) {
+        Set<String> spent = Maps.filterValues(
+                        registry.table(FORGOTTEN), time -> Math.abs(now - Long.parseLong(time)) > 2 * NEW_WITHIN_MS)
+                .keySet();
+        return registry.update(FORGOTTEN, Map.of(sensor, Long.toString(now)), new HashSet<>(spent))
+                .thenCompose(_ -> registry.update(TABLE, Map.of(), Set.of(sensor)));
     }
 
     private static boolean isNews(SensorHabits habits, SensorHabits saved, long now) {

@@ -1,0 +1,103 @@
+package harborwatch.api.sensors;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.api.FakeNode;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.Observations;
+import harborwatch.stream.cluster.Peers;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+/** Node 1 of three watches a sensor that reports to node 2. */
+class SensorWatchTest implements Peers {
+    private final AtomicLong nowMs = new AtomicLong(1_800_000_000_000L);
+    private volatile Set<Integer> reachable = Set.of(1, 2, 3);
+
+    private final FakeNode registry = new FakeNode();
+    private final PrometheusRegistry metrics = new PrometheusRegistry();
+    private final SensorLedger ofNode2 = ledger();
+    private final SensorEndpoints sensors =
+            new SensorEndpoints(ledger(), this, registry, () -> List.of(1, 2, 3), List::of, metrics);
+
+    @Test
+    void aNodeThatIsCutOffCallsNoSensorSilent() {
+        reportAndWatch();
+        nowMs.addAndGet(1_800_000);
+
+        reachable = Set.of(1);
+        sensors.judge().join();
+        assertThat(faults()).isZero();
+
+        reachable = Set.of(1, 3);
+        sensors.judge().join();
+        assertThat(faults()).isOne();
+    }
+
+    @Test
+    void aSensorThatWasJustHeardStaysForgottenUntilItReportsAgain() {
+        reportAndWatch();
+        nowMs.addAndGet(5_000);
+
+        new SensorMemory(registry).forget("radar", nowMs.get()).join();
+        sensors.judge().join();
+        assertThat(registry.table("sensors")).isEqualTo(Map.of());
+
+        nowMs.addAndGet(5_000);
+        reportAndWatch();
+    }
+
+    private void reportAndWatch() {
+        var batch = new Observations();
+        batch.add("radar", 1, nowMs.get(), 0, 0);
+        ofNode2.hear(batch, 0, 1);
+        sensors.judge().join();
+        assertThat(registry.table("sensors")).containsKey("radar");
+    }
+
+    /** One series is always there. */
+    private int faults() {
+        return metrics.scrape().get(0).getDataPoints().size() - 1;
+    }
+
+    private SensorLedger ledger() {
+        return new SensorLedger(10, () -> Instant.ofEpochMilli(nowMs.get()));
+    }
+
+    @Override
+    public CompletableFuture<ByteBuffer> request(int node, String channel, ByteBuffer request, long timeoutMs) {
+        var report = new ByteWriter().putByte(1);
+        (node == 2 ? ofNode2 : ledger()).write(report);
+        return reachable.contains(node)
+                ? CompletableFuture.completedFuture(report.putVarint(0).view())
+                : CompletableFuture.failedFuture(new IOException("the link is down"));
+    }
+
+    @Override
+    public int self() {
+        return 1;
+    }
+
+    @Override
+    public void send(int node, String channel, ByteBuffer message) {
+        throw new AssertionError("it only makes requests");
+    }
+
+    @Override
+    public void listen(String channel, Listener listener) {
+        throw new AssertionError("it only makes requests");
+    }
+
+    @Override
+    public void respond(String channel, Responder responder) {
+        throw new AssertionError("the test answers for all nodes");
+    }
+}
