@@ -17,8 +17,10 @@ import harborwatch.stream.gateway.Router;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.security.SecureRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 
 /** The parts that an observation passes on one node: router, network, shards, then picture and history. */
 record DataPath(
@@ -44,6 +46,8 @@ record DataPath(
                 gossip.clock()::bestEstimateMs,
                 SpareTime::waitedNanos);
         var picture = new Picture(context, thread("updates"), thread("views"));
+        Executor later = CompletableFuture.delayedExecutor(Picture.NEW_NAME_MS, TimeUnit.MILLISECONDS);
+        names.watch(identities -> later.execute(() -> shards.onRenamed(identities)));
         // History takes up to 1.4 times its budget, and a disk that it had filled would refuse observations for days.
         long mostForHistory = Files.getFileStore(config.data()).getTotalSpace() / 5 * 3;
         var retention = new Retention(

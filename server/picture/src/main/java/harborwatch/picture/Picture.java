@@ -28,6 +28,9 @@ public final class Picture implements CommitListener {
     /** How often {@link #poll} should be called while there are readers. */
     public static final long POLL_INTERVAL_MS = 25;
 
+    /** A version that is made this long after a name has changed bears that name, on every node and in every view. */
+    public static final long NEW_NAME_MS = 3_000;
+
     private final Feeds updateFeeds;
     private final Feeds viewFeeds;
     private final UpdateStreams updates;

@@ -39,6 +39,31 @@ class ViewTest {
         return LongStream.range(0, 10);
     }
 
+    @Test
+    void aNewScreenHasAQuietShipsNewNameAndAnOpenOneGetsItWithTheNextVersion() {
+        cluster.world.isCalm = true;
+        cluster.world.handsOver = false;
+        var open = new Screen(cluster.node(1), EVERYTHING);
+        cluster.settle();
+        TrackRows rows = cluster.world.newest.rows();
+        for (int row = 0; row < rows.size(); row++) {
+            cluster.names.put(rows.identity(row), new Name("", "NEW", null));
+        }
+        cluster.run(1_500);
+
+        var fresh = new Screen(cluster.node(1), EVERYTHING);
+        cluster.run(500);
+        assertThat(fresh.binary.tracks()).isNotEmpty().allMatch(track -> track.name.equals("NEW"));
+
+        List<Long> named = List.copyOf(open.shown().keySet());
+        cluster.world.isStill = false;
+        cluster.run(1_500);
+        assertThat(open.binary.tracks())
+                .filteredOn(track -> named.contains(track.id))
+                .isNotEmpty()
+                .allMatch(track -> track.name.equals("NEW"));
+    }
+
     @ParameterizedTest
     @MethodSource("seeds")
     void everyScreenEndsUpWithExactlyItsTracksThroughHandoffsLagAndPauses(long seed) {

@@ -127,6 +127,16 @@ public final class Tracker implements Tracking {
     }
 
     @Override
+    public void restate(long identity, long nowMs) {
+        enter(nowMs);
+        for (Track track = tracks.holders.first(identity); track != null; track = track.nextWithIdentity) {
+            if (isOurs(track) && track.isOnScreen()) {
+                changes.touch(track);
+            }
+        }
+    }
+
+    @Override
     public Step finishStep(long nowMs) {
         enter(nowMs);
         tracks.index.followSilentTracks();

@@ -34,6 +34,9 @@ public interface Tracking {
      */
     void releaseCells(CellSet cells, int neighbour, long nowMs);
 
+    /** Gives each track on the screen that has this identity a new version in this step, though nothing about it has changed. */
+    void restate(long identity, long nowMs);
+
     /** Does the upkeep that is due, and ends the step. */
     Step finishStep(long nowMs);
 

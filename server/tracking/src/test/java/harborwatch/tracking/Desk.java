@@ -127,6 +127,10 @@ final class Desk {
         unapplied.add(nextSeq++);
     }
 
+    void restate(long identity) {
+        trackers.forEach(tracker -> tracker.restate(identity, nowMs));
+    }
+
     /** Calls the sensors at the start of each second. */
     void play(int fromS, int toS, IntConsumer sensors) {
         for (int second = fromS; second < toS; second++) {

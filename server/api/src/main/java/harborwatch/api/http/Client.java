@@ -6,9 +6,12 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpStatusClass;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.AttributeKey;
 import io.vertx.core.http.HttpConnection;
@@ -114,6 +117,11 @@ public final class Client extends ChannelDuplexHandler {
                 bytes += HEADER_BYTES
                         + header.getKey().length()
                         + header.getValue().length();
+            }
+            if (head.protocolVersion().equals(HttpVersion.HTTP_1_0)
+                    && head.method().equals(HttpMethod.GET)) {
+                // It has no chunks, so only closing can end a reply of unknown length.
+                HttpUtil.setKeepAlive(head, false);
             }
             isIdle = false;
             unanswered.enqueue(bytes);

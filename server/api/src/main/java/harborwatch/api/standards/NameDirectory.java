@@ -13,12 +13,15 @@ import harborwatch.model.SearchText.Match;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +48,7 @@ public final class NameDirectory implements Names {
     private volatile List<Long2ObjectOpenHashMap<Name>> byIdentity =
             new ArrayList<>(Collections.nCopies(1 << PART_BITS, new Long2ObjectOpenHashMap<>()));
 
+    private final List<Consumer<LongList>> listeners = new ArrayList<>();
     private Table loaded = Table.EMPTY;
     private long bytes;
 
@@ -74,6 +78,11 @@ public final class NameDirectory implements Names {
                 .toList();
     }
 
+    /** From now on tells {@code listener}, which must not block, of the identities whose names change. */
+    public synchronized void watch(Consumer<LongList> listener) {
+        listeners.add(listener);
+    }
+
     NameWriter writer() {
         return writer;
     }
@@ -101,6 +110,7 @@ public final class NameDirectory implements Names {
         });
         loaded = table;
         var copies = new Int2ObjectOpenHashMap<Long2ObjectOpenHashMap<Name>>();
+        var renamed = new LongArrayList();
         for (String identity : changed) {
             long key = Identity.keyOf(identity);
             var part =
@@ -111,15 +121,18 @@ public final class NameDirectory implements Names {
                     storedText(NAME + identity),
                     storedText(CALLSIGN + identity),
                     hull == null ? Hull.UNKNOWN : hullOf(hull));
-            if (name.saysAnything()) {
-                part.put(key, name);
-            } else {
+            if (!name.saysAnything()) {
                 part.remove(key);
+            } else if (!name.equals(part.put(key, name))) {
+                renamed.add(key);
             }
         }
         var next = new ArrayList<>(byIdentity);
         copies.forEach(next::set);
         byIdentity = next;
+        if (!renamed.isEmpty()) {
+            listeners.forEach(listener -> listener.accept(renamed));
+        }
     }
 
     private @Nullable String storedText(String key) {

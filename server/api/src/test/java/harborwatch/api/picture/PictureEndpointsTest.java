@@ -118,6 +118,21 @@ class PictureEndpointsTest {
     }
 
     @Test
+    void aSnapshotEndsForAClientOfHttp10ThatAsksToKeepItsConnection() throws IOException {
+        start(3);
+
+        try (var client = new RawClient(port)) {
+            client.send(
+                    "GET /v1/tracks HTTP/1.0\r\nConnection: keep-alive\r\nAuthorization: Bearer " + TOKEN + "\r\n\r\n");
+
+            assertThat(client.rest())
+                    .contains(" 200 ")
+                    .doesNotContain("keep-alive")
+                    .endsWith("}}]}");
+        }
+    }
+
+    @Test
     void aCompressedStreamEndsWithItsChecksum() throws IOException {
         OneShard shard = start(500);
         Iterator<JsonNode> lines =

@@ -9,6 +9,7 @@ import harborwatch.stream.shard.ShardReplica;
 import harborwatch.stream.shard.ShardReport;
 import harborwatch.stream.shard.ShardSnapshot;
 import harborwatch.tracking.SensorEstimate;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -76,6 +77,11 @@ public final class HostedShards implements Backups.Workers, LocalShards {
                 hosted.estimates = List.of();
             }
         });
+    }
+
+    /** See {@link ShardReplica#onRenamed}. */
+    public void onRenamed(LongList identities) {
+        shards.values().forEach(hosted -> hosted.replica.post(_ -> hosted.shard.onRenamed(identities)));
     }
 
     public List<SensorEstimate> sensorEstimates() {

@@ -21,6 +21,8 @@ final class Entry {
     Name name;
 
     long namedAt;
+    /** The name has changed since the last version, so open views lack it. */
+    boolean isNameUntold;
 
     Entry(long id, Tile tile) {
         this.id = id;

@@ -179,6 +179,7 @@ final class TileTable {
     /** Due about once a second. */
     void sweep(long logTime) {
         sweepTransits(logTime);
+        refreshNames(logTime);
         tombstones.expire(logTime);
         sweepStamps.enqueue(cut());
         if (sweepStamps.size() > SWEEPS_OF_DEPARTURES) {
@@ -191,6 +192,17 @@ final class TileTable {
     @Nullable
     Name nameOf(TrackRows rows, int row) {
         return rows.identity(row) == Identity.NONE ? null : names.find(rows.identity(row));
+    }
+
+    /** For new views. An open one is never sent a version twice, so it learns of a name with the next. */
+    private void refreshNames(long logTime) {
+        for (Entry entry : entries.values()) {
+            if (logTime - entry.namedAt > NAME_REFRESH_MS) {
+                Name name = nameOf(entry.tile.rows, entry.slot);
+                entry.isNameUntold |= !Objects.equals(name, entry.name);
+                entry.name = name;
+            }
+        }
     }
 
     private void sweepTransits(long logTime) {
@@ -250,7 +262,7 @@ final class TileTable {
         if (isNew || entry.shard != shard || needsIntroducing(entry, rows, row)) {
             entry.tile.markIntroduced(entry.slot, stamp);
             rename(entry, nameOf(rows, row), logTime);
-        } else if (logTime - entry.namedAt > NAME_REFRESH_MS) {
+        } else if (entry.isNameUntold || logTime - entry.namedAt > NAME_REFRESH_MS) {
             rename(entry, nameOf(rows, row), logTime);
         }
         entry.tile.rows.update(entry.slot, rows, row);
@@ -277,8 +289,9 @@ final class TileTable {
 
     private void rename(Entry entry, @Nullable Name name, long logTime) {
         entry.namedAt = logTime;
-        if (!Objects.equals(name, entry.name)) {
+        if (entry.isNameUntold || !Objects.equals(name, entry.name)) {
             entry.name = name;
+            entry.isNameUntold = false;
             entry.tile.markIntroduced(entry.slot, stamp);
         }
     }

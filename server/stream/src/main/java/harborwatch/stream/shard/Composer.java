@@ -19,6 +19,8 @@ import harborwatch.tracking.SensorEstimate;
 import harborwatch.tracking.Step;
 import harborwatch.tracking.Tracking;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSets;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -36,6 +38,8 @@ final class Composer {
     /** More births a millisecond than a worker sustains. */
     private static final long IDS_PER_SKIPPED_RECORD = 256;
 
+    private static final int RENAMED_PER_STEP = 2_000;
+
     private final int shard;
     private final long epoch;
     private final ShardContext context;
@@ -50,6 +54,7 @@ final class Composer {
     private final Observations admitted = new Observations();
     private final SegmentEncoder observations = new SegmentEncoder();
     private final ByteWriter scratch = new ByteWriter();
+    private final LongLinkedOpenHashSet renamed = new LongLinkedOpenHashSet();
     private @Nullable Tracking tracker;
     private ShardCounters received;
     private CellMap recordedOwnership;
@@ -107,6 +112,9 @@ final class Composer {
         }
         admit(record, input.slices(), earlierIds);
         tracking.observe(admitted, logTime);
+        for (int left = Math.min(renamed.size(), RENAMED_PER_STEP); left > 0; left--) {
+            tracking.restate(renamed.removeFirstLong(), logTime);
+        }
         List<CellMove> releasing = advanceMoves(record);
         Step step = tracking.finishStep(logTime);
         long[] released = writeToNeighbours(record, step);
@@ -172,6 +180,10 @@ final class Composer {
     boolean startMove(CellSet cells, int receiver, List<IdSet> pendingIds) {
         return territory.ownership().belongsTo(cells, shard)
                 && moves.start(cells, receiver, state, pendingIds, context.monotonicMs());
+    }
+
+    void onRenamed(LongList identities) {
+        renamed.addAll(identities);
     }
 
     List<SensorEstimate> sensorEstimates() {

@@ -9,6 +9,7 @@ import harborwatch.stream.log.ReplicatedLog;
 import harborwatch.stream.message.Message;
 import harborwatch.stream.message.Message.Submit;
 import harborwatch.tracking.SensorEstimate;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -164,6 +165,16 @@ public final class ShardReplica implements LogMachine {
                 state.outbox.transfers().size(),
                 state.ownership,
                 worker == null ? null : worker.load());
+    }
+
+    /**
+     * Has the worker publish these objects' tracks again. Readers get a name only with a new version, and a ship at anchor
+     * can go for minutes without one.
+     */
+    public void onRenamed(LongList identities) {
+        if (worker != null) {
+            worker.onRenamed(identities);
+        }
     }
 
     /** Empty on a standby. */

@@ -20,6 +20,7 @@ import harborwatch.stream.message.Message.Submit;
 import harborwatch.stream.message.Message.TrackQuery;
 import harborwatch.tracking.SensorEstimate;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -194,6 +195,10 @@ final class Worker {
 
     ShardReport.Load load() {
         return meter.load(stepper.composer().isMovingCells(), queue.plan().areas());
+    }
+
+    void onRenamed(LongList identities) {
+        stepper.composer().onRenamed(identities);
     }
 
     List<SensorEstimate> sensorEstimates() {
