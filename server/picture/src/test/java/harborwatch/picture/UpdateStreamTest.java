@@ -11,6 +11,7 @@ import harborwatch.picture.updates.Cursor;
 import harborwatch.picture.updates.UpdateQuery;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.LogPosition;
+import harborwatch.testing.KnownBug;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -289,6 +290,33 @@ class UpdateStreamTest {
         assertThat(connection.endedFor).isNull();
         client.assertHasAll(from, cluster.world.observations());
         assertRefused(latecomer, Reason.UNAVAILABLE);
+    }
+
+    @Test
+    @KnownBug("c2-dead-shard-holds-back-streams")
+    void aShardThatIsLostWithItsLastHandoffsHoldsUpNoOther() {
+        client.open(cluster.node(1));
+        cluster.run(400);
+        List.of(1, 2, 3).forEach(node -> cluster.node(node).stuck.add(2));
+        cluster.run(400);
+        cluster.world.shards.get(2).hasQuorum = false;
+        cluster.run(2_000);
+        long lost = cluster.world.observations();
+
+        cluster.run(3_000);
+
+        assertThat(client.applied.length()).isGreaterThan((int) lost);
+    }
+
+    @Test
+    @KnownBug("c2-dead-shard-holds-back-streams")
+    void aNewStreamBeginsWithTheOtherShardsWhileOneHasNoQuorum() {
+        cluster.world.shards.get(2).hasQuorum = false;
+
+        client.open(cluster.node(1));
+        cluster.run(6_000);
+
+        assertThat(client.shardsSeen).contains(0, 1, 3);
     }
 
     @Test
