@@ -140,6 +140,28 @@ class AlarmLifeTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"2000,0,false", "2000,0,true", "20000,0,false", "20000,200,true"})
+    void aSecondShipWithItsIdentityDoesNotTakeTheAlarmOfOneThatSinks(
+            double northM, int heardFromS, boolean calledOnce) {
+        desk.play(0, 1_200, second -> {
+            if (second % 2 == 0) {
+                plot(8 * second, northM);
+            }
+            if (second % 10 == 0 && second >= heardFromS) {
+                desk.fix("ais", SHIP, 8 * second, northM + (second % 100 == 90 ? 150 : 0), 8, 90);
+                desk.stateError(5);
+            }
+            if (second % 10 == 5 && second < 60 && (second > 50 || !calledOnce)) {
+                desk.fix("ais", SHIP, 2 * second, 0, 2, 90);
+                desk.stateError(5);
+                desk.signal(Emergency.DISTRESS);
+            }
+        });
+
+        assertThat(desk.alarms()).singleElement().matches(row -> desk.missM(row, 110, 0) < 30);
+    }
+
+    @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aRoughCallIsNotPutOnAShipThatHappensToBeNear(boolean named) {
         desk.play(0, 300, second -> {

@@ -449,7 +449,8 @@ public final class Associator {
             updater.applyAnother(track, plot, contest);
         } else {
             updater.apply(track, plot, contest);
-            boolean isUnproven = (!track.wasEverLive && !track.isOnScreen()) || track.isShownUnproven();
+            boolean isUnproven =
+                    (!track.wasEverLive && !track.isOnScreen()) || (track.isShownUnproven() && plot.signals());
             if (isUnproven && !track.isGhost() && track.timeMs == plot.timeMs) {
                 births.noteUnshown(plot, track, contest.crowding > 0.5);
             }

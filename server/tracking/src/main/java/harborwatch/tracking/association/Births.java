@@ -140,6 +140,7 @@ public final class Births {
                 && tracks.holds(before)
                 && !before.isGhost()
                 && before.isOnScreen()
+                && (!before.isInDistress() || plot.signals() || before.isFlying())
                 && before.timeMs < plot.timeMs) {
             changes.mergeInto(track, before, true);
             kept = before;

@@ -1,7 +1,9 @@
 package harborwatch.tracking.existence;
 
 import harborwatch.model.Kind;
+import harborwatch.model.Observations;
 import harborwatch.tracking.sensor.Report;
+import harborwatch.tracking.state.Course;
 import harborwatch.tracking.state.Track;
 
 /**
@@ -17,6 +19,9 @@ public final class Casualties {
     private static final long LATEST_LOST_MS = 30_000;
     /** A track whose error is below this has more to go by than a rough call. */
     private static final double PLACED_M = 20;
+
+    private static final double NAMESAKE_M = 600;
+    private static final double ERRORS = 3;
 
     private Casualties() {}
 
@@ -43,28 +48,54 @@ public final class Casualties {
             return true;
         }
         // Flights keep further apart than a rough position is off, and ships do not.
-        return report.isFarRougherThan(track.lastErrorM) && !track.isInDistress() && !(isOfAFlight && isAloft(track));
+        boolean isScanned = report.scan != Observations.NO_SCAN || report.sensor.rhythm.isRegular();
+        boolean isItsFlight = isOfAFlight ? isAloft(track) : track.isFlying() && isScanned && !report.hasIdentity();
+        return report.isFarRougherThan(track.lastErrorM) && !track.isInDistress() && !isItsFlight;
     }
 
     /** True if one of the two is in distress, and the other may be a boat that has come by. */
     public static boolean areApart(Track track, Track other) {
-        if (track.isInDistress() == other.isInDistress() || (track.hasIdentity() && track.identity == other.identity)) {
+        if (track.isInDistress() == other.isInDistress()) {
             return false;
         }
         Track casualty = track.isInDistress() ? track : other;
         Track boat = casualty == track ? other : track;
+        if (casualty.hasIdentity() && casualty.identity == boat.identity) {
+            // An identity may be shared, and the other ship sails on.
+            return boat.timeMs - casualty.timeMs > casualty.overdueMs() && wasOutOfReach(boat, casualty);
+        }
         boolean hasOutlivedIt = boat.birthMs < casualty.timeMs - SOONEST_LOST_MS
                 && boat.timeMs - casualty.timeMs > casualty.overdueMs();
         return hasOutlivedIt || isLost(casualty, boat.timeMs) || isRoughBeside(casualty, boat.lastErrorM);
+    }
+
+    /** False for a calm fix from further off than a casualty with its identity could have gone. */
+    public static boolean mayHaveSent(Track holder, Report fix) {
+        return !holder.isInDistress()
+                || fix.signals()
+                || Course.of(holder).distanceTo(holder.timeMs, fix.position.latE7, fix.position.lonE7)
+                        < reachM(holder, fix.speedMps, fix.timeMs) + fix.reachM();
     }
 
     /** True if a plot that a casualty has won is rather that of a neighbour, which the scan would else have missed. */
     public static boolean yieldsPlot(Track track, Report plot, Track neighbour) {
         return track.isInDistress()
                 && !plot.signals()
-                && neighbour.isPublishedLive()
+                && neighbour.isLive()
                 && !neighbour.isInDistress()
                 && neighbour.spanMs() > SOONEST_LOST_MS;
+    }
+
+    /** True if the casualty could not have got to where a namesake was, when the one was lost or the other began. */
+    private static boolean wasOutOfReach(Track namesake, Track casualty) {
+        long thenMs = Math.max(namesake.birthMs, casualty.timeMs);
+        return Course.of(namesake).distanceTo(thenMs, casualty.latE7, casualty.lonE7)
+                > reachM(casualty, namesake.speedMps(), thenMs) + ERRORS * namesake.errM;
+    }
+
+    private static double reachM(Track casualty, double laterMps, long timeMs) {
+        double fastestMps = 1.5 * Math.max(casualty.speedMps(), laterMps) + 1;
+        return NAMESAKE_M + ERRORS * casualty.errM + fastestMps * Math.abs(timeMs - casualty.timeMs) * 1e-3;
     }
 
     private static boolean isRoughBeside(Track casualty, float errorM) {

@@ -104,7 +104,10 @@ final class Duplicates {
     /** Merges a live track into a namesake that has carried on from it, and then returns true. */
     boolean yieldsToNamesake(Track track) {
         Track namesake = tracks.holders.namesake(track);
-        if (namesake == null || !namesake.isLive() || !Identities.isOutpacedBy(track, namesake)) {
+        if (namesake == null
+                || !namesake.isLive()
+                || !Identities.isOutpacedBy(track, namesake)
+                || Casualties.areApart(track, namesake)) {
             return false;
         }
         merge(track, namesake);

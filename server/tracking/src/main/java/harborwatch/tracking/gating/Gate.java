@@ -135,7 +135,7 @@ public final class Gate {
                 && !report.hasIdentity()
                 && report.timeMs - track.timeMs > BLIND_DRIFT_MS + DRIFT_GAPS * track.usualGapMs
                 && residual.length() > FOUND_AGAIN_M + FOUND_SIGMAS * Math.sqrt(report.error.ee + report.error.nn)
-                && !track.isShownUnproven();
+                && !(track.isShownUnproven() && report.signals());
     }
 
     private double costWithin(Track track, Report report, double widestSquared) {

@@ -7,6 +7,7 @@ import harborwatch.tracking.Tuning;
 import harborwatch.tracking.association.Births;
 import harborwatch.tracking.association.Contest;
 import harborwatch.tracking.edges.Edges;
+import harborwatch.tracking.existence.Casualties;
 import harborwatch.tracking.existence.Score;
 import harborwatch.tracking.filtering.Motion;
 import harborwatch.tracking.filtering.Trails;
@@ -157,7 +158,10 @@ public final class FixAssociator {
             if (cost == Gate.NO_FIT && (follows || couldHaveReached(holder, fix))) {
                 cost = HOLDER_GATE_SQUARED / 2;
             }
-            if (cost < least && edges.mayTake(holder, fix) && !contradictsLastFix(holder, fix)) {
+            if (cost < least
+                    && edges.mayTake(holder, fix)
+                    && !contradictsLastFix(holder, fix)
+                    && !isNamesakes(holder, fix)) {
                 least = cost;
                 best = holder;
                 fitsWell = fits && holder.isLive();
@@ -200,12 +204,18 @@ public final class FixAssociator {
             double cost = gate.cost(track, fix, Tuning.GATE_SQUARED)
                     + Score.doubt(track)
                     - (track.identity == fix.identity ? SAME_IDENTITY_BONUS : 0);
-            if (cost < least && !contradictsLastFix(track, fix)) {
+            if (cost < least && !contradictsLastFix(track, fix) && !isNamesakes(track, fix)) {
                 least = cost;
                 best = track;
             }
         }
         return best;
+    }
+
+    /** A silent casualty's gate grows wide, and would take a stray fix of a second ship with its identity. */
+    private boolean isNamesakes(Track track, Report fix) {
+        Track namesake = track.isInDistress() && !fix.signals() ? tracks.holders.namesake(track) : null;
+        return namesake != null && Casualties.areApart(track, namesake) && missM(namesake, fix) < missM(track, fix);
     }
 
     /** A call is not put on a nameless track unless that gets the caller's name with it. */

@@ -184,7 +184,7 @@ public final class Changes {
             if (!Identities.claims(track, fix, holder)) {
                 return;
             }
-            if (holder != null && Identities.succeeds(track, fix, holder)) {
+            if (holder != null && Identities.succeeds(track, fix, holder) && Casualties.mayHaveSent(holder, fix)) {
                 boolean followsNothing = Identities.awaitsFix(holder, fix.timeMs);
                 if (followsNothing) {
                     tracks.trails.absorb(track, holder, track.timeMs);
