@@ -16,3 +16,7 @@ With a rescuer 30 m from a nameless casualty, a signalling plot sometimes went t
 favours a track in distress for such a plot.
 
 The cost: if a radar loses a nameless casualty for that long and finds it again with no signal, the alarm stays where it was lost, beside a new track.
+
+Marking one craft of each small world as in distress, and sinking it, showed more ways. A second ship with the casualty's identity took the alarm, and so did a
+run of strays or a new track within the reach of a swerve. Those are closed. In 20 of 1,500 worlds the alarm still ends up over 300 m off. In the ones that were
+traced, a boat in close company gave the next plots. If every echo of a long hull signals, each echo has an alarm.

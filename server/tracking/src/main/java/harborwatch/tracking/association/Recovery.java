@@ -110,7 +110,7 @@ final class Recovery {
                 && !track.isGhost()
                 && !track.isBeacon()
                 && !Casualties.excludes(track, plot)
-                && (!track.isInDistress() || plot.signals() || track.isFlying())
+                && (!track.isInDistress() || plot.signals())
                 && !Identities.hadAFixLast(track)
                 && !(Math.abs(plot.altM - track.altM) > HEIGHT_M + Tuning.CLIMB_MPS * gapMs * 1e-3)
                 && (plot.kind == Kind.UNKNOWN || track.kind == Kind.UNKNOWN || plot.kind == track.kind);

@@ -2,6 +2,7 @@ package harborwatch.tracking.existence;
 
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
+import harborwatch.tracking.Tuning;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.state.Course;
 import harborwatch.tracking.state.Track;
@@ -66,7 +67,10 @@ public final class Casualties {
         }
         boolean hasOutlivedIt = boat.birthMs < casualty.timeMs - SOONEST_LOST_MS
                 && boat.timeMs - casualty.timeMs > casualty.overdueMs();
-        return hasOutlivedIt || isLost(casualty, boat.timeMs) || isRoughBeside(casualty, boat.lastErrorM);
+        return hasOutlivedIt
+                || isOffItsCourse(boat, casualty)
+                || isLost(casualty, boat.timeMs)
+                || isRoughBeside(casualty, boat.lastErrorM);
     }
 
     /** False for a calm fix from further off than a casualty with its identity could have gone. */
@@ -84,6 +88,13 @@ public final class Casualties {
                 && neighbour.isLive()
                 && !neighbour.isInDistress()
                 && neighbour.spanMs() > SOONEST_LOST_MS;
+    }
+
+    /** Any other track is taken to have swerved. */
+    private static boolean isOffItsCourse(Track boat, Track casualty) {
+        double runM = casualty.speedMps() * Math.abs(boat.timeMs - casualty.timeMs) * 1e-3;
+        return Course.of(casualty).distanceTo(boat)
+                > Hull.HALF_LONGEST_M + ERRORS * (casualty.errM + boat.errM) + Tuning.OFF_COURSE_SHARE * runM;
     }
 
     /** True if the casualty could not have got to where a namesake was, when the one was lost or the other began. */
