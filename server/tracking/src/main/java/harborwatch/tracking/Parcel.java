@@ -1,6 +1,7 @@
 package harborwatch.tracking;
 
 import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
 import harborwatch.model.ObservationCodec;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
@@ -13,6 +14,16 @@ import java.nio.ByteBuffer;
  * @param detail the rest, which only a tracker reads: forwarded observations, filter states, merge requests
  */
 public record Parcel(TrackRows tracks, byte[] detail) {
+    /** The format of a detail that has only the observations. No tracker writes it, so it is in no log. */
+    public static final int BARE_FORMAT = 3;
+
+    /** With nothing that only a tracker knows, for what is left of a parcel that a tracker has failed on. */
+    public static Parcel bare(TrackRows tracks, Observations forwarded) {
+        var out = new ByteWriter().putByte(BARE_FORMAT);
+        ObservationCodec.write(out, forwarded);
+        return new Parcel(tracks, out.putBlob(new byte[forwarded.size()]).toBytes());
+    }
+
     /** The detail begins with its version and these, so that they can be saved when no tracker can read the rest. */
     public Observations forwarded() {
         return ObservationCodec.read(new ByteReader(ByteBuffer.wrap(detail, 1, detail.length - 1)));

@@ -5,6 +5,7 @@ import harborwatch.model.CellMap;
 import harborwatch.model.CellSet;
 import harborwatch.model.Observations;
 import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
 import harborwatch.stream.cluster.ClusterTime;
 import harborwatch.stream.commit.Cargo;
 import harborwatch.stream.commit.Commit;
@@ -56,6 +57,7 @@ final class Composer {
     private final ByteWriter scratch = new ByteWriter();
     private final LongLinkedOpenHashSet renamed = new LongLinkedOpenHashSet();
     private @Nullable Tracking tracker;
+    private @Nullable TrackRows onTrial;
     private ShardCounters received;
     private CellMap recordedOwnership;
     private long logTime;
@@ -101,6 +103,12 @@ final class Composer {
      * @param earlierIds every id that was saved before this record
      */
     ByteBuffer compose(Pending record, long clusterTimeMs, StepInput input, List<IdSet> earlierIds) {
+        return compose(record, clusterTimeMs, input, earlierIds, null);
+    }
+
+    /** The same, with what has been taken out of the input's transfer, since the tracker fails on it. */
+    ByteBuffer compose(
+            Pending record, long clusterTimeMs, StepInput input, List<IdSet> earlierIds, @Nullable Parcel faulty) {
         begin(record, clusterTimeMs);
         Tracking tracking = tracker();
         territory.useHint(context.directory().cells());
@@ -117,6 +125,9 @@ final class Composer {
         }
         List<CellMove> releasing = advanceMoves(record);
         Step step = tracking.finishStep(logTime);
+        if (faulty != null) {
+            Salvage.add(faulty, step, this::newTrackId);
+        }
         long[] released = writeToNeighbours(record, step);
         releasing.forEach(move -> record.transfers.add(move.release(outgoing, logTime)));
         published = step.changes().size() > 0;
@@ -126,20 +137,27 @@ final class Composer {
     /** The log entry of a record that takes one transfer without the tracker. Only before the first step. */
     ByteBuffer salvage(Pending record, long clusterTimeMs, Delivery delivery, List<IdSet> earlierIds) {
         begin(record, clusterTimeMs);
-        var salvage = new Salvage(this::newTrackId);
+        Step step = Step.of(new TrackRows());
         try {
-            take(record, delivery, earlierIds, salvage::add);
+            take(record, delivery, earlierIds, parcel -> Salvage.add(parcel, step, this::newTrackId));
         } catch (RuntimeException unreadable) {
             // The quarantine has its bytes. Holding it back would stop all later transfers from its shard.
             log.error("transfer-unreadable shard={} from={}", shard, delivery.fromShard(), unreadable);
         }
-        return encode(record, salvage.step, new long[0]);
+        return encode(record, step, new long[0]);
     }
 
-    /** For state that no tracker can be restored from. */
-    List<Rewrite> startFromNothing() {
+    /** For state that no tracker can be restored from. Returns the records that end the tracks at fault. */
+    List<Rewrite> startWithout(TrackRows faulty) {
         forgetsSensors = true;
-        return Rewrite.of(state.tracks(), LongSets.emptySet(), 1, _ -> Status.ENDED);
+        return Rewrite.of(faulty, LongSets.emptySet(), 1, _ -> Status.ENDED);
+    }
+
+    /** For a trial of some of the committed tracks. Only before the first step. */
+    Composer restoringOnly(TrackRows tracks) {
+        forgetsSensors = true;
+        onTrial = tracks;
+        return this;
     }
 
     /** Does nothing if the map has changed since, or is about to. */
@@ -193,7 +211,11 @@ final class Composer {
     private Tracking tracker() {
         if (tracker == null) {
             tracker = context.trackers().apply(territory, this::newTrackId);
-            tracker.restore(state.tracks(), forgetsSensors ? new byte[0] : state.sensorModels, stoppedAt, logTime);
+            tracker.restore(
+                    onTrial == null ? state.tracks() : onTrial,
+                    forgetsSensors ? new byte[0] : state.sensorModels,
+                    stoppedAt,
+                    logTime);
         }
         return tracker;
     }

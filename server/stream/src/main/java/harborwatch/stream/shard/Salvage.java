@@ -6,22 +6,43 @@ import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.tracking.Parcel;
 import harborwatch.tracking.Step;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 
 /**
- * Stands in for a tracker that fails on a parcel. It ends the parcel's tracks, whose objects get new ones from their next
- * reports, and applies each forwarded observation to a track of its own that ends at once.
+ * Stands in for a tracker, for what that fails on in a parcel. It ends such a track, whose object gets a new one from its
+ * next reports, and applies such an observation to a track of its own that ends at once.
  */
 final class Salvage {
-    final Step step = Step.of(new TrackRows());
+    private Salvage() {}
 
-    private final LongSupplier newTrackIds;
-
-    Salvage(LongSupplier newTrackIds) {
-        this.newTrackIds = newTrackIds;
+    /** A parcel's items are its tracks, and then its observations. */
+    static int items(Parcel parcel) {
+        return parcel.tracks().size() + parcel.forwarded().size();
     }
 
-    void add(Parcel parcel) {
+    static Parcel part(Parcel parcel, IntPredicate isKept) {
+        Observations reports = parcel.forwarded();
+        var kept = new Observations();
+        for (int report = 0; report < reports.size(); report++) {
+            if (isKept.test(parcel.tracks().size() + report)) {
+                kept.add(reports, report);
+            }
+        }
+        return Parcel.bare(part(parcel.tracks(), isKept), kept);
+    }
+
+    static TrackRows part(TrackRows tracks, IntPredicate isKept) {
+        var kept = new TrackRows();
+        for (int row = 0; row < tracks.size(); row++) {
+            if (isKept.test(row)) {
+                kept.add(tracks, row);
+            }
+        }
+        return kept;
+    }
+
+    static void add(Parcel parcel, Step step, LongSupplier newTrackIds) {
         TrackRows rows = step.changes();
         for (int sent = 0; sent < parcel.tracks().size(); sent++) {
             int row = rows.add(parcel.tracks(), sent);

@@ -8,6 +8,10 @@ import java.util.List;
 
 /** All that one step gives to the tracker. Its items count in this order: lists of ghosts, transfers, rows. */
 record StepInput(List<Ghosts> ghosts, List<Delivery> deliveries, List<Slice> slices) {
+    static StepInput of(List<Delivery> deliveries) {
+        return new StepInput(List.of(), deliveries, List.of());
+    }
+
     int items() {
         return ghosts.size()
                 + deliveries.size()

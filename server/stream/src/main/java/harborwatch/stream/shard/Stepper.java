@@ -1,14 +1,19 @@
 package harborwatch.stream.shard;
 
 import harborwatch.model.ByteWriter;
+import harborwatch.model.TrackRows;
+import harborwatch.stream.commit.Cargo;
 import harborwatch.stream.commit.IdSet;
+import harborwatch.stream.commit.Transfer;
 import harborwatch.stream.log.ReplicatedLog;
 import harborwatch.stream.message.Message.Delivery;
 import harborwatch.stream.message.Message.Receipt;
 import harborwatch.stream.shard.Quarantine.Finding;
 import harborwatch.stream.shard.Quarantine.Trial;
+import harborwatch.tracking.Parcel;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Supplier;
@@ -85,7 +90,7 @@ final class Stepper {
                 record.notices.add(new Receipt(
                         poisoned.fromShard(), shard, poisoned.transfer().number()));
                 incoming.skip(poisoned);
-                return composer.salvage(record, clusterTime, poisoned, earlierIds);
+                return salvage(record, clusterTime, poisoned, earlierIds);
             }
         }
         if (!rewrites.isEmpty()) {
@@ -117,19 +122,22 @@ final class Stepper {
 
     /** Returns the transfer to salvage, if any. Those that are left out come again, since they get no receipt. */
     private @Nullable Delivery isolate(StepInput input, Pending record, long clusterTime) {
-        Finding finding = quarantine.isolate(input, tried -> trial(tried, record, clusterTime), context.monotonicMs());
+        Finding finding = quarantine.isolate(
+                input, tried -> trial(composers.get(), tried, record, clusterTime), context.monotonicMs());
         composer = composers.get();
         incoming = new TransferReceiver(state.received);
         if (finding == null) {
+            TrackRows faulty = faultyTracks(record, clusterTime);
             log.error(
-                    "ending-all-tracks shard={} tracks={}",
+                    "ending-tracks shard={} tracks={} of={}",
                     shard,
+                    faulty.size(),
                     state.tracks().size());
             var tracks = new ByteWriter();
             state.tracks().write(tracks);
             context.evidence()
                     .keep("tracks-" + shard, tracks.putBlob(state.sensorModels).toBytes());
-            rewrites.addAll(composer.startFromNothing());
+            rewrites.addAll(composer.startWithout(faulty));
             return null;
         }
         retried = finding.sound().slices();
@@ -137,10 +145,56 @@ final class Stepper {
         return finding.poisoned();
     }
 
-    private Trial trial(StepInput input, Pending record, long clusterTime) {
+    /** For a step that fails with no input. It leaves a new composer, as every trial must. */
+    private TrackRows faultyTracks(Pending record, long clusterTime) {
+        BitSet sound = Sieve.soundOf(state.tracks().size(), kept -> {
+            Composer tried = composers.get().restoringOnly(Salvage.part(state.tracks(), kept::get));
+            return trial(tried, StepInput.of(List.of()), record, clusterTime) == Trial.PASSED;
+        });
+        composer = composers.get();
+        return Salvage.part(state.tracks(), row -> !sound.get(row));
+    }
+
+    /** The tracker gets all of a transfer that it can take. */
+    private ByteBuffer salvage(Pending record, long clusterTime, Delivery poisoned, List<IdSet> earlierIds) {
+        Cargo.Tracks cargo = readableTracks(poisoned);
+        BitSet sound = cargo == null
+                ? new BitSet()
+                : Sieve.soundOf(
+                        Salvage.items(cargo.parcel()),
+                        kept -> trial(composers.get(), partOf(poisoned, cargo, kept), record, clusterTime)
+                                == Trial.PASSED);
+        composer = composers.get();
+        if (cargo == null || sound.isEmpty()) {
+            return composer.salvage(record, clusterTime, poisoned, earlierIds);
+        }
+        Parcel faulty = Salvage.part(cargo.parcel(), item -> !sound.get(item));
+        return composer.compose(record, clusterTime, partOf(poisoned, cargo, sound), earlierIds, faulty);
+    }
+
+    private static Cargo.@Nullable Tracks readableTracks(Delivery delivery) {
+        try {
+            return Cargo.decode(delivery.transfer().cargo()) instanceof Cargo.Tracks tracks
+                            && Salvage.items(tracks.parcel()) > 0
+                    ? tracks
+                    : null;
+        } catch (RuntimeException _) {
+            // The composer meets this again, and logs it.
+            return null;
+        }
+    }
+
+    private static StepInput partOf(Delivery delivery, Cargo.Tracks cargo, BitSet kept) {
+        byte[] part = new Cargo.Tracks(Salvage.part(cargo.parcel(), kept::get), cargo.causes()).encode();
+        Transfer whole = delivery.transfer();
+        return StepInput.of(List.of(new Delivery(
+                delivery.fromShard(), delivery.follows(), new Transfer(whole.toShard(), whole.number(), part))));
+    }
+
+    private Trial trial(Composer fresh, StepInput input, Pending record, long clusterTime) {
         try {
             var scratch = new Pending(record.previous, record.sequence);
-            ByteBuffer entry = composers.get().compose(scratch, clusterTime, input, List.of(state.savedIds()));
+            ByteBuffer entry = fresh.compose(scratch, clusterTime, input, List.of(state.savedIds()));
             return entry.remaining() <= ReplicatedLog.MAX_ENTRY_BYTES ? Trial.PASSED : Trial.TOO_LARGE;
         } catch (RuntimeException | StackOverflowError failure) {
             return Trial.THREW;

@@ -12,6 +12,7 @@ import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.Verdict;
 import harborwatch.stream.commit.Cargo;
+import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.commit.Transfer;
@@ -100,7 +101,9 @@ class QuarantineTest {
                 forwarding(6, tracks, rig.reports("radar", POISON, 4, 0)),
                 forwarding(7, new TrackRows(), rig.reports("radar", 10, 2, 0)));
         bug = (_, argument) -> {
-            if (argument instanceof Parcel parcel && parcel.forwarded().seq[0] == POISON) {
+            if (argument instanceof Parcel parcel
+                    && parcel.forwarded().size() > 0
+                    && parcel.forwarded().seq[0] == POISON) {
                 throw new ArithmeticException("planted");
             }
         };
@@ -114,12 +117,19 @@ class QuarantineTest {
         assertThat(rig.replica.snapshot().received().get(1)).isEqualTo(7);
         assertThat(rig.appliedObservations()).isEqualTo(30 + 3 + 4 + 2);
         assertThat(rig.commits)
-                .anyMatch(commit -> commit.tracks().size() == 5
-                        && commit.tracks().id(0) == 4_097
-                        && commit.tracks().version(0) == 13
-                        && commit.tracks().status(0) == Status.ENDED
-                        && commit.lineage().seq(3) == POISON + 3
-                        && commit.observations().hasRemaining());
+                .filteredOn(commit -> commit.lineage().size() == 4)
+                .singleElement()
+                .satisfies(commit -> {
+                    TrackRows rows = commit.tracks();
+                    // The track has no memo, so the tracker fails on it too. The three other observations are tracked.
+                    int sentTrack = rows.size() - 2;
+                    assertThat(IntStream.range(0, rows.size()).filter(row -> rows.status(row) == Status.ENDED))
+                            .containsExactly(sentTrack, sentTrack + 1);
+                    assertThat(rows.id(sentTrack)).isEqualTo(4_097);
+                    assertThat(rows.version(sentTrack)).isEqualTo(13);
+                    assertThat(commit.lineage().seq(3)).isEqualTo(POISON);
+                    assertThat(commit.observations().hasRemaining()).isTrue();
+                });
         assertThat(rig.evidence).containsOnlyKeys("transfer-1-to-0-6");
     }
 
@@ -173,6 +183,30 @@ class QuarantineTest {
         assertThat(rig.commits)
                 .anyMatch(commit ->
                         commit.tracks().size() == 10 && commit.tracks().status(9) == Status.ENDED);
+    }
+
+    @Test
+    void oneTrackThatNoTrackerCanRestoreEndsAlone() {
+        rig.replica.onLeader(1);
+        rig.submit(1, rig.reports("ais", 0, 100, 0));
+        rig.verdicts(1, 1, 100);
+        long faulty = rig.replica.snapshot().tracks().id(37);
+        bug = (_, argument) -> {
+            if (argument instanceof TrackRows rows
+                    && IntStream.range(0, rows.size()).anyMatch(row -> rows.id(row) == faulty)) {
+                throw new IllegalStateException("planted");
+            }
+        };
+        rig.replica.onLeader(2);
+        rig.submit(2, rig.reports("ais", 100, 1, 0));
+
+        assertThat(rig.verdicts(2, 2, 1)).containsOnly(Verdict.SAVED);
+        assertThat(rig.commits.stream()
+                        .map(Commit::tracks)
+                        .flatMap(rows -> IntStream.range(0, rows.size())
+                                .filter(row -> rows.status(row) == Status.ENDED)
+                                .mapToObj(rows::id)))
+                .containsExactly(faulty);
     }
 
     @Test

@@ -24,6 +24,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that crosses a cell edge: {@link Ghosts}, forwarded observations, and tracks that change owner.
@@ -193,20 +194,14 @@ public final class Edges {
 
     public void acceptParcel(Parcel parcel) {
         var in = new ByteReader(parcel.detail());
-        int format = in.getVersion("the parcel", FORMAT);
+        int format = in.getVersion("the parcel", Parcel.BARE_FORMAT);
         queue.addForwarded(ObservationCodec.read(in), in.getBlob());
         for (int row = 0; row < parcel.tracks().size(); row++) {
             Track track = codec.read(parcel.tracks(), row, clock);
             tracks.setOwner(track, Track.NONE);
             track.countedAwakeMs = clock.awakeMs();
             track.stayAwakeMs = clock.awakeMs() + SHORTEST_STAY_MS;
-            track.heardAwakeMs -= in.getVarint();
-            Track twin = tracks.withId(in.getVarint());
-            if (format == 1) {
-                tracks.detections.read(track, in);
-            } else {
-                ghosts.readNote(track, in);
-            }
+            Track twin = format == Parcel.BARE_FORMAT ? null : readNote(track, format, in);
             changes.touch(track);
             tracks.alarms.alert(track);
             ghosts.announce(track);
@@ -216,6 +211,18 @@ public final class Edges {
             }
         }
         SensorSnapshot.read(in.getLastBlob(), sensors, clock.awakeMs());
+    }
+
+    /** Returns the track that this one was sent to be merged with. */
+    private @Nullable Track readNote(Track track, int format, ByteReader in) {
+        track.heardAwakeMs -= in.getVarint();
+        Track twin = tracks.withId(in.getVarint());
+        if (format == 1) {
+            tracks.detections.read(track, in);
+        } else {
+            ghosts.readNote(track, in);
+        }
+        return twin;
     }
 
     public SortedMap<Integer, Parcel> takeParcels() {
