@@ -1,5 +1,8 @@
 package harborwatch.history;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Strings;
 import harborwatch.history.Keys.Table;
 import harborwatch.model.Bbox;
 import harborwatch.model.ByteReader;
@@ -26,6 +29,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** One shard's final minutes, in its store. The shard's thread changes it, and any thread reads. */
 final class Archive {
@@ -188,6 +192,20 @@ final class Archive {
                     });
         }
         return ids;
+    }
+
+    /** A track that was off the screens at the end of a minute. */
+    record Departure(long track, long minute, @Nullable String identity) {}
+
+    /** Oldest first. Releases before 0.7.0 noted none. */
+    List<Departure> departuresIn(int era) {
+        var departures = new ArrayList<Departure>();
+        scan(
+                Keys.of(era, Table.LEFT),
+                Keys.of(era, Table.LEFT, -1),
+                (key, value) -> departures.add(new Departure(
+                        Keys.field(key, 1), Keys.field(key, 0), Strings.emptyToNull(new String(value, UTF_8)))));
+        return departures;
     }
 
     /** The blocks of a minute that hold any of some tracks. */

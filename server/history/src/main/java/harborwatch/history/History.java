@@ -3,6 +3,7 @@ package harborwatch.history;
 import harborwatch.history.observations.ObservationPage;
 import harborwatch.history.observations.ObservationQuery;
 import harborwatch.model.Bbox;
+import harborwatch.model.SearchText;
 import harborwatch.model.SpareTime;
 import harborwatch.stream.cluster.Directory;
 import harborwatch.stream.cluster.Peers;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -21,11 +23,13 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +40,9 @@ public final class History implements AutoCloseable {
     private static final int POINTS_PER_PLAYBACK = 500_000;
     private static final int READER_THREADS = 2;
     private static final int WAITING_READS = 4_096;
+    private static final int NAMES_LOOKED_UP = 10;
+    private static final int SCANS_AT_ONCE = 8;
+    private static final long SCAN_PATIENCE_MS = 1_500;
 
     private static final long RECENT_MS = 10 * Minute.LENGTH_MS;
 
@@ -45,6 +52,7 @@ public final class History implements AutoCloseable {
     private final Retention retention;
     private final Map<Integer, ShardHistory> hosted = new ConcurrentHashMap<>();
     private final AtomicInteger budgetHorizon = new AtomicInteger();
+    private final Semaphore scans = new Semaphore(SCANS_AT_ONCE);
     // Apart, so that a long playback never holds up an officer's click on a track.
     private final ExecutorService trackReaders;
     private final ExecutorService areaReaders;
@@ -142,13 +150,55 @@ public final class History implements AutoCloseable {
     }
 
     /** The newest updates of the last tracks that had one of some identities, the latest first, and of a track by its id. */
-    public CompletableFuture<List<Chunk>> tracksOf(List<String> identities, OptionalLong id, int limit) {
+    CompletableFuture<List<Chunk>> tracksOf(List<String> identities, OptionalLong id, int limit) {
         return search(shards -> {
             var newest = new NewestUpdates(shards);
             var found = new ArrayList<>(newest.ofIdentities(identities, limit));
             id.ifPresent(wanted -> newest.of(wanted).ifPresent(found::addFirst));
             return found;
         });
+    }
+
+    /** {@code named} says how well the names of some identities match the text, the best first. */
+    public record Search(String text, SequencedMap<String, SearchText.Match> named, int limit) {
+        /** Those that are looked up in every quarter of an hour that is kept. */
+        public List<String> identities() {
+            return Stream.concat(
+                            new SearchText(text).asIdentities().stream(),
+                            named.keySet().stream().limit(NAMES_LOOKED_UP))
+                    .distinct()
+                    .toList();
+        }
+    }
+
+    /** Tracks that left the screens before {@code searchedFrom} were found only by a whole id or identity. */
+    public record Matches(List<Chunk> tracks, long searchedFrom) {}
+
+    /** Whole identities and ids are in an index. Any other match takes a scan, which gives way when the node is busy. */
+    public CompletableFuture<Matches> tracksOf(Search search) {
+        var unscanned = new Matches(List.of(), Long.MAX_VALUE);
+        CompletableFuture<Matches> scanned = !scans.tryAcquire()
+                ? CompletableFuture.completedFuture(unscanned)
+                : departed(search.text, search.named, search.limit)
+                        .whenComplete((_, _) -> scans.release())
+                        .exceptionally(_ -> unscanned)
+                        .completeOnTimeout(unscanned, SCAN_PATIENCE_MS, TimeUnit.MILLISECONDS);
+        return tracksOf(search.identities(), new SearchText(search.text).asTrackId(), search.limit)
+                .thenCombine(
+                        scanned,
+                        (whole, others) -> new Matches(
+                                Stream.concat(whole.stream(), others.tracks.stream())
+                                        .toList(),
+                                others.searchedFrom));
+    }
+
+    /**
+     * The newest updates of the tracks that have left the screens and match a text, as {@link SearchText} judges it.
+     *
+     * @param named how well the names of some identities match it
+     */
+    CompletableFuture<Matches> departed(String text, Map<String, SearchText.Match> named, int limit) {
+        return search(shards -> new NewestUpdates(shards).matching(new Question.Departed(text, named, limit)));
     }
 
     /** Both times are included. If there are identities, only points that have one of them are given. */

@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
  * version, era, TRACK,  track, minute, block     (empty) the block that holds a track's chunk
  * version, era, MERGE,  survivor, minute, track  (empty) a track was merged into the survivor
  * version, era, IDENTITY, identity key, track  (empty) the track had that identity
+ * version, era, LEFT,   minute, track            the identity, if any, of a track that was off the screens at the minute's end
  * </pre>
  */
 final class Keys {
@@ -27,7 +28,8 @@ final class Keys {
         BLOCK,
         TRACK,
         MERGE,
-        IDENTITY
+        IDENTITY,
+        LEFT
     }
 
     private Keys() {}

@@ -1,5 +1,8 @@
 package harborwatch.history;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Strings;
 import harborwatch.history.Keys.Table;
 import harborwatch.model.Bbox;
 import harborwatch.model.ByteWriter;
@@ -96,6 +99,11 @@ final class MinuteWriter {
             put(Keys.of(era, Table.TRACK, chunk.id(), minute, block), EMPTY);
             for (long identity : chunk.identities()) {
                 index(identity, chunk.id());
+            }
+            if (!chunk.last().isOnScreen(0)) {
+                put(
+                        Keys.of(era, Table.LEFT, minute, chunk.id()),
+                        Strings.nullToEmpty(chunk.identity()).getBytes(UTF_8));
             }
             if (chunk.last().status(0) == Status.MERGED) {
                 put(Keys.of(era, Table.MERGE, chunk.last().mergedInto(0), minute, chunk.id()), EMPTY);

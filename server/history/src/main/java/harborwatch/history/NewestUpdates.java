@@ -1,5 +1,7 @@
 package harborwatch.history;
 
+import harborwatch.model.SearchText;
+import harborwatch.model.SearchText.Match;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -35,6 +37,22 @@ final class NewestUpdates {
                 .limit(limit)
                 .toList();
         return following(found).stream().sorted(latestFirst).toList();
+    }
+
+    /** The best first, and of those the latest. Some may be on the screens again. */
+    History.Matches matching(Question.Departed question) {
+        var text = new SearchText(question.text());
+        Comparator<Chunk> bestFirst = Comparator.<Chunk, Match>comparing(
+                        chunk -> question.match(text, chunk.id(), chunk.identity()))
+                .thenComparingLong(chunk -> -chunk.last().time(0));
+        List<Answer> answers = shards.ask(question);
+        List<Chunk> found = join(answers).stream()
+                .sorted(bestFirst)
+                .limit(question.tracks())
+                .toList();
+        return new History.Matches(
+                following(found).stream().sorted(bestFirst).toList(),
+                answers.stream().mapToLong(Answer::coveredTo).max().orElseThrow());
     }
 
     static List<Chunk> join(List<Answer> answers) {

@@ -4,9 +4,14 @@ import harborwatch.history.observations.ObservationQuery;
 import harborwatch.model.Bbox;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.SearchText;
+import harborwatch.model.SearchText.Match;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What is asked of each shard. Times run from {@code from} to {@code to}, both included. */
 sealed interface Question {
@@ -37,6 +42,18 @@ sealed interface Question {
     /** A late update of each of the last tracks that had one of some identities. */
     record Identified(List<String> identities, int tracks) implements Question {}
 
+    /**
+     * A late update of each of the best tracks that match a text, of those that have left the screens.
+     *
+     * @param named how well the names of some identities match it
+     */
+    record Departed(String text, Map<String, Match> named, int tracks) implements Question {
+        Match match(SearchText parsed, long track, @Nullable String identity) {
+            return parsed.match(track, identity)
+                    .or(identity == null ? Match.NONE : named.getOrDefault(identity, Match.NONE));
+        }
+    }
+
     /** The one question whose answer is an {@link harborwatch.history.observations.ObservationPage}. */
     record Observations(ObservationQuery query) implements Question {}
 
@@ -48,6 +65,7 @@ sealed interface Question {
     /** True if it may read much, and so must not hold up the others. */
     default boolean isLong() {
         return this instanceof Area
+                || this instanceof Departed
                 || this instanceof BackupItems
                 || this instanceof BackupPart
                 || (this instanceof Observations(ObservationQuery query) && !query.isIndexed());
@@ -71,6 +89,12 @@ sealed interface Question {
                 out.putLong(area.from).putLong(area.to).putLong(area.stepMs).putVarint(area.points);
                 out.putVarint(area.followed.length).putLongs(area.followed, area.followed.length);
             }
+            case Departed departed -> {
+                out.putByte(6).putString(departed.text).putVarint(departed.named.size());
+                departed.named.forEach(
+                        (identity, match) -> out.putString(identity).putByte(match.ordinal()));
+                out.putVarint(departed.tracks);
+            }
             case Identified identified ->
                 writeTexts(out.putByte(2), identified.identities).putVarint(identified.tracks);
         }
@@ -91,8 +115,17 @@ sealed interface Question {
             case 4 -> new BackupItems();
             case 5 -> new BackupPart(BackupItem.read(in), in.getVarintAsInt());
             case 3 -> new Observations(ObservationQuery.read(in));
+            case 6 -> new Departed(in.getString(), readMatches(in), in.getVarintAsInt());
             default -> new Identified(readTexts(in), in.getVarintAsInt());
         };
+    }
+
+    private static Map<String, Match> readMatches(ByteReader in) {
+        var matches = new HashMap<String, Match>();
+        for (int left = in.getCount(); left > 0; left--) {
+            matches.put(in.getString(), Match.values()[in.getByte()]);
+        }
+        return matches;
     }
 
     private static long[] readIds(ByteReader in) {

@@ -33,6 +33,7 @@ final class ShardReader {
             case Question.Tracks tracks -> tracks(tracks).encode();
             case Question.Area area -> area(area).encode();
             case Question.Identified identified -> identified(identified).encode();
+            case Question.Departed departed -> departed(departed).encode();
             case Question.BackupItems _ -> new ShardBackup(history, view).list();
             case Question.BackupPart(BackupItem item, int part) -> new ShardBackup(history, view).read(item, part);
             case Question.Observations(ObservationQuery query) ->
@@ -136,6 +137,19 @@ final class ShardReader {
             }
         }
         return answer(Long.MAX_VALUE, paths);
+    }
+
+    /** It is covered back to a time, and not up to one. */
+    private Answer departed(Question.Departed question) {
+        var scan = new DepartureScan(history, view, question);
+        long searchedFrom = scan.run();
+        var paths = new Paths();
+        for (Archive.Departure each : scan.best()) {
+            List<Chunk> recent = recentChunks(each.track());
+            (recent.isEmpty() ? history.archive.chunksOf(each.track(), each.minute(), each.minute(), 1) : recent)
+                    .forEach(chunk -> paths.add(chunk.with(List.of(), List.of())));
+        }
+        return answer(searchedFrom, paths);
     }
 
     private Answer area(Question.Area question) {

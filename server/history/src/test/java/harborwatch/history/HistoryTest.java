@@ -12,6 +12,7 @@ import harborwatch.model.Degrees;
 import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
+import harborwatch.model.SearchText.Match;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import java.io.IOException;
@@ -275,6 +276,47 @@ class HistoryTest {
     }
 
     @Test
+    void tracksThatHaveEndedMatchAPartOfAnIdentityANameOrALabel() {
+        for (Status status : List.of(Status.LIVE, Status.ENDED)) {
+            run(
+                    1,
+                    now -> IntStream.range(0, 300).forEach(ship -> {
+                        int row = update(ship % 2, 0xabcdef000L + ship, status, now, 23, 0);
+                        node.shards.get(ship % 2).updates.setIdentity(row, Identity.mmsi(240_000_500 + ship), null);
+                    }));
+        }
+
+        for (int wait : List.of(1, 3600)) {
+            run(wait, now -> {});
+            assertThat(departed("2400005", Map.of(), 1_000)).hasSize(100);
+            assertThat(departed("24000", Map.of(), 1_000)).hasSize(300);
+            assertThat(departed("0000511", Map.of(), 1_000)).containsExactly(0xabcdef00bL);
+            assertThat(departed("cdef00b", Map.of(), 1_000)).containsExactly(0xabcdef00bL);
+            assertThat(departed("star", Map.of("mmsi:240000501", Match.PART, "mmsi:240000502", Match.WHOLE), 1))
+                    .containsExactly(0xabcdef002L);
+        }
+    }
+
+    @Test
+    void aSearchThatStopsEarlySaysHowFarBackItLooked() {
+        run(
+                1,
+                now -> IntStream.range(0, 5)
+                        .forEach(id -> update(0, id, Status.ENDED, now, 23, TrackRows.FLAG_WAS_SHOWN)));
+        run(900, now -> {});
+        assertThat(node.history.departed("x", Map.of(), 1).join().searchedFrom())
+                .isZero();
+
+        run(
+                1,
+                now -> IntStream.range(5, 20_005)
+                        .forEach(id -> update(0, id, Status.ENDED, now, 23, TrackRows.FLAG_WAS_SHOWN)));
+        run(200, now -> {});
+        assertThat(node.history.departed("x", Map.of(), 1).join().searchedFrom())
+                .isEqualTo(START + 900_000);
+    }
+
+    @Test
     void playbackHasWhatWasThereAtBothEndsOfTheSpan() {
         run(900, now -> {
             if (now % 360 == 0) {
@@ -425,6 +467,12 @@ class HistoryTest {
                 .hasSize(10)
                 .allSatisfy(
                         track -> assertThat(track.points().getFirst().time()).isEqualTo(all.oldest()));
+    }
+
+    private List<Long> departed(String text, Map<String, Match> named, int limit) {
+        return node.history.departed(text, named, limit).join().tracks().stream()
+                .map(Chunk::id)
+                .toList();
     }
 
     private void replaceNode(Retention retention) {

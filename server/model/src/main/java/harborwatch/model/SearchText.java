@@ -17,7 +17,7 @@ public final class SearchText {
         PART,
         NONE;
 
-        Match or(Match other) {
+        public Match or(Match other) {
             return compareTo(other) <= 0 ? this : other;
         }
     }
@@ -44,17 +44,21 @@ public final class SearchText {
     }
 
     public Match match(TrackRows rows, int row, @Nullable Name name) {
+        Match best = match(rows.id(row), Identity.text(rows.identity(row), rows.identityText(row)));
+        return name == null ? best : best.or(match(name));
+    }
+
+    public Match match(long track, @Nullable String identity) {
         // Most ids hold any few digits somewhere, which would bury the other matches.
-        String id = TrackRows.idText(rows.id(row));
+        String id = TrackRows.idText(track);
         Match best = match(id, wanted) == Match.PART && !(wanted.length() >= LABEL_DIGITS && id.endsWith(wanted))
                 ? Match.NONE
                 : match(id, wanted);
-        String identity = Identity.text(rows.identity(row), rows.identityText(row));
         if (identity != null) {
             String whole = plain(identity);
             best = best.or(match(whole, code)).or(match(whole.substring(whole.indexOf(':') + 1), code));
         }
-        return name == null ? best : best.or(match(name));
+        return best;
     }
 
     public Match match(Name name) {

@@ -11,7 +11,9 @@ import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.api.standards.NameDirectory;
 import harborwatch.history.Chunk;
+import harborwatch.history.History;
 import harborwatch.model.Bbox;
+import harborwatch.model.Identity;
 import harborwatch.model.JsonBytes;
 import harborwatch.model.Name;
 import harborwatch.model.SearchText;
@@ -26,23 +28,23 @@ import io.vertx.ext.web.RoutingContext;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /** Finds tracks in the picture, and those that have left it in history. */
 public final class SearchEndpoint implements Endpoints {
     private static final int DEFAULT_MATCHES = 20;
     private static final int MAX_MATCHES = 1_000;
-    private static final int MAX_PAST_MATCHES = 100;
-    /** Each is looked up in every quarter of an hour that is kept. */
-    private static final int MAX_NAMES = 10;
+    /** Ships that are on the screens take some of these. */
+    private static final int MAX_NAMES = 2 * MAX_MATCHES;
 
     /** Each looks at every track and every name, so none runs on a thread that serves the views. */
     private static final Executor THREADS = SpareTime.pool("search-");
@@ -54,7 +56,7 @@ public final class SearchEndpoint implements Endpoints {
 
     /** {@link harborwatch.history.History#tracksOf}. */
     public interface PastTracks {
-        CompletableFuture<List<Chunk>> of(List<String> identities, OptionalLong id, int limit);
+        CompletableFuture<History.Matches> of(History.Search search);
     }
 
     private record Hit(Match match, Consumer<JsonBytes> openObject) {}
@@ -85,10 +87,9 @@ public final class SearchEndpoint implements Endpoints {
         var text = new SearchText(query);
         Runnable release = searches.acquire(request);
         request.addEndHandler(_ -> release.run());
-        CompletableFuture<List<String>> named =
-                CompletableFuture.supplyAsync(() -> names.identities(text, Match.PART, MAX_NAMES), THREADS);
+        var named = CompletableFuture.supplyAsync(() -> named(text), THREADS);
         request.addEndHandler(_ -> named.cancel(false));
-        var past = named.thenCompose(identities -> past(text, identities, limit));
+        var past = named.thenCompose(matches -> past(new History.Search(query, matches, limit)));
         TrackReplies.workOn(
                 request,
                 picture.tracksWithUnconfirmed(Bbox.WORLD, true),
@@ -100,23 +101,29 @@ public final class SearchEndpoint implements Endpoints {
                         before -> Replies.bytes(request, "application/json", json(text, limit, now, before))));
     }
 
+    private SequencedMap<String, Match> named(SearchText text) {
+        var matches = new LinkedHashMap<String, Match>();
+        for (String identity : names.identities(text, Match.PART, MAX_NAMES)) {
+            Name name = names.find(Identity.keyOf(identity));
+            if (name != null) {
+                matches.put(identity, text.match(name));
+            }
+        }
+        return matches;
+    }
+
     /** Empty if history cannot answer now. */
-    private CompletableFuture<Optional<List<Chunk>>> past(SearchText text, List<String> named, int limit) {
+    private CompletableFuture<Optional<History.Matches>> past(History.Search search) {
         if (!searchesOfHistory.tryAcquire()) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
-        return history.of(
-                        Stream.concat(text.asIdentities().stream(), named.stream())
-                                .distinct()
-                                .toList(),
-                        text.asTrackId(),
-                        Math.min(limit, MAX_PAST_MATCHES))
+        return history.of(search)
                 .whenComplete((_, _) -> searchesOfHistory.release())
                 .handle((tracks, _) -> Optional.ofNullable(tracks))
                 .completeOnTimeout(Optional.empty(), HISTORY_PATIENCE_MS, TimeUnit.MILLISECONDS);
     }
 
-    private byte[] json(SearchText text, int limit, TrackList now, Optional<List<Chunk>> past) {
+    private byte[] json(SearchText text, int limit, TrackList now, Optional<History.Matches> past) {
         var hits = new ArrayList<Hit>();
         var listed = new LongOpenHashSet();
         var identities = new LongOpenHashSet();
@@ -126,7 +133,7 @@ public final class SearchEndpoint implements Endpoints {
             identities.add(now.rows().identity(row));
             hits.add(new Hit(text.match(now.rows(), row, now.names()[row]), out -> now.openObject(out, row)));
         }
-        for (Chunk track : past.orElse(List.of())) {
+        for (Chunk track : past.map(History.Matches::tracks).orElse(List.of())) {
             TrackRows last = track.last();
             // A merged track is the only way to its identity if the survivor has another.
             boolean addsSomething = identities.add(last.identity(0))
@@ -141,7 +148,10 @@ public final class SearchEndpoint implements Endpoints {
         }
         hits.sort(Comparator.comparing(Hit::match));
         String missing = past.isEmpty() ? ",\"missing_history\":true" : "";
-        var out = new JsonBytes().put(literal("{" + TrackReplies.about(now) + missing + ",\"tracks\":["));
+        long searchedFrom =
+                Math.min(now.logTime(), past.map(History.Matches::searchedFrom).orElse(0L));
+        String reach = searchedFrom > 0 ? ",\"searched_from\":" + searchedFrom : "";
+        var out = new JsonBytes().put(literal("{" + TrackReplies.about(now) + missing + reach + ",\"tracks\":["));
         for (int i = 0; i < Math.min(limit, hits.size()); i++) {
             hits.get(i).openObject().accept(i == 0 ? out : out.put(','));
             out.put('}');

@@ -169,6 +169,10 @@ paths:
                   log_time: {type: integer, format: int64}
                   missing_shards: {type: array, items: {type: integer}}
                   missing_history: {type: boolean, description: Tracks that have ended could not be searched.}
+                  searched_from:
+                    description: Tracks that ended before this time were found only by a whole id or identity, or by the ten best names.
+                    type: integer
+                    format: int64
                   tracks: {type: array, items: {$ref: '#/components/schemas/Update'}}
         default: {$ref: '#/components/responses/Error'}
 components:

@@ -15,6 +15,7 @@ import harborwatch.api.standards.CotEndpoints;
 import harborwatch.api.standards.NameDirectory;
 import harborwatch.api.standards.OgcEndpoints;
 import harborwatch.history.Chunk;
+import harborwatch.history.History;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Status;
@@ -279,7 +280,7 @@ class PictureEndpointsTest {
         var endpoints = new PictureEndpoints(shard.picture);
         var search = new SearchEndpoint(
                 shard.picture,
-                (identities, _, _) -> past.apply(identities),
+                asked -> past.apply(asked.identities()).thenApply(found -> new History.Matches(found, 0)),
                 new NameDirectory(node, InstantSource.system()));
         port = ApiServer.start(
                         vertx,
