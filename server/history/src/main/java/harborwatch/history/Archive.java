@@ -152,16 +152,40 @@ final class Archive {
     }
 
     void dropErasBefore(int era) {
-        Map<Long, Long> dropped = bytesByMinute.headMap((long) era * Keys.MINUTES_PER_ERA);
+        if (oldestMinute() < (long) era * Keys.MINUTES_PER_ERA) {
+            firstKeptEra = era;
+            store.put(Keys.of(era, Table.SIZE, DROPPED_MARK), new byte[0]);
+            drop(0, era);
+        }
+    }
+
+    /** For one that lies ahead. If the horizon does too, it may be the present that is wrong, so the horizon moves on. */
+    void dropEraAhead(int era, long logTime) {
+        if (firstKeptEra > Keys.eraOfMinute(Minute.of(logTime)) && firstKeptEra <= era) {
+            firstKeptEra = era + 1;
+            store.put(Keys.of(firstKeptEra, Table.SIZE, DROPPED_MARK), new byte[0]);
+        }
+        drop(era, era + 1);
+    }
+
+    /** Time is about to run into a horizon that a fast clock has left, which would hide all that was written since. */
+    void forgetHorizonJustAfter(long minute) {
+        if (minute + 1 == (long) firstKeptEra * Keys.MINUTES_PER_ERA) {
+            store.deleteRange(Keys.of(firstKeptEra, Table.SIZE, DROPPED_MARK), Keys.of(firstKeptEra, Table.BOUNDS));
+            firstKeptEra = 0;
+        }
+    }
+
+    private void drop(int firstEra, int endEra) {
+        Map<Long, Long> dropped =
+                bytesByMinute.subMap((long) firstEra * Keys.MINUTES_PER_ERA, (long) endEra * Keys.MINUTES_PER_ERA);
         if (!dropped.isEmpty()) {
             bytes.addAndGet(
                     -dropped.values().stream().mapToLong(Long::longValue).sum());
-            firstKeptEra = era;
             indexedEra = NO_ERA;
-            store.put(Keys.of(era, Table.SIZE, DROPPED_MARK), new byte[0]);
             generations.keySet().removeAll(dropped.keySet());
             dropped.clear();
-            store.deleteRange(Keys.startOf(0), Keys.startOf(era));
+            store.deleteRange(Keys.startOf(firstEra), Keys.startOf(endEra));
         }
     }
 

@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
-import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -26,7 +25,6 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -51,7 +49,7 @@ public final class History implements AutoCloseable {
     private final IntFunction<CompletableFuture<Long>> barrier;
     private final Retention retention;
     private final Map<Integer, ShardHistory> hosted = new ConcurrentHashMap<>();
-    private final AtomicInteger budgetHorizon = new AtomicInteger();
+    private final Budget budget;
     private final Semaphore scans = new Semaphore(SCANS_AT_ONCE);
     // Apart, so that a long playback never holds up an officer's click on a track.
     private final ExecutorService trackReaders;
@@ -87,12 +85,13 @@ public final class History implements AutoCloseable {
         this.directory = directory;
         this.barrier = barrier;
         this.retention = retention;
+        budget = new Budget(retention, hosted.values());
         peers.respond(Shards.CHANNEL, (node, request) -> answer(Shards.Request.decode(request)));
     }
 
     /** {@code background} runs, in order, what would hold up the replica's thread. */
     public ShardHistory open(int shard, KeyValueStore store, Executor background) {
-        var history = new ShardHistory(shard, store, this::oldestEraToKeep, this::observationsLeaveAtAge, background);
+        var history = new ShardHistory(shard, store, budget::cutFor, background);
         hosted.put(shard, history);
         return history;
     }
@@ -103,7 +102,7 @@ public final class History implements AutoCloseable {
 
     /** What the observations and final minutes of this node's replicas take, before the store's compression. */
     public long bytes() {
-        return trailBytes() + observationBytes();
+        return budget.bytes();
     }
 
     /**
@@ -232,68 +231,6 @@ public final class History implements AutoCloseable {
             throw new IllegalStateException("shard " + request.shard() + " is not on this node");
         }
         return new ShardReader(history, history.viewFrom(request.sequence())).answer(request.question());
-    }
-
-    /** One horizon serves all of the node's shards, so that they reach equally far back. The current era stays. */
-    private int oldestEraToKeep(Timeline timeline) {
-        int current = Keys.eraOfMinute(Minute.of(timeline.logTime()) - 2);
-        // A horizon that was set under a wrong clock must not outlive it.
-        budgetHorizon.updateAndGet(era -> era > current + 1 ? 0 : era);
-        if (trailBytes() > roomForTrails()) {
-            budgetHorizon.accumulateAndGet(Math.min(current, oldestEraInBudget()), Math::max);
-        }
-        int byAge = Keys.eraOfMinute(Minute.of(timeline.before(retention.maxAge())));
-        return Math.min(current, Math.max(byAge, budgetHorizon.get()));
-    }
-
-    private int oldestEraInBudget() {
-        var bytesByEra = new TreeMap<Integer, Long>();
-        hosted.values().forEach(history -> history.archive.addSizesTo(bytesByEra));
-        long room = roomForTrails();
-        for (Map.Entry<Integer, Long> era : bytesByEra.reversed().entrySet()) {
-            room -= era.getValue();
-            if (room < 0) {
-                return era.getKey() + 1;
-            }
-        }
-        return 0;
-    }
-
-    private long roomForTrails() {
-        return retention.maxBytes()
-                - Math.min(observationBytes(), (long) (Retention.OBSERVATIONS_LEAST_SHARE * retention.maxBytes()));
-    }
-
-    /** Most go with their era. This also finds those that a fast clock dated. */
-    private long observationsLeaveAtAge() {
-        return Math.min(
-                retention.maxAge().toMillis() + Keys.MINUTES_PER_ERA * Minute.LENGTH_MS, observationsFitBelowAge());
-    }
-
-    /** The segments that are younger than this fit into what the trails leave. */
-    private long observationsFitBelowAge() {
-        var bytesByAge = new TreeMap<Long, Long>();
-        hosted.values().forEach(history -> history.observations.addSizesTo(bytesByAge));
-        long room = retention.maxBytes() - Math.min(trailBytes(), roomForTrails());
-        for (Map.Entry<Long, Long> segments : bytesByAge.entrySet()) {
-            room -= segments.getValue();
-            if (room < 0) {
-                return segments.getKey();
-            }
-        }
-        return Long.MAX_VALUE;
-    }
-
-    private long trailBytes() {
-        return hosted.values().stream()
-                .mapToLong(history -> history.archive.bytes())
-                .sum();
-    }
-
-    private long observationBytes() {
-        return hosted.values().stream()
-                .mapToLong(history -> history.observations.bytes())
-                .sum();
     }
 
     private static ExecutorService readers(String name) {

@@ -16,8 +16,8 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
-import java.util.function.LongSupplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +35,7 @@ public final class ShardHistory implements CommitListener {
     final ObservationStore observations;
 
     final int shard;
-    private final ToIntFunction<Timeline> oldestEraToKeep;
-    private final LongSupplier observationsLeaveAtAge;
+    private final Function<Timeline, Budget.Cut> budget;
     private final Executor background;
     private volatile Recording recording;
     private volatile Gaps holes = Gaps.NONE;
@@ -51,21 +50,19 @@ public final class ShardHistory implements CommitListener {
 
     /** A worker's, with no standbys and no other thread. {@link History#open} makes one that also answers questions. */
     public ShardHistory(int shard, KeyValueStore store, ToIntFunction<Timeline> oldestEraToKeep) {
-        this(shard, store, oldestEraToKeep, () -> Long.MAX_VALUE, Runnable::run);
+        this(
+                shard,
+                store,
+                timeline -> new Budget.Cut(oldestEraToKeep.applyAsInt(timeline), List.of(), Long.MAX_VALUE),
+                Runnable::run);
         recording.lead(_ -> {});
     }
 
-    ShardHistory(
-            int shard,
-            KeyValueStore store,
-            ToIntFunction<Timeline> oldestEraToKeep,
-            LongSupplier observationsLeaveAtAge,
-            Executor background) {
+    ShardHistory(int shard, KeyValueStore store, Function<Timeline, Budget.Cut> budget, Executor background) {
         this.background = background;
-        this.observationsLeaveAtAge = observationsLeaveAtAge;
+        this.budget = budget;
         observations = new ObservationStore(store);
         this.shard = shard;
-        this.oldestEraToKeep = oldestEraToKeep;
         archive = new Archive(store);
         recording = new Recording(new OpenMinutes(shard), lock, background);
     }
@@ -102,10 +99,14 @@ public final class ShardHistory implements CommitListener {
         writeFinalMinutes(commit.logTime());
         if (Minute.of(commit.logTime()) != lastMinute) {
             lastMinute = Minute.of(commit.logTime());
-            int era = oldestEraToKeep.applyAsInt(timeline);
-            archive.dropErasBefore(era);
+            Budget.Cut cut = budget.apply(timeline);
+            cut.erasAhead().forEach(era -> archive.dropEraAhead(era, commit.logTime()));
+            archive.dropErasBefore(cut.oldestEra());
+            archive.forgetHorizonJustAfter(lastMinute);
             observations.expire(
-                    (long) era * Keys.MINUTES_PER_ERA * Minute.LENGTH_MS, observationsLeaveAtAge.getAsLong(), timeline);
+                    (long) cut.oldestEra() * Keys.MINUTES_PER_ERA * Minute.LENGTH_MS,
+                    cut.observationsAgeMs(),
+                    timeline);
         }
     }
 

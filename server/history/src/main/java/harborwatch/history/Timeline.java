@@ -82,6 +82,21 @@ public final class Timeline implements ShardClock {
         logTime = newLogTime;
     }
 
+    /** For how long the shard has run since its log time was last within a period, or in all if it never was. */
+    long ageOf(long from, long to) {
+        var stretches = new ArrayList<>(earlier);
+        stretches.add(new Stretch(runningMs, logTime - runningMs));
+        for (int i = stretches.size() - 1; i >= 0; i--) {
+            Stretch stretch = stretches.get(i);
+            long lastMs = Math.min(stretch.endMs(), to - stretch.offsetMs());
+            if (lastMs >= from - stretch.offsetMs()
+                    && (i == 0 || lastMs >= stretches.get(i - 1).endMs())) {
+                return runningMs - lastMs;
+            }
+        }
+        return runningMs;
+    }
+
     /** A log time no later than any of those in the last {@code age} of running. */
     long before(Duration age) {
         long sinceMs = runningMs - age.toMillis();

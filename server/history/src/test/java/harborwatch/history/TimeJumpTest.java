@@ -11,13 +11,15 @@ import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class TimeJumpTest {
     private static final long START = 1_800_000_000_000L;
     private static final int EIGHT_DAYS_S = 8 * 86_400;
 
-    private final OneNode node = new OneNode(new Retention(Duration.ofHours(1), Long.MAX_VALUE));
-    private final OneNode.Shard shard = node.shards.getFirst();
+    private OneNode node = new OneNode(new Retention(Duration.ofHours(1), Long.MAX_VALUE));
+    private OneNode.Shard shard = node.shards.getFirst();
     private long version;
 
     @AfterEach
@@ -74,6 +76,36 @@ final class TimeJumpTest {
                         .join())
                 .map(trail -> trail.track().version())
                 .contains(newest);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {EIGHT_DAYS_S, -EIGHT_DAYS_S})
+    void theBudgetKeepsTheTrailsThatWereWrittenLastHoweverTheyAreDated(int stepS) {
+        node.close();
+        node = new OneNode(new Retention(Duration.ofDays(7), 40_000));
+        shard = node.shards.getFirst();
+        sail(7, 0, 10_800);
+        int reach = seconds(7).size();
+        assertThat(seconds(7)).doesNotContain(7_000L);
+
+        sail(8, stepS + 10_800, stepS + 21_600);
+        assertThat(seconds(8)).hasSizeGreaterThan(reach / 2);
+        sail(9, 21_600, 32_400);
+        assertThat(seconds(9)).hasSizeGreaterThan(reach / 2);
+        assertThat(node.history.bytes()).isLessThan(45_000);
+    }
+
+    @Test
+    void aHorizonFromAFastClockHidesNothingWhenTimeReachesIt() {
+        sail(7, 0, 9_000);
+        sail(8, 2_400, 5_700);
+
+        assertThat(node.history
+                        .playback(Bbox.WORLD, List.of(), START + 2_400_000, START + 2_500_000, 1_000)
+                        .join()
+                        .tracks())
+                .extracting(Chunk::id)
+                .containsExactly(8L);
     }
 
     private void sail(long id, int fromSecond, int toSecond) {
