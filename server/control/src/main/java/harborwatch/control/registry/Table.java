@@ -13,16 +13,14 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One of the {@link Registry}'s tables. Immutable. An edit shares the parts that it leaves alone, so it costs what it changes. */
 public final class Table extends AbstractMap<String, String> {
     private static final int PARTS = 1024;
-    /** Seeded, since senders choose keys. */
-    private static final HashFunction HASH =
-            Hashing.murmur3_32_fixed(ThreadLocalRandom.current().nextInt());
+    /** Not String's own, by which each part goes. Keys that are chosen to crowd one part make only its edits slower. */
+    private static final HashFunction HASH = Hashing.murmur3_32_fixed();
 
     public static final Table EMPTY = new Table(Collections.nCopies(PARTS, Map.of()), 0, 0);
 
