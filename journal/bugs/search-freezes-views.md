@@ -12,4 +12,5 @@ A search now takes a copy of the picture, and matches it on threads that give wa
 together get a third of the views' thread, the smallest boxes first, and one that gets no turn in 3 s is refused with 429. A request that is dropped
 cancels its read. New views start in turns of 100 ms. The same typing now leaves the views 0.1 s behind.
 
-A node holds 64 searches at once, and refuses more. Each still looks at every track and name, so many at once wait for each other.
+A node holds 64 searches at once, and refuses more. Each still looks at every track and name, so many at once wait for each other. Tokens take turns at that, and at long
+replies: in one queue, 3,000 OGC pages kept another token's small read waiting for over 10 s.

@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harborwatch.api.access.Access;
 import harborwatch.api.access.Tokens;
 import harborwatch.api.http.Limits;
+import harborwatch.api.http.Permits;
 import harborwatch.api.http.Replies;
+import harborwatch.api.http.Routes;
+import harborwatch.api.http.Turns;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -15,9 +18,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongPredicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -36,15 +42,27 @@ class GreedyClientsTest {
     private static final int SUBSCRIPTIONS = 5;
     private static final String OBSERVATIONS = "/v1/observations";
 
-    private final Semaphore permits = new Semaphore(1);
+    private final Permits permits = new Permits(1);
+    private volatile CompletableFuture<byte[]> past = CompletableFuture.completedFuture(new byte[LARGE]);
+    private final Queue<Runnable> work = new ConcurrentLinkedQueue<>();
+    private final Turns turns = new Turns(work::add);
+    private final AtomicInteger asked = new AtomicInteger();
+    private final List<String> workedFor = new ArrayList<>();
     private final TestServer server =
             new TestServer(new Limits(CONNECTIONS, SUBSCRIPTIONS, 100, 1 << 20, BUDGET), routes -> {
                 routes.get("/v1/large", Access.READ, request -> Replies.bytes(request, "x/y", new byte[LARGE]));
+                routes.get("/v1/work", Access.READ, request -> {
+                    String token = Routes.caller(request).hash();
+                    Replies.after(request, turns, () -> workedFor.add(token), done -> Replies.json(request, done));
+                    asked.incrementAndGet();
+                });
                 routes.get(
                         "/v1/past",
                         Access.READ,
-                        request -> Replies.bounded(
-                                request, permits, "x/y", () -> CompletableFuture.completedFuture(new byte[LARGE])));
+                        request -> Replies.bounded(request, permits, "x/y", () -> {
+                            asked.incrementAndGet();
+                            return past;
+                        }));
             });
     private final List<RawClient> clients = new ArrayList<>();
     private final JsonNode greedy = server.issue("{\"name\":\"greedy\",\"role\":\"admin\"}");
@@ -116,10 +134,57 @@ class GreedyClientsTest {
     }
 
     @Test
+    void aClientWithoutATokenThatSendsHundredsOfRequestsAtOnceIsCut() throws Exception {
+        RawClient client = connect().send("GET /healthz HTTP/1.1\r\nHost: n\r\n\r\n".repeat(500));
+
+        assertThat(client.bytesUntilCut()).isLessThan(40_000);
+    }
+
+    @Test
+    void oneTokensManyReadsDoNotKeepAnothersWaiting() throws Exception {
+        int many = CONNECTIONS - 10;
+        for (int i = 0; i < many; i++) {
+            connect().get("/v1/work", greedyToken);
+        }
+        while (asked.get() < many) {
+            Thread.sleep(10);
+        }
+        RawClient modest = connect().get("/v1/work", ADMIN);
+        while (asked.get() == many) {
+            Thread.sleep(10);
+        }
+
+        for (int steps = 0; !workedFor.contains(Tokens.hash(ADMIN)); steps++) {
+            assertThat(steps).isLessThan(Math.min(many, Runtime.getRuntime().availableProcessors() + 2));
+            Objects.requireNonNull(work.poll()).run();
+        }
+        assertThat(modest.status()).isEqualTo(200);
+    }
+
+    @Test
     void aStalledReaderHoldsNoPermit() throws Exception {
         assertThat(connect().get("/v1/past", greedyToken).status()).isEqualTo(200);
 
-        assertThat(server.send(server.request("/v1/past", ADMIN)).statusCode()).isEqualTo(200);
+        assertThat(server.send(server.request("/v1/past", greedyToken)).statusCode())
+                .isEqualTo(200);
+    }
+
+    @Test
+    void aTokenThatHasAllPermitsLeavesOneForAnother() throws Exception {
+        past = new CompletableFuture<>();
+        connect().get("/v1/past", greedyToken);
+        while (asked.get() == 0) {
+            Thread.sleep(10);
+        }
+        assertThat(connect().get("/v1/past", greedyToken).status()).isEqualTo(429);
+
+        RawClient other = connect().get("/v1/past", ADMIN);
+        while (asked.get() == 1) {
+            Thread.sleep(10);
+        }
+        past.complete(new byte[1]);
+
+        assertThat(other.status()).isEqualTo(200);
     }
 
     @Test

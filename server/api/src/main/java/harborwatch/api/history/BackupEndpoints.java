@@ -5,6 +5,7 @@ import harborwatch.api.access.Tokens;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Params;
+import harborwatch.api.http.Permits;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.control.registry.Registry;
@@ -24,7 +25,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -58,7 +58,7 @@ public final class BackupEndpoints implements Endpoints {
     private final Registry registry;
     private final Tokens tokens;
     private final InstantSource clock;
-    private final Semaphore reads = new Semaphore(READS_AT_ONCE);
+    private final Permits reads = new Permits(READS_AT_ONCE);
 
     /**
      * A {@link Backups.Listing} with the tables.

@@ -4,6 +4,7 @@ import harborwatch.api.access.Access;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Params;
+import harborwatch.api.http.Permits;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.api.standards.NameDirectory;
@@ -18,7 +19,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.concurrent.Semaphore;
 
 /** One track's trail, and playback of an area. */
 public final class HistoryEndpoints implements Endpoints {
@@ -32,8 +32,8 @@ public final class HistoryEndpoints implements Endpoints {
     private final History history;
     private final NameDirectory names;
     private final HistoryJson json;
-    private final Semaphore trails = new Semaphore(TRAILS_AT_ONCE);
-    private final Semaphore playbacks = new Semaphore(PLAYBACKS_AT_ONCE);
+    private final Permits trails = new Permits(TRAILS_AT_ONCE);
+    private final Permits playbacks = new Permits(PLAYBACKS_AT_ONCE);
 
     public HistoryEndpoints(History history, NameDirectory names) {
         this.names = names;

@@ -4,6 +4,7 @@ import harborwatch.api.access.Access;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Params;
+import harborwatch.api.http.Permits;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.history.History;
@@ -19,7 +20,6 @@ import io.vertx.ext.web.RoutingContext;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** Reads saved observations back. */
@@ -31,7 +31,7 @@ public final class ObservationEndpoints implements Endpoints {
     private static final long END_OF_TIME = Long.MAX_VALUE / 2;
 
     private final History history;
-    private final Semaphore reads = new Semaphore(READS_AT_ONCE);
+    private final Permits reads = new Permits(READS_AT_ONCE);
 
     private record LastLine(
             long oldest,

@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.AttributeKey;
+import io.netty.util.ReferenceCountUtil;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.net.impl.ConnectionBase;
 import io.vertx.ext.web.RoutingContext;
@@ -29,6 +30,9 @@ public final class Client extends ChannelDuplexHandler {
     /** Linux would otherwise take megabytes for a client that does not read. What is in flight is not limited. */
     private static final long UNSENT_IN_KERNEL_BYTES = 64 << 10;
 
+    /** In one read. Thousands fit in it, and answering them all would hold up the event loop. */
+    private static final int MOST_HEADS_WITHOUT_TOKEN = 64;
+
     // What the objects around the bytes take.
     private static final long MESSAGE_BYTES = 512;
     private static final long HEADER_BYTES = 128;
@@ -40,6 +44,7 @@ public final class Client extends ChannelDuplexHandler {
 
     private String token = ClientMemory.NO_TOKEN;
     private boolean isReading;
+    private int headsWithoutToken;
     private int unfinishedWrites;
     private volatile boolean isIdle = true;
 
@@ -111,6 +116,14 @@ public final class Client extends ChannelDuplexHandler {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
+        if (message instanceof HttpRequest && token.equals(ClientMemory.NO_TOKEN)) {
+            headsWithoutToken++;
+        }
+        if (headsWithoutToken > MOST_HEADS_WITHOUT_TOKEN) {
+            ReferenceCountUtil.release(message);
+            cutNow();
+            return;
+        }
         if (message instanceof HttpRequest head) {
             long bytes = MESSAGE_BYTES + head.uri().length();
             for (Map.Entry<String, String> header : head.headers()) {
@@ -133,6 +146,12 @@ public final class Client extends ChannelDuplexHandler {
             claim.add(bytes);
         }
         context.fireChannelRead(message);
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        headsWithoutToken = 0;
+        context.fireChannelReadComplete();
     }
 
     @Override

@@ -21,7 +21,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -42,6 +41,9 @@ public final class Replies {
 
     /** For making long replies, off the event loops that take observations. */
     public static final Executor SPARE_TIME = SpareTime.pool("replies-");
+
+    /** The same threads, for work of which one token can have much waiting. */
+    public static final Turns IN_TURN = new Turns(SPARE_TIME);
 
     private static final int SLICE_BYTES = 64 << 10;
     /** Copying and encrypting more at one turn would hold up the event loop's other requests. */
@@ -100,11 +102,11 @@ public final class Replies {
     }
 
     /** As {@link #when}, for work that is done on {@code threads}. It is dropped if the client goes first. */
-    public static <T> void after(RoutingContext request, Executor threads, Supplier<T> work, Consumer<T> next) {
+    public static <T> void after(RoutingContext request, Turns threads, Supplier<T> work, Consumer<T> next) {
         // The queue must not keep what the work would read, which no longer counts once the client has gone.
         var wanted = new AtomicReference<>(work);
         Supplier<T> ifWanted = () -> Objects.requireNonNull(wanted.get()).get();
-        CompletableFuture<T> result = CompletableFuture.supplyAsync(ifWanted, threads);
+        CompletableFuture<T> result = CompletableFuture.supplyAsync(ifWanted, threads.of(request));
         var _ = result.whenComplete((_, _) -> wanted.set(null));
         whileWanted(request, result, next);
     }
@@ -139,15 +141,13 @@ public final class Replies {
 
     /** Makes a large reply if there is a permit. Sending it needs none, so a slow reader keeps nobody waiting. */
     public static void bounded(
-            RoutingContext request, Semaphore permits, String contentType, Supplier<CompletableFuture<byte[]>> body) {
-        if (!permits.tryAcquire()) {
-            throw new ApiException(429, "this node is reading as much history as it can");
-        }
+            RoutingContext request, Permits permits, String contentType, Supplier<CompletableFuture<byte[]>> body) {
+        Runnable release = permits.acquire(request);
         when(
                 request,
                 CompletableFuture.completedFuture(body)
                         .thenCompose(Supplier::get)
-                        .whenComplete((_, _) -> permits.release()),
+                        .whenComplete((_, _) -> release.run()),
                 bytes -> bytes(request, contentType, bytes));
     }
 

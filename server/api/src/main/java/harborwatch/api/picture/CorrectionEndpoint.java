@@ -67,18 +67,17 @@ public final class CorrectionEndpoint implements Endpoints {
         if (action == Action.MERGE && intoId == id) {
             throw new ApiException(400, "track and into must differ");
         }
-        Grant caller = Routes.caller(request);
         CompletableFuture<Map<String, Object>> done = action == Action.UNDO
                 ? findSuppressed(id)
                         .thenCompose(track ->
-                                carryOut(new Correction(action, target(track), Target.NONE, null), track, caller))
+                                carryOut(new Correction(action, target(track), Target.NONE, null), track, request))
                 : find(id).thenCompose(track -> find(intoId).thenCompose(into -> {
                     if (action == Action.MERGE && isSilentCasualty(into.rows())) {
                         throw new ApiException(
                                 409, "nothing can be merged into a track in distress that has fallen silent");
                     }
                     Target survivor = action == Action.MERGE ? target(into) : Target.NONE;
-                    return carryOut(new Correction(action, target(track), survivor, identity), track, caller);
+                    return carryOut(new Correction(action, target(track), survivor, identity), track, request);
                 }));
         Replies.when(request, done, reply -> Replies.json(request, reply));
     }
@@ -93,7 +92,11 @@ public final class CorrectionEndpoint implements Endpoints {
         return new Target(track.rows().id(0), track.shards()[0]);
     }
 
-    private CompletableFuture<Map<String, Object>> carryOut(Correction correction, TrackList track, Grant caller) {
+    private CompletableFuture<Map<String, Object>> carryOut(
+            Correction correction, TrackList track, RoutingContext request) {
+        // Finding the tracks can take seconds.
+        Routes.checkAgain(request);
+        Grant caller = Routes.caller(request);
         TrackRows rows = track.rows();
         if ((correction.action() == Action.MERGE || correction.action() == Action.END)
                 && Condition.emergency(rows.condition(0)) != Emergency.NONE) {

@@ -9,6 +9,7 @@ import harborwatch.api.http.Params;
 import harborwatch.api.http.Permits;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
+import harborwatch.api.http.Turns;
 import harborwatch.api.standards.NameDirectory;
 import harborwatch.history.Chunk;
 import harborwatch.history.History;
@@ -34,7 +35,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -47,7 +47,7 @@ public final class SearchEndpoint implements Endpoints {
     private static final int MAX_NAMES = 2 * MAX_MATCHES;
 
     /** Each looks at every track and every name, so none runs on a thread that serves the views. */
-    private static final Executor THREADS = SpareTime.pool("search-");
+    private static final Turns THREADS = new Turns(SpareTime.pool("search-"));
 
     private static final int SEARCHES_AT_ONCE = 64;
     private static final int SEARCHES_OF_HISTORY_AT_ONCE = 32;
@@ -87,7 +87,7 @@ public final class SearchEndpoint implements Endpoints {
         var text = new SearchText(query);
         Runnable release = searches.acquire(request);
         request.addEndHandler(_ -> release.run());
-        var named = CompletableFuture.supplyAsync(() -> named(text), THREADS);
+        var named = CompletableFuture.supplyAsync(() -> named(text), THREADS.of(request));
         request.addEndHandler(_ -> named.cancel(false));
         var past = named.thenCompose(matches -> past(new History.Search(query, matches, limit)));
         TrackReplies.workOn(

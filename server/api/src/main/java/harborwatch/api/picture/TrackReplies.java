@@ -5,13 +5,13 @@ import static harborwatch.model.JsonBytes.literal;
 import harborwatch.api.http.Client;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
+import harborwatch.api.http.Turns;
 import harborwatch.model.JsonBytes;
 import harborwatch.model.TrackRows;
 import harborwatch.picture.view.TrackList;
 import io.vertx.ext.web.RoutingContext;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -43,7 +43,7 @@ public final class TrackReplies {
     public static <T> void workOn(
             RoutingContext request,
             CompletableFuture<TrackList> read,
-            Executor threads,
+            Turns threads,
             Function<TrackList, T> work,
             Consumer<T> next) {
         Replies.whileWanted(request, read, tracks -> {
@@ -64,7 +64,7 @@ public final class TrackReplies {
             RoutingContext request, ChunkedReply reply, TrackList tracks, int from, JsonBytes out) {
         Replies.after(
                 request,
-                Replies.SPARE_TIME,
+                Replies.IN_TURN,
                 () -> writeSlice(tracks, from, out),
                 next -> reply.write(List.of(out.take())).onSuccess(_ -> {
                     if (next == tracks.size()) {

@@ -70,14 +70,14 @@ public final class CotEndpoints implements Endpoints {
                 }
                 Replies.after(
                         request,
-                        Replies.SPARE_TIME,
+                        Replies.IN_TURN,
                         () -> changes.eventsFor(tracks, clock.millis()),
                         events -> outlet.pass(() -> sendSlice(tracks, events)));
             });
         }
 
         private void sendSlice(TrackList tracks, Iterator<String> events) {
-            Replies.after(request, Replies.SPARE_TIME, () -> sliceOf(events), slice -> {
+            Replies.after(request, Replies.IN_TURN, () -> sliceOf(events), slice -> {
                 HttpServerResponse response = request.response();
                 if (!response.headWritten()) {
                     response.setChunked(true).putHeader(HttpHeaders.CONTENT_TYPE, "text/plain; charset=utf-8");

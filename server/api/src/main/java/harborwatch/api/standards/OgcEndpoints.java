@@ -145,7 +145,7 @@ public final class OgcEndpoints implements Endpoints {
 
     private static <T> void fromTracks(
             RoutingContext request, CompletableFuture<TrackList> read, Function<TrackList, T> work, Consumer<T> next) {
-        TrackReplies.workOn(request, read, Replies.SPARE_TIME, work, next);
+        TrackReplies.workOn(request, read, Replies.IN_TURN, work, next);
     }
 
     private static long trackId(String text, int statusIfNone) {

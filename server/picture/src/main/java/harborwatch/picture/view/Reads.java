@@ -49,11 +49,6 @@ public final class Reads {
         boolean isOfWorld() {
             return box.equals(Bbox.WORLD);
         }
-
-        double area() {
-            double width = (double) box.eastE7() - box.westE7() + (box.crossesAntimeridian() ? 360e7 : 0);
-            return width * ((double) box.northE7() - box.southE7());
-        }
     }
 
     private record CopyKey(Bbox box, boolean unconfirmed, List<Integer> missingShards) {}
@@ -123,7 +118,7 @@ public final class Reads {
         }
         // Those whose caller has gone are cancelled.
         waiting.removeIf(read -> read.result().isDone());
-        waiting.sort(Comparator.comparingDouble(Read::area));
+        waiting.sort(Comparator.comparingDouble(read -> areaOf(read.box())));
         waiting.forEach(read -> read.scope().poll(nowMs));
         long turnEndsNanos = nanos() + TURN_NANOS;
         waiting.forEach(read -> read.answerIfDue(nowMs, read.isOfWorld() || nanos() - turnEndsNanos < 0));
@@ -134,6 +129,12 @@ public final class Reads {
                 Math.max(nextTurnNanos, fromNanos - TIME_OVER_READING * TURN_NANOS)
                         + TIME_OVER_READING * (toNanos - fromNanos),
                 toNanos + LONGEST_REST_NANOS);
+    }
+
+    /** A guess at what a box costs, in no real unit. */
+    static double areaOf(Bbox box) {
+        double width = (double) box.eastE7() - box.westE7() + (box.crossesAntimeridian() ? 360e7 : 0);
+        return width * ((double) box.northE7() - box.southE7());
     }
 
     private boolean hasWaitedForTheRest(Scope scope) {

@@ -1,5 +1,6 @@
 package harborwatch.picture.view;
 
+import harborwatch.model.Bbox;
 import harborwatch.picture.port.PictureException;
 import harborwatch.picture.port.Subscriber;
 import harborwatch.picture.view.ViewFormat.Header;
@@ -59,6 +60,10 @@ final class Viewer {
         this.mirror = mirror;
         scope = new Scope(mirror, query.box());
         cameAtAwakeMs = mirror.feeds().loop().awakeMs();
+    }
+
+    Bbox box() {
+        return query.box();
     }
 
     boolean hasStarted() {

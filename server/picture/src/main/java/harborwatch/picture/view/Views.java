@@ -9,6 +9,7 @@ import harborwatch.picture.port.PictureContext;
 import harborwatch.picture.port.Subscriber;
 import harborwatch.picture.view.ViewFormat.StrainedArea;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +17,7 @@ import java.util.Map;
 /** A node's copy of the picture, and all the views and reads that it serves. */
 public final class Views {
     private static final long STRAINED_EVERY_MS = 1_000;
-    /** A crowd of new views starts in turns of this length, with frames for the others between them. */
+    /** A crowd of new views starts in turns of this length, the smallest first, with frames for the others between them. */
     private static final long STARTING_MS = 100;
 
     private final Feeds feeds;
@@ -87,8 +88,10 @@ public final class Views {
     }
 
     private void startViewers(long nowMs) {
-        List<Viewer> ready =
-                starting.stream().filter(viewer -> viewer.canStart(nowMs)).toList();
+        List<Viewer> ready = starting.stream()
+                .filter(viewer -> viewer.canStart(nowMs))
+                .sorted(Comparator.comparingDouble(viewer -> Reads.areaOf(viewer.box())))
+                .toList();
         if (!ready.isEmpty()) {
             long fromMs = feeds.loop().nowMs();
             Frame frame = cut();
